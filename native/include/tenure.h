@@ -32,9 +32,7 @@
 #include <stdint.h>
 #include <string.h>
 
-#if defined(TENURE_STATIC)
-#define TENURE_API
-#elif !defined(_WIN32)
+#if !defined(_WIN32)
 #define TENURE_API __attribute__((visibility("default")))
 #elif defined(TENURE_BUILDING)
 #define TENURE_API __declspec(dllexport)

@@ -1,0 +1,120 @@
+#include "api/arguments.h"
+
+#include <sstream>
+
+#include "api/utf8.h"
+#include "net/address.h"
+
+namespace tenure::api {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A field of a later release that is set must not be passed over: it may ask for more safety.
+template <typename Struct>
+void require_understood(const Struct* given) {
+  require_struct(given);
+  const auto* bytes = reinterpret_cast<const char*>(given);
+  for (size_t at = sizeof(Struct); at < given->struct_size; at++) {
+    require(bytes[at] == 0, "the struct sets a field that this release lacks; use a later library");
+  }
+}
+
+std::string bytes_from(tenure_bytes given, const char* what, size_t limit) {
+  if (given.data == nullptr && given.size != 0)
+    throw Refusal(TENURE_INVALID, std::string(what) + " has a size, but its data is NULL");
+  if (given.size > limit) {
+    throw Refusal(TENURE_TOO_LARGE, std::string(what) + " has at most " + std::to_string(limit) +
+                                        " bytes, not " + std::to_string(given.size));
+  }
+  return given.size == 0 ? std::string() : std::string(given.data, given.size);
+}
+
+// A host hangs up on text that is not UTF-8, and so on every call beside it.
+std::string text_from(tenure_bytes given, const char* what, size_t limit) {
+  std::string text = bytes_from(given, what, limit);
+  if (text.empty() || !is_utf8(text))
+    throw Refusal(TENURE_INVALID, std::string(what) + " must be UTF-8 text, and not empty");
+  return text;
+}
+
+std::string class_from(tenure_bytes given) {
+  return text_from(given, "a class's name", core::kMaxIdBytes);
+}
+
+std::string id_from(tenure_bytes given) { return text_from(given, "an id", core::kMaxIdBytes); }
+
+std::vector<std::string> seeds_from(const char* hosts) {
+  std::string list = hosts == nullptr ? "" : hosts;
+  std::replace(list.begin(), list.end(), ',', ' ');
+  std::istringstream words(list);
+  std::vector<std::string> seeds;
+  for (std::string seed; words >> seed;) {
+    if (!net::Address::parse(seed)) {
+      throw Refusal(
+          TENURE_INVALID,
+          "'" + seed + "' is not host:port; give the address that a host listens on for clients");
+    }
+    seeds.push_back(seed);
+  }
+  require(!seeds.empty(), "name at least one host, as host:port");
+  return seeds;
+}
+
+}  // namespace
+
+void require(bool holds, const char* otherwise) {
+  if (!holds) throw Refusal(TENURE_INVALID, otherwise);
+}
+
+core::Options options_from(const tenure_options* given) {
+  require_understood(given);
+  core::Options options;
+  options.seeds = seeds_from(given->hosts);
+  if (given->group != nullptr) {
+    options.group = given->group;
+    require(!options.group.empty() && options.group.size() <= 7 &&
+                options.group.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") ==
+                    std::string::npos,
+            "a group's id is up to 7 digits and small letters; `tenure status` shows it");
+  }
+  if (given->label != nullptr && *given->label != '\0')
+    options.label = text_from(tenure_text(given->label), "a label", core::kMaxLabelBytes);
+  if (given->timeout_ms != 0) options.timeout = given->timeout_ms * 1ms;
+  require(options.timeout < 24h, "the timeout must be less than a day");
+  return options;
+}
+
+core::ObjectName name_from(tenure_bytes class_name, tenure_bytes id) {
+  return {class_from(class_name), id_from(id)};
+}
+
+core::Claim activation_from(tenure_bytes class_name, tenure_bytes id, const tenure_claim* given) {
+  core::Claim claim;
+  claim.class_name = class_from(class_name);
+  claim.id = id_from(id);
+  if (given == nullptr) return claim;
+  require_understood(given);
+  require(IfOwned_IsValid(given->if_owned), "if_owned must be one of TENURE_IF_OWNED_*");
+  require((given->flags & ~uint32_t{TENURE_CREATE | TENURE_ACCEPT_LOSS}) == 0,
+          "a claim's flags are TENURE_CREATE and TENURE_ACCEPT_LOSS");
+  require(given->wait_ms * 1ms <= core::kMaxWait, "a claim waits for at most 60,000 ms");
+  claim.if_owned = static_cast<IfOwned>(given->if_owned);
+  claim.create = (given->flags & TENURE_CREATE) != 0;
+  claim.accept_loss = (given->flags & TENURE_ACCEPT_LOSS) != 0;
+  if (given->wait_ms != 0) claim.patience = given->wait_ms * 1ms;
+  return claim;
+}
+
+core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state) {
+  core::Claim claim;
+  claim.class_name = class_from(class_name);
+  if (state != nullptr) claim.first_state = state_from(*state);
+  return claim;
+}
+
+std::string state_from(tenure_bytes state) {
+  return bytes_from(state, "a state", core::kMaxStateBytes);
+}
+
+}  // namespace tenure::api

@@ -1,0 +1,53 @@
+#include "api/event.h"
+
+#include <utility>
+
+#include "core/failures.h"
+
+namespace tenure::api {
+
+static_assert(TENURE_UNKNOWN == UNKNOWN + 1 && TENURE_CONFLICT == CONFLICT + 1);
+static_assert(TENURE_CANCELLED == core::kCancelled + 1 && TENURE_CLOSED == core::kClosed + 1);
+static_assert(TENURE_LOSS_WRITE_UNKNOWN == static_cast<int>(core::Loss::kWriteUnknown));
+static_assert(TENURE_MAX_STATE_BYTES == core::kMaxStateBytes);
+
+Event::Outcome Event::Outcome::of(Failure why) {
+  Outcome outcome;
+  outcome.failure = std::move(why);
+  return outcome;
+}
+
+Event::Outcome Event::Outcome::of(Response verdict) {
+  if (verdict.has_failure()) return of(verdict.failure());
+  Outcome outcome;
+  if (verdict.has_written()) {
+    outcome.saved.version = verdict.written().version();
+    if (verdict.written().relaxed()) outcome.flags = TENURE_RELAXED;
+  } else if (verdict.has_contents()) {
+    outcome.saved.version = verdict.contents().version();
+    outcome.saved.state =
+        std::make_shared<std::string>(std::move(*verdict.mutable_contents()->mutable_state()));
+  }
+  return outcome;
+}
+
+tenure_event Event::view() const {
+  const Failure& why = outcome.failure ? *outcome.failure : Failure::default_instance();
+  tenure_event view{};
+  view.kind = kind;
+  view.call = call;
+  view.code = outcome.failure ? why.code() + 1 : TENURE_OK;
+  view.tag = tag;
+  view.object = outcome.granted != 0 ? outcome.granted : object;
+  view.version = outcome.saved.version;
+  view.state = outcome.saved.state ? view_of(*outcome.saved.state) : tenure_text("");
+  view.message = view_of(why.message());
+  view.owner_label = view_of(why.owner_label());
+  view.owner_cluster = view_of(why.owner_cluster());
+  view.flags = outcome.flags;
+  view.loss = static_cast<int32_t>(loss);
+  view.retry_after_ms = why.retry_after_ms();
+  return view;
+}
+
+}  // namespace tenure::api

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/claimant.h"
+#include "tenure.h"
+
+namespace tenure::api {
+
+/// A call, from its start until the game has polled its outcome; or a notice about an object.
+struct Event {
+  /// What a call came to.
+  struct Outcome {
+    static Outcome of(Failure why);
+    static Outcome of(Response verdict);
+
+    std::optional<Failure> failure;
+    core::Saved saved;
+    /// A new handle.
+    tenure_object granted = 0;
+    uint32_t flags = 0;
+  };
+
+  bool is_claim() const { return call == TENURE_CALL_ACTIVATE || call == TENURE_CALL_MINT; }
+  /// Its bytes point into this.
+  tenure_event view() const;
+
+  int32_t kind = TENURE_EVENT_NONE;
+  int32_t call = 0;
+  uint64_t tag = 0;
+  /// Tells calls with the same tag apart.
+  uint64_t number = 0;
+  tenure_object object = 0;
+  core::Loss loss = core::Loss::kNone;
+
+  /// The mailbox's lock guards these two.
+  Outcome outcome;
+  bool ended = false;
+
+  /// Only the client's thread touches this.
+  std::weak_ptr<core::Claimant> claimant;
+};
+
+using EventPtr = std::shared_ptr<Event>;
+
+inline tenure_bytes view_of(const std::string& bytes) { return {bytes.c_str(), bytes.size()}; }
+
+}  // namespace tenure::api

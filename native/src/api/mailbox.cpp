@@ -1,0 +1,110 @@
+#include "api/mailbox.h"
+
+#include "api/refusal.h"
+#include "core/failures.h"
+
+namespace tenure::api {
+namespace {
+
+constexpr size_t kMaxOpenCalls = 200'000;
+
+/// Refusing such a call for the number of others would keep an object owned.
+bool lets_go(int32_t call) {
+  return call == TENURE_CALL_CLOSE || call == TENURE_CALL_RELEASE || call == TENURE_CALL_DELETE ||
+         call == TENURE_CALL_WRITE_AND_RELEASE;
+}
+
+}  // namespace
+
+EventPtr Mailbox::begin(int32_t call, uint64_t tag, tenure_object object) {
+  auto event = std::make_shared<Event>();
+  event->kind = TENURE_EVENT_DONE;
+  event->call = call;
+  event->tag = tag;
+  event->object = object;
+
+  const std::lock_guard lock(mutex_);
+  if (closing_) throw Refusal(TENURE_CLOSED, core::client_closed().message());
+  if (calls_.size() >= kMaxOpenCalls && !lets_go(call)) {
+    throw Refusal(TENURE_OVERLOADED, "too many calls are under way or unpolled; call tenure_poll");
+  }
+  event->number = ++last_number_;
+  calls_.emplace(std::pair(tag, event->number), event);
+  if (call == TENURE_CALL_CLOSE) {
+    closing_ = true;
+    close_ = event;
+  }
+  return event;
+}
+
+bool Mailbox::end(const EventPtr& call, Event::Outcome outcome) {
+  std::unique_lock lock(mutex_);
+  const bool seen = !call->ended;
+  deliver(call, std::move(outcome));
+  lock.unlock();
+  changed_.notify_all();
+  return seen;
+}
+
+void Mailbox::deliver(const EventPtr& call, Event::Outcome outcome) {
+  if (std::exchange(call->ended, true)) return;
+  call->outcome = std::move(outcome);
+  ready_.push_back(call);
+}
+
+void Mailbox::notify(int32_t kind, tenure_object object, core::Loss loss) {
+  auto event = std::make_shared<Event>();
+  event->kind = kind;
+  event->object = object;
+  event->loss = loss;
+  const std::lock_guard lock(mutex_);
+  ready_.push_back(std::move(event));
+  changed_.notify_all();
+}
+
+std::vector<Mailbox::Cancelled> Mailbox::cancel(uint64_t first_tag, uint64_t last_tag) {
+  std::vector<Cancelled> cancelled;
+  const std::lock_guard lock(mutex_);
+  const auto end = calls_.upper_bound({last_tag, UINT64_MAX});
+  for (auto each = calls_.lower_bound({first_tag, 0}); each != end; ++each) {
+    const EventPtr& call = each->second;
+    if (!call->is_claim()) continue;
+    cancelled.emplace_back(call, call->outcome.granted);
+    deliver(call, {});
+    call->outcome = Event::Outcome::of(core::claim_cancelled());
+  }
+  changed_.notify_all();
+  return cancelled;
+}
+
+void Mailbox::finish(const std::string& why) {
+  const std::lock_guard lock(mutex_);
+  closing_ = true;
+  finished_ = true;
+  changed_.notify_all();
+  for (const auto& [key, call] : calls_) {
+    if (call != close_) deliver(call, Event::Outcome::of(core::failure(UNKNOWN, why)));
+  }
+  if (close_) deliver(close_, {});
+}
+
+EventPtr Mailbox::take(core::Duration wait) {
+  std::unique_lock lock(mutex_);
+  if (wait > core::Duration::zero())
+    changed_.wait_for(lock, wait, [this] { return !ready_.empty() || finished_; });
+  if (ready_.empty()) {
+    if (finished_) throw Refusal(TENURE_CLOSED, core::client_closed().message());
+    return nullptr;
+  }
+  EventPtr event = std::move(ready_.front());
+  ready_.pop_front();
+  calls_.erase({event->tag, event->number});
+  return event;
+}
+
+void Mailbox::await_finish(core::Duration wait) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, wait, [this] { return finished_; });
+}
+
+}  // namespace tenure::api

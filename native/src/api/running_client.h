@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include "api/mailbox.h"
+#include "core/client.h"
+
+namespace tenure::net {
+class EventLoop;
+}
+
+namespace tenure::api {
+
+class RunningClient;
+
+/// What the handle of an object stands for.
+struct Object {
+  tenure_object handle;
+  std::shared_ptr<RunningClient> client;
+  std::shared_ptr<core::Holding> holding;
+};
+
+/// A client and its thread. Any thread may call these functions. Each passes its work to the
+/// client's thread, and the outcome comes back through the mailbox.
+class RunningClient : public std::enable_shared_from_this<RunningClient> {
+ public:
+  /// Starts a call on a holding.
+  using Use = std::function<void(core::Holding&, core::Reply)>;
+
+  /// With a null file it uses no TLS.
+  explicit RunningClient(const char* tls_file);
+  RunningClient(const RunningClient&) = delete;
+  RunningClient& operator=(const RunningClient&) = delete;
+  ~RunningClient();
+
+  void connect(core::Options options, uint64_t tag);
+  void claim(core::Claim claim, uint64_t tag);
+  /// False if no claim with such a tag is open.
+  bool cancel(uint64_t first_tag, uint64_t last_tag);
+  void prefetch(core::ObjectName name, bool create, uint64_t tag);
+  void use(const Object& object, int32_t call, uint64_t tag, Use start);
+  /// Releases or deletes an object with no event, unless it is already being let go.
+  void discard(const std::shared_ptr<core::Holding>& holding, bool erase);
+  void close(uint64_t tag);
+  /// Closes, waits so long for that, and ends the thread and the objects' handles. Call it once.
+  void destroy(core::Duration wait);
+
+  /// Null if none comes in time.
+  EventPtr poll(core::Duration wait);
+  bool is_closing() const { return mailbox_.is_closing(); }
+
+ private:
+  void run() noexcept;
+  void hand_over(const EventPtr& call, const std::shared_ptr<core::Holding>& holding);
+
+  /// Its tasks hold no share of this, so that this is never destroyed on its own thread.
+  const std::unique_ptr<net::EventLoop> loop_;
+  Mailbox mailbox_;
+  /// Once the thread has started, only that touches this.
+  std::optional<core::Client> core_;
+  std::thread thread_;
+};
+
+}  // namespace tenure::api

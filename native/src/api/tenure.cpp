@@ -1,0 +1,229 @@
+// The functions of tenure.h. No exception leaves them.
+#include "tenure.h"
+
+#include <array>
+#include <cstdio>
+#include <utility>
+
+#include "api/arguments.h"
+#include "api/handles.h"
+#include "api/running_client.h"
+
+namespace {
+
+namespace api = tenure::api;
+namespace core = tenure::core;
+using Clients = api::Handles<api::RunningClient>;
+using Objects = api::Handles<api::Object>;
+using std::chrono::milliseconds;
+
+/// Of a fixed size, so that a full heap can be reported too.
+thread_local std::array<char, 1024> last_error;
+
+tenure_code refuse(tenure_code code, const std::exception& why) {
+  std::snprintf(last_error.data(), last_error.size(), "%s", why.what());
+  return code;
+}
+
+template <typename Body>
+tenure_code guarded(Body body) noexcept {
+  try {
+    body();
+    return TENURE_OK;
+  } catch (const api::Refusal& refusal) {
+    return refuse(refusal.code, refusal);
+  } catch (const std::invalid_argument& bad) {
+    return refuse(TENURE_INVALID, bad);
+  } catch (const std::exception& other) {
+    return refuse(TENURE_INTERNAL, other);
+  }
+}
+
+std::shared_ptr<api::RunningClient> live(std::shared_ptr<api::RunningClient> client) {
+  if (!client)
+    throw api::Refusal(TENURE_BAD_HANDLE, "that is no client's handle, or it was destroyed");
+  return client;
+}
+
+std::shared_ptr<api::Object> live(std::shared_ptr<api::Object> object) {
+  if (!object)
+    throw api::Refusal(TENURE_BAD_HANDLE,
+                       "that is no object's handle, or it was freed, or its client destroyed");
+  return object;
+}
+
+/// Starts a call on an object. `prepare` checks the arguments, and returns what starts it.
+template <typename Prepare>
+tenure_code use(tenure_object handle, int32_t call, uint64_t tag, Prepare prepare) {
+  return guarded([&] {
+    const auto object = live(Objects::all().find(handle));
+    object->client->use(*object, call, tag, prepare());
+  });
+}
+
+/// The same for a call that lets go. If that is refused, the object is released all the same.
+template <typename Prepare>
+tenure_code part(tenure_object handle, int32_t call, uint64_t tag, Prepare prepare) {
+  return guarded([&] {
+    const auto object = live(Objects::all().find(handle));
+    try {
+      object->client->use(*object, call, tag, prepare());
+      object->holding->ownership().letting_go = true;
+    } catch (const std::exception&) {
+      object->client->discard(object->holding, false);
+      throw;
+    }
+  });
+}
+
+api::RunningClient::Use saving(void (core::Holding::*save)(std::string, core::Reply),
+                               tenure_bytes state) {
+  return [save, copy = api::state_from(state)](core::Holding& holding, core::Reply reply) mutable {
+    (holding.*save)(std::move(copy), std::move(reply));
+  };
+}
+
+}  // namespace
+
+const char* tenure_code_name(tenure_code code) {
+  switch (code) {
+    case TENURE_OK:
+      return "OK";
+    case TENURE_BAD_HANDLE:
+      return "BAD_HANDLE";
+    case TENURE_CANCELLED:
+      return "CANCELLED";
+    case TENURE_CLOSED:
+      return "CLOSED";
+    case TENURE_INTERNAL:
+      return "INTERNAL";
+    default:
+      return code > 0 && tenure::ErrorCode_IsValid(code - 1)
+                 ? tenure::ErrorCode_Name(code - 1).c_str()
+                 : "UNRECOGNIZED";
+  }
+}
+
+const char* tenure_last_error() { return last_error.data(); }
+
+const char* tenure_version() { return TENURE_RELEASE; }
+
+tenure_code tenure_connect(const tenure_options* options, uint64_t tag, tenure_client* client) {
+  return guarded([&] {
+    api::require(client != nullptr, "the pointer for the client's handle is NULL");
+    *client = 0;
+    core::Options checked = api::options_from(options);
+    const auto running = std::make_shared<api::RunningClient>(options->tls_file);
+    running->connect(std::move(checked), tag);
+    const tenure_client handle = api::new_handle();
+    Clients::all().add(handle, running);
+    *client = handle;
+  });
+}
+
+tenure_code tenure_close(tenure_client client, uint64_t tag) {
+  return guarded([&] { live(Clients::all().find(client))->close(tag); });
+}
+
+tenure_code tenure_destroy(tenure_client client, uint32_t wait_ms) {
+  return guarded([&] { live(Clients::all().remove(client))->destroy(milliseconds(wait_ms)); });
+}
+
+tenure_code tenure_activate(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                            const tenure_claim* claim, uint64_t tag) {
+  return guarded([&] {
+    live(Clients::all().find(client))->claim(api::activation_from(class_name, id, claim), tag);
+  });
+}
+
+tenure_code tenure_mint(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
+                        uint64_t tag) {
+  return guarded(
+      [&] { live(Clients::all().find(client))->claim(api::mint_from(class_name, state), tag); });
+}
+
+tenure_code tenure_cancel(tenure_client client, uint64_t tag) {
+  return guarded([&] {
+    if (!live(Clients::all().find(client))->cancel(tag, tag)) {
+      throw api::Refusal(TENURE_NOT_FOUND, "no activation or mint with that tag is open");
+    }
+  });
+}
+
+tenure_code tenure_prefetch(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                            uint32_t flags, uint64_t tag) {
+  return guarded([&] {
+    api::require(flags == 0 || flags == TENURE_CREATE, "a prefetch's only flag is TENURE_CREATE");
+    live(Clients::all().find(client))->prefetch(api::name_from(class_name, id), flags != 0, tag);
+  });
+}
+
+int32_t tenure_is_owned(tenure_object object) {
+  const auto found = Objects::all().find(object);
+  return found && !found->client->is_closing() && found->holding->ownership().is_owned() ? 1 : 0;
+}
+
+tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
+  return guarded([&] {
+    api::require_struct(info);
+    const auto found = live(Objects::all().find(object));
+    const core::Ownership& ownership = found->holding->ownership();
+    // The thread keeps what it is shown, so that no other can free that by ending the handle.
+    thread_local std::string class_name;
+    thread_local std::string id;
+    thread_local core::Saved saved;
+    class_name = ownership.name.class_name();
+    id = ownership.name.id();
+    saved = ownership.saved();
+
+    tenure_object_info filled{};
+    filled.flags =
+        (ownership.created ? TENURE_CREATED : 0) | (ownership.wanted ? TENURE_WANTED : 0);
+    filled.class_name = api::view_of(class_name);
+    filled.id = api::view_of(id);
+    filled.epoch = ownership.epoch;
+    filled.session = ownership.session;
+    filled.version = saved.version;
+    filled.state = api::view_of(*saved.state);
+    filled.loss = static_cast<int32_t>(ownership.loss.load());
+    api::copy_out(filled, info);
+  });
+}
+
+tenure_code tenure_write(tenure_object object, tenure_bytes state, uint64_t tag) {
+  return use(object, TENURE_CALL_WRITE, tag, [&] { return saving(&core::Holding::write, state); });
+}
+
+tenure_code tenure_read(tenure_object object, uint64_t tag) {
+  return use(object, TENURE_CALL_READ, tag, [] { return &core::Holding::read; });
+}
+
+tenure_code tenure_write_and_release(tenure_object object, tenure_bytes state, uint64_t tag) {
+  return part(object, TENURE_CALL_WRITE_AND_RELEASE, tag,
+              [&] { return saving(&core::Holding::write_and_release, state); });
+}
+
+tenure_code tenure_release(tenure_object object, uint64_t tag) {
+  return part(object, TENURE_CALL_RELEASE, tag, [] { return &core::Holding::release; });
+}
+
+tenure_code tenure_delete(tenure_object object, uint64_t tag) {
+  return part(object, TENURE_CALL_DELETE, tag, [] { return &core::Holding::erase; });
+}
+
+tenure_code tenure_free(tenure_object object) {
+  return guarded([&] {
+    const auto freed = live(Objects::all().remove(object));
+    freed->client->discard(freed->holding, false);
+  });
+}
+
+tenure_code tenure_poll(tenure_client client, uint32_t wait_ms, tenure_event* event) {
+  return guarded([&] {
+    api::require_struct(event);
+    api::copy_out(api::Event().view(), event);
+    thread_local api::EventPtr shown;
+    shown = live(Clients::all().find(client))->poll(milliseconds(wait_ms));
+    if (shown) api::copy_out(shown->view(), event);
+  });
+}

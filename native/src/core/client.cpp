@@ -1,0 +1,79 @@
+#include "core/client.h"
+
+#include <utility>
+
+#include "core/call.h"
+#include "core/failures.h"
+
+namespace tenure::core {
+namespace {
+
+constexpr size_t kMaxOpenClaims = 100'000;
+
+}  // namespace
+
+Client::Client(Ports& ports, Options options)
+    : context_(ports, std::move(options),
+               [this](const Response& notice) {
+                 const auto session = keeper_.current();
+                 if (session && notice.has_wanted()) session->wanted(notice.wanted());
+               }),
+      keeper_(context_) {}
+
+void Client::await_session(const Reply& reply) {
+  keeper_.with_session({context_.deadline(), [reply](Session&) { reply(succeeded()); },
+                        [reply](Failure why) { reply(failed(std::move(why))); }});
+}
+
+std::weak_ptr<Claimant> Client::claim(Claim claim, ClaimReply reply) {
+  if (open_claims_ >= kMaxOpenClaims) {
+    reply(nullptr,
+          failure(OVERLOADED, std::to_string(kMaxOpenClaims) + " activations are under way"));
+    return {};
+  }
+  open_claims_++;
+  auto counted = [this, reply = std::move(reply)](std::shared_ptr<Holding> holding, Failure why) {
+    open_claims_--;
+    reply(std::move(holding), std::move(why));
+  };
+  const auto claimant =
+      std::make_shared<Claimant>(context_, keeper_, std::move(claim), std::move(counted));
+  claimant->submit();
+  return claimant;
+}
+
+void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
+  const auto session = keeper_.current();
+  if (!session) {
+    reply({});
+    return;
+  }
+  auto request = std::make_shared<Request>();
+  Prefetch& prefetch = *request->mutable_prefetch();
+  prefetch.set_class_name(name.class_name());
+  prefetch.set_id(name.id());
+  prefetch.set_session(session->id());
+  prefetch.set_create(create);
+  const auto finish = [reply](const Response& verdict, const Failure&) {
+    const bool wrong = failed_with(verdict, INVALID) || failed_with(verdict, TOO_LARGE);
+    reply(wrong || verdict.has_done() ? verdict : Response());
+  };
+  // It only makes a later call faster, and a repeat would add to a rush.
+  const auto never_again = [] { return false; };
+  std::make_shared<FixedCall>(session, name, request, context_.deadline(), finish, never_again)
+      ->start();
+}
+
+void Client::close(const Task& done) {
+  const Task end = [this, done] {
+    if (std::exchange(ending_, true)) return;
+    keeper_.close([this, done] {
+      context_.router.close();
+      done();
+    });
+  };
+  context_.saves.when_none([this, end] { context_.ports.after(0s, end); });
+  context_.ports.after(context_.options.timeout, end);
+}
+
+}  // namespace tenure::core

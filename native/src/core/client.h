@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/claimant.h"
+
+namespace tenure::core {
+
+/// The client's logic, with no thread, socket or clock of its own. Call it only on the thread of
+/// its ports, and run none of their timers once it is destroyed.
+class Client {
+ public:
+  /// Starts to open a session, and keeps one open until it is closed.
+  Client(Ports& ports, Options options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  /// Replies once there is a session. Other calls need not wait for this.
+  void await_session(const Reply& reply);
+  /// Activates or mints. The result is for cancelling.
+  std::weak_ptr<Claimant> claim(Claim claim, ClaimReply reply);
+  /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It
+  /// fails only if the request itself is wrong.
+  void prefetch(const ObjectName& name, bool create, const Reply& reply);
+  /// Lets the writes and deletes under way finish, and then ends the session. Call it once.
+  void close(const Task& done);
+  /// Ends ownership at once, without a word to the cluster. A client that was neither closed nor
+  /// stopped leaves its session's memory behind.
+  void stop() { keeper_.stop(); }
+
+ private:
+  Context context_;
+  SessionKeeper keeper_;
+  size_t open_claims_ = 0;
+  bool ending_ = false;
+};
+
+}  // namespace tenure::core

@@ -1,0 +1,267 @@
+#include "core/holding.h"
+
+#include <utility>
+
+#include "core/failures.h"
+#include "core/slot.h"
+
+namespace tenure::core {
+namespace {
+
+constexpr size_t kMaxQueuedCalls = 1024;
+/// How long a game has to answer an unknown write with another call, while someone waits.
+constexpr Duration kTimeToAttend = 1s;
+
+bool lets_go(const Request& request) {
+  return request.has_release() || request.has_delete_() || request.write().release();
+}
+
+Response no_longer_owned(const Ownership& ownership) {
+  const auto as = [&](ErrorCode code, const char* cause) {
+    return failed(
+        code, ownership.name.text() + " is no longer owned, as " + cause + "; activate it again");
+  };
+  switch (ownership.loss.load()) {
+    case Loss::kSessionEnded:
+      return as(SESSION_EXPIRED, "its session ended");
+    case Loss::kClientClosed:
+      return as(SESSION_EXPIRED, "the client was closed");
+    case Loss::kStandingEnded:
+      return as(STALE_EPOCH, "its cluster was cut off or retired");
+    case Loss::kTaken:
+      return as(STALE_EPOCH, "another claimant took it");
+    case Loss::kTakenHere:
+      return as(STALE_EPOCH, "another claimant on this same client took it");
+    case Loss::kWriteUnknown:
+      return as(STALE_EPOCH, "it was given up while the outcome of a write was unknown");
+    case Loss::kNone:
+      break;
+  }
+  return as(STALE_EPOCH, "it was released or deleted");
+}
+
+}  // namespace
+
+Holding::Holding(std::shared_ptr<Slot> slot, Grant grant)
+    : slot_(std::move(slot)),
+      ownership_(slot_->session()->terms(), slot_->name(), slot_->session()->id(),
+                 std::move(grant)) {}
+
+Context& Holding::context() const { return slot_->session()->context(); }
+
+void Holding::listen(Task on_wanted, std::function<void(Loss)> on_lost) {
+  on_wanted_ = std::move(on_wanted);
+  on_lost_ = std::move(on_lost);
+  if (ownership_.wanted) announce_wanted();
+  if (ownership_.loss != Loss::kNone) on_lost_(ownership_.loss);
+}
+
+void Holding::write(std::string state, Reply reply) {
+  enqueue(write_order(std::move(state), std::move(reply)));
+}
+
+void Holding::read(Reply reply) {
+  auto request = std::make_shared<Request>();
+  slot_->prove(ownership_.epoch, *request->mutable_read());
+  enqueue({std::move(request), std::move(reply)});
+}
+
+void Holding::write_and_release(std::string state, Reply reply) {
+  Order order = write_order(std::move(state), std::move(reply));
+  order.request->mutable_write()->set_release(true);
+  enqueue(std::move(order));
+}
+
+void Holding::release(Reply reply) { enqueue(release_order(std::move(reply))); }
+
+void Holding::erase(Reply reply) {
+  auto request = std::make_shared<Request>();
+  slot_->prove(ownership_.epoch, *request->mutable_delete_());
+  enqueue({std::move(request), context().saves.track(std::move(reply))});
+}
+
+Holding::Order Holding::write_order(std::string state, Reply reply) const {
+  auto request = std::make_shared<Request>();
+  slot_->prove(ownership_.epoch, *request->mutable_write()->mutable_hold());
+  request->mutable_write()->set_state(std::move(state));
+  return {std::move(request), context().saves.track(std::move(reply))};
+}
+
+Holding::Order Holding::release_order(Reply reply) const {
+  auto request = std::make_shared<Request>();
+  slot_->prove(ownership_.epoch, *request->mutable_release());
+  return {std::move(request), std::move(reply)};
+}
+
+void Holding::wanted() {
+  if (!ownership_.wanted.exchange(true)) announce_wanted();
+  give_way_if_unattended();
+}
+
+void Holding::announce_wanted() {
+  if (!on_wanted_ || !ownership_.is_owned()) return;
+  in_time_to_save_ = true;
+  context().ports.after(kTimeToSave, [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) {
+      self->in_time_to_save_ = false;
+      self->give_way_if_unattended();
+    }
+  });
+  on_wanted_();
+}
+
+void Holding::give_way_if_unattended() {
+  if (unattended_ && !in_time_to_save_) lose(Loss::kWriteUnknown);
+}
+
+void Holding::lose(Loss why) {
+  if (std::exchange(ceased_, true)) return;
+  ownership_.loss = why;
+  if (on_lost_ && !ownership_.letting_go) on_lost_(why);
+  advance();
+}
+
+bool Holding::check_cover() {
+  if (ownership_.is_covered()) return ownership_.loss == Loss::kNone;
+  lose(slot_->session()->valid() ? Loss::kStandingEnded : Loss::kSessionEnded);
+  return false;
+}
+
+void Holding::enqueue(Order order) {
+  const bool parting = lets_go(*order.request);
+  if (parting) ownership_.letting_go = true;
+  unattended_ = false;
+  if (queued_.size() >= kMaxQueuedCalls && !order.request->has_release()) {
+    if (parting) release([](const Response&) {});
+    order.reply(failed(OVERLOADED, "too many calls wait on " + ownership_.name.text()));
+    return;
+  }
+  queued_.push_back(std::move(order));
+  advance();
+}
+
+// Starts the next call. A lost grant is released once no call is left that it could outrun.
+void Holding::advance() {
+  if (std::exchange(advancing_, true)) return;
+  const auto alive = shared_from_this();
+  while (!busy_ && !queued_.empty()) {
+    busy_ = true;
+    Order next = std::move(queued_.front());
+    queued_.pop_front();
+    run(std::move(next));
+  }
+  advancing_ = false;
+  if (!busy_ && ownership_.loss != Loss::kNone && !std::exchange(left_slot_, true)) {
+    slot_->release(ownership_.epoch);
+  }
+}
+
+void Holding::run(Order order) {
+  Request& request = *order.request;
+  if (!check_cover() || ceased_) {
+    end_call(order.reply, request.has_release() ? succeeded() : no_longer_owned(ownership_));
+    return;
+  }
+  if (unsettled_ && (request.has_write() || request.has_read())) {
+    settle_then_run(std::move(order));
+    return;
+  }
+  if (request.has_write()) request.mutable_write()->set_version(ownership_.saved().version + 1);
+  if (lets_go(request)) {
+    part(std::move(order));
+  } else {
+    use(order.request, telling(std::move(order.reply)));
+  }
+}
+
+void Holding::settle_then_run(Order order) {
+  if (order.request->write().release()) {
+    // The save may be a repeat, which must not change, so the release is a call of its own. The
+    // game hears how the save went once both are over.
+    order.request->mutable_write()->set_release(false);
+    auto saved = std::make_shared<Response>();
+    queued_.push_front(
+        release_order([saved, reply = order.reply](const Response&) { reply(*saved); }));
+    order.reply = [saved](Response verdict) { *saved = std::move(verdict); };
+  }
+  if (order.request->has_write() && order.request->write().state() == unsettled_->write().state()) {
+    use(unsettled_, telling(std::move(order.reply)));
+    return;
+  }
+  use(unsettled_, [this, order](const Response& verdict, const Failure& last) {
+    if (verdict.has_failure()) {
+      end_call(order.reply, failed(behind_unknown_write(last)));
+    } else {
+      run(order);
+    }
+  });
+}
+
+// Makes a write or read, and draws what follows for the grant from its verdict.
+void Holding::use(const std::shared_ptr<Request>& request, Then then) {
+  auto finish = [this, alive = shared_from_this(), request, then = std::move(then)](
+                    Response verdict, const Failure& last) {
+    const bool unknown = failed_with(verdict, UNKNOWN);
+    if (!verdict.has_failure()) {
+      if (request->has_write()) note_saved(request);
+    } else if (ends_grant(last)) {
+      lose(Loss::kTaken);
+    } else if (unknown && (is_passing(last) || is_mending(last))) {
+      unsettled_ = request;
+    } else if (unknown || failed_with(verdict, WRONG_VERSION)) {
+      lose(Loss::kWriteUnknown);
+    }
+    then(std::move(verdict), last);
+  };
+  const auto call = slot_->call(request, context().deadline(), std::move(finish),
+                                [this] { return check_cover(); });
+  if (request == unsettled_) {
+    call->start_again();
+  } else {
+    call->start();
+  }
+}
+
+// Sends a release, a delete, or a write that also releases.
+void Holding::part(Order order) {
+  ceased_ = true;
+  const auto request = order.request;
+  auto finish = [this, alive = shared_from_this(), order = std::move(order)](Response verdict,
+                                                                             const Failure& last) {
+    const bool freed = !verdict.has_failure() || ends_grant(last);
+    if (freed) {
+      slot_->vacate();
+    } else {
+      slot_->release(ownership_.epoch);
+    }
+    if (verdict.has_written()) note_saved(order.request);
+    // A grant that has ended is all that a release asks for. It proves no write or delete.
+    end_call(order.reply, freed && order.request->has_release() ? succeeded() : std::move(verdict));
+  };
+  slot_->call(request, context().deadline(), std::move(finish))->start();
+}
+
+Holding::Then Holding::telling(Reply reply) {
+  return [this, reply = std::move(reply)](Response verdict, const Failure&) {
+    unattended_ = failed_with(verdict, UNKNOWN);
+    if (unattended_ && ownership_.wanted) {
+      context().ports.after(kTimeToAttend,
+                            [self = shared_from_this()] { self->give_way_if_unattended(); });
+    }
+    end_call(reply, std::move(verdict));
+  };
+}
+
+void Holding::end_call(const Reply& reply, Response verdict) {
+  reply(std::move(verdict));
+  busy_ = false;
+  advance();
+}
+
+void Holding::note_saved(const std::shared_ptr<Request>& write) {
+  ownership_.set_saved({write->write().version(), {write, &write->write().state()}});
+  unsettled_.reset();
+  unattended_ = false;
+}
+
+}  // namespace tenure::core

@@ -1,0 +1,234 @@
+#include "core/link.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "core/failures.h"
+
+namespace tenure::core {
+namespace {
+
+constexpr Duration kPingTimeout = 30s;
+/// For how long a second connection is kept after its last use.
+constexpr Duration kBypassKept = 30s;
+
+}  // namespace
+
+Link::Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task on_quiet)
+    : ports_(ports),
+      home_(home),
+      address_(std::move(address)),
+      on_notice_(std::move(on_notice)),
+      on_quiet_(std::move(on_quiet)),
+      uploads_(ports, *this) {}
+
+bool Link::healthy() {
+  if (health_.is_good()) return true;
+  if (attempts_.empty() && health_.is_due_a_probe(ports_.now())) ping();
+  return false;
+}
+
+bool Link::idle() const {
+  return attempts_.empty() && uploads_.none_waits() && (!bypass_ || bypass_->idle());
+}
+
+void Link::send(Outgoing call) {
+  if (call.state_bytes() == 0) {
+    transmit(std::move(call));
+  } else {
+    uploads_.add(std::move(call));
+  }
+}
+
+void Link::send_ahead(Outgoing call) {
+  if (bulky_unanswered_ == 0) {
+    send(std::move(call));
+    return;
+  }
+  if (!bypass_) {
+    bypass_ = std::make_shared<Link>(ports_, home_, address_, on_notice_, on_quiet_);
+    drop_bypass_when_unused();
+  }
+  if (bypass_->connection_ && bypass_->connection_->is_admitted()) {
+    bypass_->send(std::move(call));
+    return;
+  }
+  // Many faults stop new connections and spare old ones, so it waits only briefly for this one.
+  const auto send_once =
+      [unsent = std::make_shared<std::optional<Outgoing>>(std::move(call))](Link& way) {
+        if (*unsent) way.send(*std::exchange(*unsent, std::nullopt));
+      };
+  after(HostHealth::kTick, [this, send_once] { send_once(*this); });
+  bypass_->ping([this, send_once](const Response& pong) {
+    send_once(pong.has_failure() ? *this : *bypass_);
+  });
+}
+
+void Link::drop_bypass_when_unused() {
+  after(kBypassKept, [this] {
+    if (bypass_->idle() && bypass_->health_.heard_at() < ports_.now() - kBypassKept) {
+      bypass_.reset();
+    } else {
+      drop_bypass_when_unused();
+    }
+  });
+}
+
+void Link::ping(Reply reply) {
+  send({std::make_shared<Request>(), kPingTimeout, recipient_of(std::move(reply))});
+}
+
+void Link::watch_routes() {
+  watching_ = true;
+  auto request = std::make_shared<Request>();
+  request->mutable_routes();
+  request->set_watch_routes(true);
+  send({request, kPingTimeout, recipient_of(on_notice_)});
+}
+
+void Link::transmit(Outgoing call) {
+  if (!connection_)
+    connection_ = std::make_shared<VettedConnection>(ports_, home_, address_, *this);
+  Request& request = *call.request;
+  request.set_id(++last_id_);
+  request.set_timeout_ms(static_cast<uint32_t>(std::max<int64_t>(1, call.timeout / 1ms)));
+  if (!connection_->send(request)) {
+    call.recipient->answered(too_much_waits());
+    return;
+  }
+  const Time now = ports_.now();
+  const size_t bytes = call.state_bytes();
+  const bool bulky = bytes > 0 || request.has_activate() || request.has_read();
+  attempts_.emplace_hint(
+      attempts_.end(), last_id_,
+      Attempt{Expectation(request), now, now + call.timeout, request.activate().wait_ms() * 1ms,
+              bytes, bulky, std::move(call.recipient)});
+  if (bulky) bulky_unanswered_++;
+  keep_ticking();
+}
+
+Response Link::too_much_waits() const {
+  return failed(OVERLOADED, "too much waits to go to " + address_);
+}
+
+void Link::received(Response response) {
+  const bool late = overdue_.count(response.id()) != 0;
+  auto& open = late ? overdue_ : attempts_;
+  const auto found = open.find(response.id());
+  if (found != open.end() && !found->second.expectation.is_met_by(response)) {
+    close("its answer does not fit the request");
+    return;
+  }
+  health_.answered(ports_.now());
+  if (response.id() == 0) {
+    on_notice_(std::move(response));
+    return;
+  }
+  if (bulky_unanswered_ > 0 && (found == open.end() || found->second.bulky)) bulky_unanswered_--;
+  if (found == open.end()) return;
+
+  const Attempt attempt = std::move(found->second);
+  open.erase(found);
+  if (attempt.recipient->is_routed() && attempt.wait == 0s && !failed_in_passing(response)) {
+    health_.served_call_in(health_.heard_at() - attempt.sent_at);
+  }
+  if (!late) {
+    attempt.recipient->answered(std::move(response));
+  } else if (!response.has_failure() && attempt.recipient->listening()) {
+    attempt.recipient->succeeded_late(std::move(response));
+  }
+}
+
+void Link::try_next_address() {
+  if (connection_ && connection_->is_one_of_several() && idle())
+    close("its name has other addresses");
+}
+
+void Link::close(const std::string& reason) {
+  if (connection_) connection_->hang_up(reason);
+  if (bypass_) bypass_->close(reason);
+}
+
+void Link::closed(const std::string& reason, bool reached) {
+  connection_.reset();
+  watching_ = false;
+  bulky_unanswered_ = 0;
+  health_.disconnected(ports_.now());
+  overdue_.clear();
+  Recipients sent;
+  for (const auto& [id, attempt] : std::exchange(attempts_, {})) sent.push_back(attempt.recipient);
+  fail(uploads_.remove([](const Recipient&) { return true; }), UNAVAILABLE, reason);
+  fail(sent, reached ? UNKNOWN : UNAVAILABLE, reason);
+}
+
+void Link::drop_overtaken() {
+  if (idle()) return;
+  Recipients sent;
+  for (auto each = attempts_.begin(); each != attempts_.end();) {
+    if (each->second.recipient->overtaken()) {
+      sent.push_back(each->second.recipient);
+      each = attempts_.erase(each);
+    } else {
+      ++each;
+    }
+  }
+  const std::string reason = "the shard has a new primary";
+  fail(uploads_.remove(&Recipient::overtaken), UNAVAILABLE, reason);
+  fail(sent, UNKNOWN, reason);
+}
+
+void Link::after(Duration delay, Task task) {
+  ports_.after(delay, [weak = weak_from_this(), task = std::move(task)] {
+    if (const auto alive = weak.lock()) task();
+  });
+}
+
+void Link::keep_ticking() {
+  if (ticking_ || attempts_.empty()) return;
+  ticking_ = true;
+  after(HostHealth::kTick, [this] { tick(); });
+}
+
+void Link::tick() {
+  ticking_ = false;
+  for (auto each = overdue_.begin(); each != overdue_.end();) {
+    each = each->second.recipient->listening() ? std::next(each) : overdue_.erase(each);
+  }
+  if (attempts_.empty()) return;
+
+  const Time now = ports_.now();
+  Recipients expired;
+  size_t largest_upload = 0;
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    const auto each = next++;
+    const Attempt& attempt = each->second;
+    largest_upload = std::max(largest_upload, attempt.state_bytes);
+    const bool may_be_waiting = !health_.is_suspect() || health_.heard_at() >= attempt.sent_at;
+    if (now >= attempt.expiry + (may_be_waiting ? attempt.wait : 0ns)) {
+      expired.push_back(attempt.recipient);
+      overdue_.insert(attempts_.extract(each));
+    }
+  }
+  switch (health_.tick(now, largest_upload)) {
+    case HostHealth::Step::kWait:
+      break;
+    case HostHealth::Step::kPing:
+      ping();
+      break;
+    case HostHealth::Step::kScout:
+      on_quiet_();
+      break;
+    case HostHealth::Step::kGiveUp:
+      close("it fell silent");
+      break;
+  }
+  keep_ticking();
+  fail(expired, UNKNOWN, "no answer in time");
+}
+
+void Link::fail(const Recipients& recipients, ErrorCode code, const std::string& reason) const {
+  for (const auto& each : recipients) each->answered(failed(code, address_ + ": " + reason));
+}
+
+}  // namespace tenure::core

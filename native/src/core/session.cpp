@@ -1,0 +1,81 @@
+#include "core/session.h"
+
+#include <utility>
+
+#include "core/slot.h"
+
+namespace tenure::core {
+
+Session::Session(Context& context, const Lease& lease, LeaseTime sent_at, Task on_end)
+    : context_(context),
+      id_(lease.session()),
+      mint_prefix_(lease.mint_prefix()),
+      on_end_(std::move(on_end)),
+      terms_(context.ports.clock(), lease, sent_at),
+      position_(lease.position()),
+      ttl_(lease.ttl_ms() * 1ms),
+      extended_from_(sent_at) {}
+
+std::shared_ptr<Slot> Session::slot(const ObjectName& name) {
+  std::shared_ptr<Slot>& slot = slots_[name];
+  if (!slot) slot = std::make_shared<Slot>(shared_from_this(), name);
+  return slot;
+}
+
+void Session::renewed(const Lease& lease, LeaseTime sent_at) {
+  // Revocations first: no thread may see the longer lease and still own what it revokes.
+  notice_lapse();
+  for (const Tenancy& grant : lease.revoked()) {
+    if (!ended_) slot_of(grant)->revoked(grant.epoch());
+  }
+  // A lapse up to the very moment of extending is acted on first. The cover can shrink only twice.
+  while (!terms_.extend(lease, sent_at, notice_lapse())) {
+    if (ended_) return;
+  }
+  ttl_ = lease.ttl_ms() * 1ms;
+  extended_from_ = sent_at;
+  note_position(lease.position());
+  watch_for_lapse();
+  notice_lapse();
+  for (const Tenancy& grant : lease.wanted()) wanted(grant);
+  for (const Tenancy& grant : lease.doubted()) {
+    if (!ended_) slot_of(grant)->release_if_stray(grant.epoch());
+  }
+}
+
+void Session::watch_for_lapse() {
+  context_.ports.after(terms_.time_to_lapse(), [self = shared_from_this(), watch = ++last_watch_] {
+    if (self->ended_ || watch != self->last_watch_) return;
+    self->watch_for_lapse();
+    self->notice_lapse();
+  });
+}
+
+void Session::wanted(const Tenancy& grant) {
+  if (!ended_ && grant.session() == id_) slot_of(grant)->wanted(grant.epoch());
+}
+
+void Session::end(Loss why) {
+  if (std::exchange(ended_, true)) return;
+  const auto alive = shared_from_this();
+  terms_.end();
+  on_end_();
+  for (const auto& [name, slot] : std::exchange(slots_, {})) slot->session_ended(why);
+}
+
+std::shared_ptr<Slot> Session::slot_of(const Tenancy& grant) {
+  return slot(ObjectName(grant.class_name(), grant.id()));
+}
+
+Cover Session::notice_lapse() {
+  const Cover cover = terms_.cover();
+  if (cover == Cover::kNone) {
+    end();
+  } else if (cover == Cover::kWithoutStanding) {
+    const auto slots = slots_;
+    for (const auto& [name, slot] : slots) slot->check_cover();
+  }
+  return cover;
+}
+
+}  // namespace tenure::core

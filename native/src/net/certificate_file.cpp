@@ -1,0 +1,111 @@
+#include "net/certificate_file.h"
+
+#include <asio/ssl/context.hpp>
+#include <asio/ssl/error.hpp>
+#include <filesystem>
+#include <fstream>
+#include <stdexcept>
+#include <utility>
+
+#include "net/names.h"
+
+namespace tenure::net {
+namespace {
+
+constexpr uintmax_t kMaxFileBytes = uintmax_t{1} << 20;
+
+std::string read_file(const std::filesystem::path& path) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  if (error) throw std::runtime_error(error.message());
+  if (size > kMaxFileBytes) throw std::runtime_error("it is too large");
+  std::string contents(static_cast<size_t>(size), '\0');
+  std::ifstream file(path, std::ios::binary);
+  if (!file.read(contents.data(), static_cast<std::streamsize>(size)))
+    throw std::runtime_error("it cannot be read");
+  return contents;
+}
+
+std::shared_ptr<asio::ssl::context> context_from(const std::string& pem) {
+  using asio::ssl::context;
+  auto made = std::make_shared<context>(context::tlsv13_client);
+  // OpenSSL would otherwise ask for an encrypted key's password at the terminal.
+  made->set_password_callback([](size_t, context::password_purpose) { return std::string(); });
+  made->use_certificate(asio::buffer(pem), context::pem);
+  made->use_private_key(asio::buffer(pem), context::pem);
+  made->add_certificate_authority(asio::buffer(pem));
+  made->set_verify_mode(asio::ssl::verify_peer);
+  SSL_CTX* native = made->native_handle();
+  // Every authority in the file is trusted, whether or not it is a root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(native), X509_V_FLAG_PARTIAL_CHAIN);
+  if (SSL_CTX_check_private_key(native) != 1)
+    throw std::runtime_error("its key is not its certificate's");
+  const X509* own = SSL_CTX_get0_certificate(native);
+  if (X509_cmp_current_time(X509_get0_notAfter(own)) <= 0)
+    throw std::runtime_error("its certificate has expired");
+  if (X509_cmp_current_time(X509_get0_notBefore(own)) > 0)
+    throw std::runtime_error("its certificate is not valid yet");
+  return made;
+}
+
+}  // namespace
+
+CertificateFile::CertificateFile(std::string path) : path_(std::move(path)) { load(); }
+
+std::shared_ptr<asio::ssl::context> CertificateFile::context() {
+  load();
+  return context_;
+}
+
+void CertificateFile::load() {
+  std::string fault;
+  try {
+    std::string contents = read_file(std::filesystem::u8path(path_));
+    if (!context_ || contents != contents_) context_ = context_from(contents);
+    contents_ = std::move(contents);
+  } catch (const std::runtime_error& unfit) {
+    fault = unfit.what();
+  }
+  // This may be the game's thread, whose own use of OpenSSL would trip over errors left here.
+  ERR_clear_error();
+  if (!context_) {
+    throw std::invalid_argument("cannot use " + path_ + " for TLS (" + fault +
+                                "); `tenure certs game-server` makes such a file");
+  }
+}
+
+bool require_certificate_for(const std::string& host, SSL* connection) {
+  X509_VERIFY_PARAM* rules = SSL_get0_param(connection);
+  if (!Names::is_name(host)) return X509_VERIFY_PARAM_set1_ip_asc(rules, host.c_str()) == 1;
+  // A name may end in a dot, to spare the resolver its search domains. Its certificate has none.
+  return X509_VERIFY_PARAM_set1_host(rules, host.c_str(),
+                                     host.size() - (host.back() == '.' ? 1 : 0)) == 1;
+}
+
+std::string explain_tls_failure(const std::error_code& error, const SSL* connection) {
+  switch (const auto verdict = SSL_get_verify_result(connection)) {
+    case X509_V_OK:
+      break;
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return "its certificate has expired; renew it";
+    case X509_V_ERR_CERT_NOT_YET_VALID:
+      return "its certificate is not valid yet; check the clocks";
+    case X509_V_ERR_HOSTNAME_MISMATCH:
+    case X509_V_ERR_IP_ADDRESS_MISMATCH:
+      return "its certificate is not for that address; see `tenure certs host --address`";
+    default:
+      return std::string(
+                 "its certificate is not a host's from an authority that the file here holds: ") +
+             X509_verify_cert_error_string(verdict);
+  }
+  if (error.category() == asio::error::get_ssl_category() &&
+      ERR_GET_REASON(error.value()) >= SSL_AD_REASON_OFFSET) {
+    return "it refused the certificate here, which may be out of date or from another authority: " +
+           error.message();
+  }
+  if (SSL_is_init_finished(connection) != 1) return "it may not speak TLS: " + error.message();
+  return error == asio::ssl::error::stream_truncated ? "the host closed the connection"
+                                                     : error.message();
+}
+
+}  // namespace tenure::net

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <system_error>
+
+struct ssl_st;
+namespace asio::ssl {
+class context;
+}
+
+namespace tenure::net {
+
+/// A game server's key, its certificate and the authorities that it trusts, in one PEM file.
+class CertificateFile {
+ public:
+  /// Throws std::invalid_argument if the file is unfit.
+  explicit CertificateFile(std::string path);
+
+  /// For a new connection. It takes up a replaced file, or keeps the last good one if that is
+  /// unfit.
+  std::shared_ptr<asio::ssl::context> context();
+
+ private:
+  void load();
+
+  const std::string path_;
+  std::string contents_;
+  std::shared_ptr<asio::ssl::context> context_;
+};
+
+/// Makes a handshake fail unless the host's certificate names this host. False if it cannot.
+bool require_certificate_for(const std::string& host, ssl_st* connection);
+
+/// Says what to do about a failure of TLS, which OpenSSL's own messages do not.
+std::string explain_tls_failure(const std::error_code& error, const ssl_st* connection);
+
+}  // namespace tenure::net
