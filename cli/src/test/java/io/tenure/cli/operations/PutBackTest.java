@@ -1,0 +1,98 @@
+package io.tenure.cli.operations;
+
+import static io.tenure.cli.Waiting.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import io.tenure.cli.lab.Lab;
+import io.tenure.client.Claim;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The runbooks for a cluster that restarts alone and for putting disks back, on real processes. */
+class PutBackTest {
+  private static final String TOPOLOGY =
+      """
+      clusters: {%s}
+      joined: [%s]
+      shards: 4
+      settings: {standing: 6s, isolation-limit: 6s, host-lease: 3s, session-ttl: 4s}
+      java-options: [-XX:TieredStopAtLevel=1]
+      classes: {inventory: {survive: rack, replicas: 1}}
+      """;
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void oneOfTwoClustersThatRestartsAloneAsksAnOperator() throws IOException {
+    try (Lab lab = start("use: {hosts: 1}, deu: {hosts: 1}", "use, deu")) {
+      var operator = new Terminal(lab.host("use/h1"));
+      var players = new Players(lab, "use");
+      players.save("inventory", "ann", "sword");
+      assertThat(operator.refused("cluster recover --current")).contains("does not wait");
+      lab.kill("deu/h1");
+      lab.kill("use/h1");
+      lab.start("use/h1");
+
+      until(() -> assertThat(operator.run("status")).contains("until deu answers"));
+      assertThat(operator.refused("cluster recover"))
+          .contains("version 1", "Last work on its disks", "very disks", "--current");
+      assertThat(operator.run("cluster recover --current")).contains("grants again");
+
+      assertThat(players.load("inventory", "ann")).isEqualTo("sword");
+    }
+  }
+
+  @Test
+  void aLoneClusterThatIsPutBackGoesOnInANewEra() throws IOException {
+    try (Lab lab = start("use: {hosts: 1}", "use")) {
+      var operator = new Terminal(lab.host("use/h1"));
+      var players = new Players(lab, "use");
+      Path data = Path.of(lab.host("use/h1").data());
+      players.save("inventory", "ann", "sword");
+      lab.kill("use/h1");
+      copy(data, folder.resolve("snapshot"));
+      lab.start("use/h1");
+      until(() -> assertThat(players.load("inventory", "ann")).isEqualTo("sword"));
+      for (int visit = 0; visit < 5; visit++) {
+        players.save("inventory", "ann", "sold");
+      }
+      long forgotten = nextEpoch(players);
+      lab.kill("use/h1");
+      Files.move(data, folder.resolve("latest"));
+      Files.move(folder.resolve("snapshot"), data);
+      lab.start("use/h1");
+
+      until(() -> operator.run("cluster recover"));
+      operator.run("cluster recover --gather");
+
+      until(() -> assertThat(players.load("inventory", "ann")).isEqualTo("sword"));
+      assertThat(nextEpoch(players)).isGreaterThan(forgotten);
+    }
+  }
+
+  private static long nextEpoch(Players players) {
+    try (var tenure = players.connect();
+        var object = tenure.activate("inventory", "ann", Claim.WAIT)) {
+      return object.epoch();
+    }
+  }
+
+  private Lab start(String clusters, String joined) throws IOException {
+    Path file = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.formatted(clusters, joined));
+    return Lab.temporary(file, folder, _ -> {});
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+}
