@@ -2,16 +2,13 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Coalesced;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.SavingTerms;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.Unreached;
 import io.tenure.core.wire.WitnessRequest;
 import io.tenure.core.wire.Witnessed;
-import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -107,9 +104,7 @@ public final class Witnesses {
   }
 
   private boolean mayTell() {
-    return parts.controller().leading()
-        && parts.controller().clusterRuns(Release.V0_3_1)
-        && parts.controller().rebuild().pending() == null;
+    return parts.controller().leading() && parts.controller().rebuild().pending() == null;
   }
 
   /** On the leader: tells each witness what it has yet to acknowledge. */
@@ -149,9 +144,6 @@ public final class Witnesses {
     SavingTerms kept = machine.of(news.getClusterId());
     if (machine.with(news).equals(kept)) {
       return Async.of(kept);
-    }
-    if (!parts.controller().clusterRuns(Release.V0_3_1)) {
-      throw new Refusal(ErrorCode.UNAVAILABLE, "its cluster has yet to run " + Release.V0_3_1);
     }
     return commit.apply(news);
   }

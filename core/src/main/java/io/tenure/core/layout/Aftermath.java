@@ -153,10 +153,6 @@ public final class Aftermath {
     if (base.getVersion() == 0) {
       throw new Refusal(ErrorCode.NOT_JOINED, "it has found no group yet");
     }
-    // Release 0.2 would count the directory votes that the cluster gives up.
-    if (!group.groupRuns(Release.V0_3)) {
-      throw new Refusal(ErrorCode.CHANGE_PENDING, "every cluster must first run 0.3 or later");
-    }
     // The others could record it alone, while the hosts that were declared lost still serve.
     if (group.abstains()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, "it asks the other clusters what it has forgotten");

@@ -6,7 +6,6 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -39,7 +38,6 @@ public final class Layout {
   private static final long MIN_BYTES_PER_SECOND = 1024;
 
   private final String cluster;
-  private final Controller controller;
   private final Roster roster;
   private final Group group;
   private final Shards shards;
@@ -62,7 +60,6 @@ public final class Layout {
       Shards shards,
       ShardMap map,
       HostHealth health) {
-    this.controller = controller;
     this.roster = roster;
     this.group = group;
     this.shards = shards;
@@ -212,17 +209,11 @@ public final class Layout {
   }
 
   private Departure departure(Terrain now, Target target) {
-    return new Departure(now, tables.all(), target, Votes.of(now, roster.voters(), votesMove()));
-  }
-
-  /** An earlier release's leader would give the votes back. */
-  private boolean votesMove() {
-    return controller.clusterRuns(Release.V0_3_1);
+    return new Departure(now, tables.all(), target, Votes.of(now, roster.voters()));
   }
 
   private boolean shedsVote(Roster.Host host) {
-    return votesMove()
-        && orders.drained().stream().anyMatch(target -> target.covers(Terrain.site(host)));
+    return orders.drained().stream().anyMatch(target -> target.covers(Terrain.site(host)));
   }
 
   private Target resolve(Terrain now, String target) {

@@ -12,19 +12,17 @@ import org.jspecify.annotations.Nullable;
  * What the departure of some hosts means for the controller's majority.
  *
  * @param able the voters that can be counted on
- * @param mobile whether the leader moves voters off drained hosts
  */
-record Votes(Terrain terrain, List<String> voters, List<String> able, boolean mobile) {
+record Votes(Terrain terrain, List<String> voters, List<String> able) {
   /** Goes by the published voters if the survey has no roll call of them. */
-  static Votes of(Terrain terrain, List<String> published, boolean mobile) {
+  static Votes of(Terrain terrain, List<String> published) {
     HostSurvey survey = terrain.survey();
     List<String> answering =
         survey.getAnsweringVotersCount() > 0 ? survey.getAnsweringVotersList() : published;
     return new Votes(
         terrain,
         Stream.concat(answering.stream(), survey.getSilentVotersList().stream()).toList(),
-        answering.stream().filter(terrain::lasting).toList(),
-        mobile);
+        answering.stream().filter(terrain::lasting).toList());
   }
 
   /** Why the controller would stop without those hosts; null if it would not. */
@@ -37,7 +35,7 @@ record Votes(Terrain terrain, List<String> voters, List<String> able, boolean mo
 
   /** Of these drained hosts' votes, how many are yet to move. A needless last one may stay. */
   int toMove(Set<String> hosts) {
-    boolean willMove = mobile && staying().count() >= Math.min(3, voters.size());
+    boolean willMove = staying().count() >= Math.min(3, voters.size());
     return willMove || shortfall(terrain::draining) != null
         ? (int) voters.stream().filter(hosts::contains).count()
         : 0;
@@ -48,10 +46,6 @@ record Votes(Terrain terrain, List<String> voters, List<String> able, boolean mo
     String shortfall = shortfall(terrain::draining);
     if (shortfall == null || toMove(hosts) == 0) {
       return null;
-    }
-    if (!mobile) {
-      return "without drained hosts, %s. Votes move once every host runs release 0.3.1"
-          .formatted(shortfall);
     }
     // Three or more voters come down to three, of which two are a majority. Two come down to one.
     return staying().count() < (voters.size() >= 3 ? 2 : 1)

@@ -4,7 +4,6 @@ import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
@@ -84,10 +83,6 @@ public final class ConfigView {
 
   public Losses losses() {
     return losses;
-  }
-
-  public boolean clusterRuns(Release release) {
-    return controller.clusterRuns(release);
   }
 
   public long version() {

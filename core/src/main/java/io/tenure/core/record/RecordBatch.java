@@ -126,7 +126,7 @@ public final class RecordBatch {
       parcel.addItems(
           Parcel.Item.newBuilder()
               .setId(change.record().id())
-              .setHead(change.record().forStandbys(change.next()))
+              .setHead(change.next())
               .setBody(change.body()));
     }
     ClusterRequest.Builder request =

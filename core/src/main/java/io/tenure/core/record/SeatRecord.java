@@ -1,7 +1,6 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -383,18 +382,7 @@ public final class SeatRecord {
     return Done.DONE;
   }
 
-  /**
-   * An older host mints a reserved id without a word to the standbys, so they must take it to
-   * exist.
-   */
-  Head forStandbys(Head original) {
-    return original.getReserved() && !configView.clusterRuns(Release.V0_3_1)
-        ? original.toBuilder().setKind(Head.Kind.HELD).clearReserved().build()
-        : original;
-  }
-
-  private ClusterRequest.Builder copy(Head original, ByteString body) {
-    Head copied = forStandbys(original);
+  private ClusterRequest.Builder copy(Head copied, ByteString body) {
     return request()
         .setCopy(
             StandbyCopy.newBuilder().setHead(copied).setBody(body).setStamp(served.nextStamp()));

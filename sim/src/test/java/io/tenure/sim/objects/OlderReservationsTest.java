@@ -3,14 +3,17 @@ package io.tenure.sim.objects;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Mint;
@@ -19,6 +22,7 @@ import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,7 @@ class OlderReservationsTest {
     group.init(2);
     group.found(clusters, List.of(SimGroup.ESCROW));
     world.runFor(ofSeconds(90));
+    world.network().watch(this::copyAsAnObject);
     SimClient game = group.client("a");
     long session = world.await(game.session());
     var call = Mint.newBuilder().setClassName("escrow").setSession(session).setRequest(500);
@@ -44,26 +49,48 @@ class OlderReservationsTest {
         .isTrue();
     var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
     id = Ids.mint(world.await(game.raw(host, renew)).getLease().getMintPrefix(), 500);
+    world.runFor(ofSeconds(1));
+    group.hosts().forEach(each -> each.install(Release.CURRENT));
+    group.hosts().forEach(Machine::restart);
+  }
+
+  /** Follows the reservation's copy with the one that release 0.3.0 sent. */
+  private void copyAsAnObject(SimNetwork.Flight flight) {
+    if (flight.body() instanceof ClusterRequest sent
+        && sent.getCopy().getHead().getReserved()
+        && flight.from().release().equals(Release.V0_3)) {
+      ClusterRequest.Builder older = sent.toBuilder();
+      older.getCopyBuilder().getHeadBuilder().setKind(Head.Kind.HELD).clearReserved();
+      older.getCopyBuilder().getStampBuilder().setCount(sent.getCopy().getStamp().getCount() + 1);
+      Node from = group.at(flight.from().address()).get();
+      from.ports()
+          .scheduler()
+          .soon(() -> from.messenger().send(flight.to().address(), older.build()));
+    }
+  }
+
+  /** A standby cannot tell it from an empty object whose mint was acknowledged. */
+  @Test
+  void isAnEmptyObjectIfItsClusterGoesDarkBeforeItsFirstSweep() {
+    world.runFor(ofSeconds(10));
+    assertThat(claimAfterAnOutage().contents().getState()).isEmpty();
   }
 
   @Test
   void doesNotComeToExistOnceTheClusterIsUpgraded() {
-    group.hosts().forEach(host -> host.install(Release.CURRENT));
-    group.hosts().forEach(Machine::restart);
     world.runFor(ofMinutes(2));
 
-    assertNoObjectAfterAnOutage();
+    assertThatThrownBy(this::claimAfterAnOutage)
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_FOUND));
   }
 
-  private void assertNoObjectAfterAnOutage() {
+  private Holding claimAfterAnOutage() {
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(8));
     group.change("b", new Change.Retire(List.of("a"), true, "b"));
     world.runFor(ofSeconds(60));
 
-    assertThat(
-            catchThrowable(() -> world.await(group.client("b").activate("escrow", id, Claim.FAIL))))
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_FOUND));
+    return world.await(group.client("b").activate("escrow", id, Claim.FAIL));
   }
 }

@@ -1,8 +1,6 @@
 package io.tenure.core.shard.replication;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.wire.ShardState;
@@ -19,15 +17,13 @@ public final class Declines {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final Ports ports;
-  private final Controller controller;
   private final ShardMapMachine map;
 
   /** Since when the map has shown that this host declined. */
   private final Map<ShardId, Long> heardAtNanos = new HashMap<>();
 
-  public Declines(Ports ports, Controller controller, ShardMapMachine map) {
+  public Declines(Ports ports, ShardMapMachine map) {
     this.ports = ports;
-    this.controller = controller;
     this.map = map;
   }
 
@@ -46,9 +42,6 @@ public final class Declines {
    */
   boolean mustDoWithoutStates(ShardId shard, boolean open) {
     Long heard = heardAtNanos.get(shard);
-    boolean nobodyElse =
-        open || (heard != null && ports.scheduler().nowNanos() - heard >= PATIENCE_NANOS);
-    // An earlier release would keep such an entry as a sound, empty state.
-    return nobodyElse && controller.clusterRuns(Release.V0_3_1);
+    return open || (heard != null && ports.scheduler().nowNanos() - heard >= PATIENCE_NANOS);
   }
 }

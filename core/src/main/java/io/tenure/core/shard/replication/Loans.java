@@ -2,10 +2,8 @@ package io.tenure.core.shard.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -27,29 +25,22 @@ public final class Loans {
 
   private final Scheduler scheduler;
   private final Messenger messenger;
-  private final Controller controller;
   private final Roster roster;
   private final PlacementCheck placementCheck;
   private final Map<Source, Loan> loans = new LinkedHashMap<>();
   private long requests;
 
   public Loans(
-      Scheduler scheduler,
-      Messenger messenger,
-      Controller controller,
-      Roster roster,
-      PlacementCheck placementCheck) {
+      Scheduler scheduler, Messenger messenger, Roster roster, PlacementCheck placementCheck) {
     this.scheduler = scheduler;
     this.messenger = messenger;
-    this.controller = controller;
     this.roster = roster;
     this.placementCheck = placementCheck;
     messenger.on(RoomRecall.class, Messenger.Scope.CLUSTER, this::recall);
   }
 
-  /** Earlier releases lend nothing. */
   boolean areNeededFor(int table) {
-    return placementCheck.hasDiskBound(table) && controller.clusterRuns(Release.V0_3_1);
+    return placementCheck.hasDiskBound(table);
   }
 
   Loan from(ShardMember member, int table) {

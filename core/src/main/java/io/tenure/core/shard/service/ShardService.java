@@ -96,8 +96,8 @@ public final class ShardService implements Shards {
             replicas,
             outbox,
             placementCheck,
-            new Declines(ports, controller, map),
-            new Loans(ports.scheduler(), messenger, controller, roster, placementCheck),
+            new Declines(ports, map),
+            new Loans(ports.scheduler(), messenger, roster, placementCheck),
             new Gathering(ports, messenger, roster, map, placementCheck)::before);
     primaries.onCommit(receipts::committed);
     failoverWaits = new FailoverWaits(ports.scheduler());

@@ -4,7 +4,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -36,7 +35,6 @@ public final class Receipts {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
   private final Roster roster;
   private final HeardReceipts heard;
   private final ReceiptBook logged = new ReceiptBook();
@@ -48,7 +46,6 @@ public final class Receipts {
   public Receipts(Ports ports, Messenger messenger, Controller controller, Roster roster) {
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
     this.roster = roster;
     heard = new HeardReceipts(ports);
     var none = CommitReceipts.getDefaultInstance();
@@ -137,15 +134,13 @@ public final class Receipts {
   }
 
   private List<Address> otherVoters() {
-    return !controller.clusterRuns(Release.V0_3_1)
-        ? List.of()
-        : roster.voters().stream()
-            .filter(name -> !name.equals(ports.self().name()))
-            .map(roster::host)
-            .filter(Objects::nonNull)
-            .filter(Roster.Host::up)
-            .map(host -> host.peer().address())
-            .toList();
+    return roster.voters().stream()
+        .filter(name -> !name.equals(ports.self().name()))
+        .map(roster::host)
+        .filter(Objects::nonNull)
+        .filter(Roster.Host::up)
+        .map(host -> host.peer().address())
+        .toList();
   }
 
   private static CommitReceipt receipt(long shard, long term, long position) {
