@@ -17,3 +17,5 @@ under a leader of 0.2.0, `status` gave no release at all. It gives the leader's 
 **Cost.** While the group has hosts of 0.2.0, a new rule needs every joined cluster to answer.
 
 **Test.** `MixedRulesTest`, `OldHostTest`, `DescriberTest`.
+
+**Since 0.4.0**, which [refuses such hosts](refusing-older-releases.md), this fix and its tests are gone.

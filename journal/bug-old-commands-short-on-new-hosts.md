@@ -11,9 +11,10 @@ Once the host has heard, its stamp has changed, and the command reads the range 
 
 **Not taken.** Refusing the old command throughout a handover. One with a dark cluster lasts for days, which is when `object list --stranded` is needed.
 
-**Still open: `old-export-behind-a-balancer`.** The old command may take its stamps from a host that is behind, and its pages through one that is not. A page's request does not say which stamp it goes by, so the second host
+**Left open in 0.3.1: `old-export-behind-a-balancer`.** The old command may take its stamps from a host that is behind, and its pages through one that is not. A page's request does not say which stamp it goes by, so the second host
 cannot tell it from a sound one that began after the handover. By reading, it can also be short while the page's server is older than 0.3.1, or is a new primary that has not heard of the finish itself.
 
-**Cost.** Two new fields between hosts, which older ones ignore. An old command waits while its host is behind.
+**Closed in 0.4.0.** A page is refused to any command that does not say `rereads`, and a backup to any that does not say `losses`. The two fields that 0.3.1 added between hosts are gone.
+The cost is that every copy of the command must be upgraded.
 
-**Tests.** `OlderCommandsTest`. Its `norIfItsPagesComeThroughAnotherHost` is expected to fail.
+**Tests.** `OlderCommandsTest`; `bin/test-refusal` runs the released `export`.

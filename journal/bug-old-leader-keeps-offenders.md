@@ -9,3 +9,5 @@
 **Cost.** The new reading, and the moves that it causes, begin when the last host is upgraded.
 
 **Test.** `OlderRulesTest`.
+
+**Since 0.4.0**, which [refuses such hosts](refusing-older-releases.md), this fix and its tests are gone.

@@ -1,6 +1,6 @@
 # Until a host is upgraded, it has the bugs of 0.3.0
 
-**Open**, and ended by the upgrade. The models that made these fixes listed what each leaves. None has been shown on a mixed group.
+**Closed in 0.4.0**, which [refuses such hosts](refusing-older-releases.md). It remains true of a rolling upgrade to 0.3.1. The models that made these fixes listed what each leaves. None has been shown on a mixed group.
 
 | While a host is older | What the older code lacks | Fixed for 0.3.1 in |
 |---|---|---|
