@@ -23,6 +23,9 @@ public final class World {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** More than any test uses, so that two shifts share no seed. */
+  private static final long SEEDS_PER_SHIFT = 1_000_003;
+
   private final EventQueue queue = new EventQueue();
   private final Map<String, long[]> probes = new HashMap<>();
   private final SplittableRandom random;
@@ -36,8 +39,9 @@ public final class World {
   private long maxEvents = Long.MAX_VALUE;
   private long fingerprint;
 
+  /** {@code -Dsim.shift=N} gives every world another seed, to show a test that passes by luck. */
   public World(long seed) {
-    random = new SplittableRandom(seed);
+    random = new SplittableRandom(seed + SEEDS_PER_SHIFT * Long.getLong("sim.shift", 0));
     network = new SimNetwork(this, random.split());
     trace.attach();
   }
