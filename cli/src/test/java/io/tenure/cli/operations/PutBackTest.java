@@ -15,10 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The runbooks for a cluster that restarts alone and for putting disks back, on real processes. */
 class PutBackTest {
-  private static final String TOPOLOGY =
+  private static final String SETTINGS =
       """
-      clusters: {%s}
-      joined: [%s]
       shards: 4
       settings: {standing: 6s, isolation-limit: 6s, host-lease: 3s, session-ttl: 4s}
       java-options: [-XX:TieredStopAtLevel=1]
@@ -84,7 +82,8 @@ class PutBackTest {
   }
 
   private Lab start(String clusters, String joined) throws IOException {
-    Path file = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.formatted(clusters, joined));
+    String group = "clusters: {%s}\njoined: [%s]\n".formatted(clusters, joined);
+    Path file = Files.writeString(folder.resolve("lab.yaml"), group + SETTINGS);
     return Lab.temporary(file, folder, _ -> {});
   }
 
