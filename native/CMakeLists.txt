@@ -70,6 +70,7 @@ if(CMAKE_SYSTEM_NAME STREQUAL Linux)
     "LINKER:--version-script=${PROJECT_SOURCE_DIR}/src/exports.map" "LINKER:-z,nodelete")
 endif()
 
+enable_testing()
 if(EXISTS "${PROJECT_SOURCE_DIR}/cpp/CMakeLists.txt")
   add_subdirectory(cpp)
 endif()

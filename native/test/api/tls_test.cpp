@@ -1,0 +1,99 @@
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <sstream>
+
+#include "api/game.h"
+#include "kit/stub_host.h"
+
+namespace tenure::test {
+
+/// Makes certificates with the openssl command, under the authorities "ours" and "theirs".
+struct Tls : testing::Test {
+  Tls() {
+    std::filesystem::create_directory(folder);
+    for (const std::string name : {"ours", "theirs"}) make(name, "-subj /CN=" + name);
+  }
+  ~Tls() override { std::filesystem::remove_all(folder); }
+
+  std::string path(const std::string& name) const { return (folder / name).string(); }
+
+  std::string contents(const std::string& name) const {
+    std::ostringstream text;
+    text << std::ifstream(path(name)).rdbuf();
+    return text.str();
+  }
+
+  void make(const std::string& name, const std::string& options) const {
+    const std::string command =
+        "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -keyout " +
+        path(name + ".key") + " -out " + path(name) + " " + options + " 2>" + path("log");
+    ASSERT_EQ(std::system(command.c_str()), 0) << contents("log");
+  }
+
+  /// A holder's file, which trusts "ours" whoever signed it.
+  std::string issue(const std::string& authority, const std::string& usage,
+                    const std::string& names = "IP:127.0.0.1") const {
+    make("leaf", "-subj /CN=leaf -CA " + path(authority) + " -CAkey " + path(authority + ".key") +
+                     " -addext basicConstraints=CA:FALSE -addext extendedKeyUsage=" + usage +
+                     " -addext subjectAltName=" + names);
+    return contents("leaf.key") + contents("leaf") + contents("ours");
+  }
+
+  void install(const std::string& pem) const { std::ofstream(file) << pem; }
+
+  /// Why no session could be opened.
+  std::string refusal(const std::string& address) const {
+    const Game game(address, 200, file.c_str());
+    EXPECT_EQ(game.connected, TENURE_UNAVAILABLE);
+    return text_of(game.event.message);
+  }
+
+  const std::filesystem::path folder = std::filesystem::temp_directory_path() /
+                                       ("tenure-tls-" + std::to_string(std::random_device()()));
+  const std::string file = path("game.pem");
+};
+
+TEST_F(Tls, CarriesALargeStateBothWays) {
+  const StubHost host(issue("ours", "serverAuth", "DNS:localhost"));
+  install(issue("ours", "clientAuth"));
+  Game game(host.address("localhost"), 0, file.c_str());
+  const std::string state(1 << 20, 'x');
+  EXPECT_EQ(
+      game.outcome(tenure_write_and_release(game.own("ada"), {state.data(), state.size()}, 0)),
+      TENURE_OK);
+  game.own("ada");
+  EXPECT_TRUE(text_of(game.event.state) == state);
+}
+
+TEST_F(Tls, RefusesAHostWithAnotherAddressAuthorityOrRole) {
+  install(issue("ours", "clientAuth"));
+  const StubHost elsewhere(issue("ours", "serverAuth", "DNS:elsewhere.invalid"));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "not for that address", refusal(elsewhere.address()));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "not for that address",
+                      refusal(elsewhere.address("localhost")));
+  for (const std::string& pem : {issue("theirs", "serverAuth"), issue("ours", "clientAuth")}) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "not a host's", refusal(StubHost(pem).address()));
+  }
+}
+
+TEST_F(Tls, AReplacedFileIsUsedForTheNextConnection) {
+  const StubHost host(issue("ours", "serverAuth"));
+  install(issue("theirs", "clientAuth"));
+  Game game(host.address(), 2000, file.c_str());
+  EXPECT_EQ(game.connected, TENURE_UNAVAILABLE);
+  install(issue("ours", "clientAuth"));
+  EXPECT_TRUE(tenure_is_owned(game.own("ada")));
+}
+
+TEST_F(Tls, AnUnfitFileIsRefusedAtOnce) {
+  const StubHost host;
+  for (const std::string& unfit :
+       {path("absent"), path("ours"), path("ours.key"), path(""), std::string()}) {
+    EXPECT_EQ(Game(host.address(), 0, unfit.c_str()).connected, TENURE_INVALID) << unfit;
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "tenure certs game-server", tenure_last_error());
+  }
+}
+
+}  // namespace tenure::test

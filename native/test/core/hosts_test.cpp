@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include "kit/rig.h"
+
+namespace tenure::test {
+namespace {
+
+/// One shard, whose primary is the host at that index.
+void route_to(Rig& rig, int primary) {
+  Routes routes;
+  routes.set_position(rig.cluster.routes.position() + 1);
+  for (const char* host : {"a:1", "b:1", "c:1", "d:1"}) routes.add_hosts(host);
+  routes.add_classes()->set_class_name("bag");
+  routes.mutable_classes(0)->add_primaries(primary);
+  rig.cluster.routes = routes;
+}
+
+}  // namespace
+
+TEST(Hosts, AShardIsChosenByTheCrcOfZlib) {
+  EXPECT_EQ(core::ObjectName("bag", "123456789").shard(1 << 16), 0xCBF4);
+}
+
+TEST(Hosts, AnOpenCallMovesToANewPrimaryAtOnce) {
+  Rig rig;
+  route_to(rig, 3);
+  const Result& bag = rig.activate("ada");
+  EXPECT_EQ(rig.sent(Request::kActivate).back().host, "d:1");
+  rig.silent = {"d:1"};
+  const Result& write = rig.write(bag, "sword");
+  route_to(rig, 1);
+  Response notice;
+  *notice.mutable_routes() = rig.cluster.routes;
+  Rig::push(rig.sent(Request::kRoutes).front(), notice);
+  rig.run(3ms);
+  EXPECT_EQ(write.code(), "OK");
+  EXPECT_EQ(rig.sent(Request::kWrite).back().host, "b:1");
+}
+
+TEST(Hosts, ThreeInDifferentRacksAreWatched) {
+  for (uint64_t seed = 0; seed < 20; seed++) {
+    Rig rig(seed);
+    route_to(rig, 0);
+    for (const uint32_t rack : {1, 1, 2, 3}) rig.cluster.routes.add_racks(rack);
+    rig.client();
+    std::multiset<std::string> watched;
+    for (const Rig::Sent& each : rig.sent(Request::kRoutes)) {
+      if (each.request.watch_routes()) watched.insert(each.host);
+    }
+    EXPECT_EQ(watched.size(), 3);
+    EXPECT_EQ(watched.count("a:1") + watched.count("b:1"), 1);
+  }
+}
+
+TEST(Hosts, OneThatAnswersIsEnoughToKeepASessionAndSave) {
+  for (uint64_t seed = 0; seed < 20; seed++) {
+    Rig rig(seed);
+    route_to(rig, 0);
+    const Result& bag = rig.activate("ada");
+    rig.silent = {"a:1", "b:1", "c:1"};
+    const Result& write = rig.write(bag, "sword");
+    rig.run(2s);
+    EXPECT_EQ(write.code(), "OK") << seed;
+    rig.run(1min);
+    EXPECT_TRUE(bag.is_owned()) << seed;
+  }
+}
+
+TEST(Hosts, RenewalsDoNotQueueBehindStates) {
+  Rig rig;
+  rig.options.seeds = {"a:1"};
+  rig.ignore(Request::kWrite);
+  rig.write(rig.activate("ada"), "sword");
+  rig.run(3s);
+  EXPECT_NE(rig.sent(Request::kRenew).at(0).socket, rig.sent(Request::kWrite).at(0).socket);
+}
+
+TEST(Hosts, StatesPastTheWindowWaitUntilEarlierOnesHaveArrived) {
+  Rig rig;
+  rig.options.seeds = {"a:1"};
+  rig.ignore(Request::kWrite);
+  for (const char* id : {"ada", "bob", "cy"})
+    rig.write(rig.activate(id), std::string(2 << 20, 'x'));
+  EXPECT_EQ(rig.sent(Request::kWrite).size(), 2);
+  rig.run(300ms);
+  EXPECT_EQ(rig.sent(Request::kWrite).size(), 3);
+}
+
+TEST(Hosts, AStrangerThatTakesOverAnAddressIsSentOnlyPings) {
+  Rig rig;
+  route_to(rig, 0);
+  const Result& bag = rig.activate("ada");
+  rig.strangers["a:1"].name = "us";
+  Rig::hang_up(rig.sent(Request::kActivate).back());
+  for (int i = 0; i < 20; i++) {
+    rig.write(bag, "sword");
+    rig.run(1s);
+  }
+  for (const auto kind : {Request::kWrite, Request::kRenew}) {
+    for (const Rig::Sent& each : rig.sent(kind)) EXPECT_NE(each.host, "a:1");
+  }
+  EXPECT_EQ(rig.cluster.objects["ada"].version, 20);
+}
+
+TEST(Hosts, ALoneSeedIsNotBelieved) {
+  Rig rig;
+  rig.silent = {"b:1", "c:1"};
+  const Result& bag = rig.activate("ada");
+  rig.run(20s);
+  ASSERT_EQ(bag.code(), "UNAVAILABLE");
+  EXPECT_NE(bag.verdict->failure().message().find("name the group"), std::string::npos);
+  EXPECT_TRUE(rig.sent(Request::kOpenSession).empty());
+}
+
+TEST(Hosts, ANamedGroupOutweighsAMajorityOfStrangers) {
+  Rig rig;
+  rig.options.group = "g1";
+  rig.strangers["a:1"].group = rig.strangers["b:1"].group = "g2";
+  rig.activate("ada");
+  rig.run(2s);
+  EXPECT_TRUE(rig.cluster.is_owned("ada"));
+}
+
+TEST(Hosts, AGroupThatIsFoundedAnewIsAStranger) {
+  Rig rig;
+  rig.client();
+  rig.cluster.sessions.clear();
+  rig.cluster.group = "g2";
+  const Result& bag = rig.activate("ada");
+  rig.run(20s);
+  EXPECT_EQ(bag.code(), "UNAVAILABLE");
+}
+
+}  // namespace tenure::test
