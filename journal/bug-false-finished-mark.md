@@ -20,21 +20,25 @@ about earlier lists of the holder that wrote them. And that holder has one recor
 
 | Who | Does |
 |---|---|
-| An heir | Reads that list. The holder's record is taken as it is. A standby's copy of a minted object becomes `LOST`. If it was leaving, the pointer stays, so it is `LOST` only if it never arrived |
+| An heir | Reads that list. The holder's record is taken as it is. A standby's copy of a minted object waits for the holder, and is `LOST` once that is written off. If it was leaving, the pointer stays, so it is `LOST` only if it never arrived |
 | A standby that has swept | Keeps its list open until the earlier one is finished by its own members, so that the heir sees the mark |
 
-**Why `LOST`, and not the object.** Take two runs that end with the holder dark. In one, the mark is false and the id was never committed in the new list. In the other, the list
+**Why the copy is not served.** Take two runs that end with the holder dark. In one, the mark is false and the id was never committed in the new list. In the other, the list
 was finished, the id was deleted and purged, and a power cut took the fact from every host. In both, the old standbys have the object, and the new ones have a mark and no
 record. Serving it would bring a deleted escrow back in the second.
 
 | Not taken | Why |
 |---|---|
 | Read past every old mark, and take a record whose holder says that nobody has read it | An heir that read the standbys left no note at the holder, so a deleted id could return. And it doubts true marks: with the earlier holder switched off, forgotten ids would be `STRANDED` |
-| Wait for the holder, which knows | The list would never finish, and `config abandon` is refused while standbys can hand over. There would be no way out |
+| Say `LOST` as soon as the holder does not answer | This was the first fix, and a tester, a model, broke it. A live holder that missed one question lost the object for good, as did a dark one that returned with it. No operator had written anything off, and `acceptLoss` could repeat epochs |
+
+**The way out.** Waiting was first rejected because `config abandon` is refused while standbys seem able to hand over. So an heir that meets such a copy gossips that the list `needs_holder`.
+`status` then shows the list as waiting for the dark holder, and it can be abandoned. The fact names no member, so a host of 0.3.1 passes it on and counts it for nothing.
 
 **The test that was wrong.** `OpenLossesTest.soItDoesForAMintedId` planted a mark at an heir about an earlier holder, which 0.2.0 could not write. It was replaced by cases with the mark that it could.
 
-**Cost.** One number in each mark. This `LOST` follows no write-off, so `acceptLoss` starts the id again in the same era. It needs a holder that is dark, with a change of standbys unfinished or forgotten,
-and a shard that has forgotten no id since the upgrade.
+**Cost.** One number in each mark, and one kind of fact. Such objects are not granted 22 s after the retirement, as other protected ones are, and past 1,024 of them in a shard its sweep stops for the rest too.
+That needs a holder that is dark, with a change of standbys unfinished or forgotten, and a shard that has forgotten no id since the upgrade.
+A pointer keeps its generation, or it would outrank the object that it leads to. So an id that was lost on its way starts again in the same era.
 
-**Tests.** `FalseMarkTest`, and `OpenLossesTest.anHeirReadsAListThatWasFalselyMarkedFinished`. No run of 0.2.0 itself was made.
+**Tests.** `FalseMarkTest`, and `OpenLossesTest.anHeirReadsAListThatWasFalselyMarkedFinished`. Four of the former's cases fail with the first fix.

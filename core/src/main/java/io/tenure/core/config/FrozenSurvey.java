@@ -89,6 +89,11 @@ final class FrozenSurvey implements Surroundings {
     return facts.finished(chain, list);
   }
 
+  @Override
+  public boolean needsHolder(ListChain chain, KeeperList list) {
+    return facts.needsHolder(chain, list);
+  }
+
   /** Knows the versions that retired a cluster. */
   @Override
   public long heldForNanos(long version) {

@@ -129,6 +129,11 @@ record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caugh
   }
 
   @Override
+  public boolean needsHolder(ListChain chain, KeeperList list) {
+    return knowledge.facts().needsHolder(chain, list);
+  }
+
+  @Override
   public long heldForNanos(long version) {
     return knowledge.held().heldForNanos(version);
   }

@@ -44,6 +44,12 @@ public final class DrainedFacts {
         || sweeps.finish(configuration, chain, list);
   }
 
+  /** Whether an heir has found that the list's standbys cannot finish it without its holder. */
+  public boolean needsHolder(ListChain chain, KeeperList list) {
+    return any(
+        ChainId.of(chain), fact -> fact.getNeedsHolder() && fact.getIndex() == list.getIndex());
+  }
+
   /** Returns whether it was news. */
   public boolean add(Drained fact) {
     var key = new ChainId(fact.getTable(), fact.getSubject());

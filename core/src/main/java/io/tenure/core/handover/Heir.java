@@ -9,6 +9,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.record.FinishedMark;
 import io.tenure.core.record.Losses;
 import io.tenure.core.record.MissingRecord;
@@ -24,6 +25,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
@@ -57,6 +59,7 @@ public final class Heir implements SeatRecords.Inheritance {
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Lending lending;
+  private final Set<Drained> announced = new HashSet<>();
 
   public Heir(
       Probe probe, Settings settings, ConfigView configView, ClusterRpc rpc, Lending lending) {
@@ -133,18 +136,17 @@ public final class Heir implements SeatRecords.Inheritance {
     return inherited;
   }
 
-  /**
-   * For a copy that is either the object, or a leftover of one that was deleted and forgotten
-   * since. A pointer stays one, because the object may be alive where it leads.
-   */
-  private static ClusterAnswer asLost(ClusterAnswer copy) {
-    Head.Builder head = copy.getHead().toBuilder();
-    if (head.getKind() == Head.Kind.HELD) {
-      head = inherited(copy.getHead()).setKind(Head.Kind.DELETED).setLost(true);
-    } else if (head.getCarrying() == Head.Kind.HELD) {
-      head.setCarrying(Head.Kind.DELETED).setLost(true);
-    }
-    return ClusterAnswer.newBuilder().setHead(head.clearVersion()).build();
+  /** A pointer stays one, because the object may be alive where it leads. */
+  private Head.Builder asLost(Head copy) {
+    Head.Builder lost = inherited(copy).setLost(true).clearVersion();
+    long ofEra = Epochs.generationOfEra(configView.group().configuration().getEra());
+    return copy.getKind() == Head.Kind.HELD
+        ? lost.setKind(Head.Kind.DELETED).setGeneration(Math.max(lost.getGeneration(), ofEra))
+        : lost.setCarrying(Head.Kind.DELETED);
+  }
+
+  private static boolean hasState(Head head) {
+    return head.getKind() == Head.Kind.HELD || head.getCarrying() == Head.Kind.HELD;
   }
 
   private final class Reading {
@@ -321,7 +323,7 @@ public final class Heir implements SeatRecords.Inheritance {
                         answers, Comparator.comparing(ClusterAnswer::getHead, Standby.COPY_ORDER));
                 return Async.of(
                     isMinted() && finished.onlyClaims(record.chain(), list)
-                        ? asLost(latest)
+                        ? unvouched(list, latest)
                         : latest);
               },
               refusal -> {
@@ -331,6 +333,36 @@ public final class Heir implements SeatRecords.Inheritance {
                         + refusal.reason(),
                     500);
               });
+    }
+
+    /**
+     * For a copy that is either the object, or a leftover of one that was deleted and forgotten
+     * since. Only the holder knows which, so the object waits until an operator writes that off.
+     */
+    private ClusterAnswer unvouched(KeeperList list, ClusterAnswer copy) {
+      if (!hasState(copy.getHead())) {
+        return copy;
+      }
+      Seat holder = configView.seat(ConfigView.holder(list));
+      if (missing().atMember(list, holder.getId()).isWrittenOff()) {
+        return ClusterAnswer.newBuilder().setHead(asLost(copy.getHead())).build();
+      }
+      // Otherwise `config abandon` would be refused, since the standbys seem able to hand over.
+      Drained stuck =
+          Drained.newBuilder()
+              .setTable(record.served().table())
+              .setSubject(record.seat())
+              .setIndex(list.getIndex())
+              .setVersion(holder.getRemovedVersion())
+              .setNeedsHolder(true)
+              .build();
+      if (announced.add(stuck)) {
+        configView.group().announce(List.of(stuck));
+      }
+      throw Refusals.unavailable(
+          ("only cluster %s can tell whether this object was deleted, and it does not answer; bring"
+                  + " it back, or abandon it")
+              .formatted(holder.getCluster()));
     }
 
     private Async<Done> take(KeeperList list, ClusterAnswer answer) {
@@ -393,13 +425,11 @@ public final class Heir implements SeatRecords.Inheritance {
         return Async.DONE;
       }
       probe.count("handover_inherited");
-      boolean hasState =
-          judged.getKind() == Head.Kind.HELD || judged.getCarrying() == Head.Kind.HELD;
       Supplier<Async<Done>> change =
           () ->
               record.change(
                   terms.onward().apply(inherited(judged).build()).toBuilder(),
-                  hasState ? answer.getBody() : ByteString.EMPTY);
+                  hasState(judged) ? answer.getBody() : ByteString.EMPTY);
       // A claim need not wait until the hosts that a rebuild lost have been replaced. A sweep does.
       boolean isAwaited = record.request().getPriority() == ClusterRequest.Priority.FOREGROUND;
       return isAwaited && isOnThisShard && !rebuilds.isEmpty()

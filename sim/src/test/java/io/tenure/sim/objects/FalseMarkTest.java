@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.Keeper;
@@ -52,7 +54,7 @@ class FalseMarkTest {
   /** Its standbys would hold the very same if it had been deleted and forgotten since. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void withTheHolderDarkAMintedIdIsLostAndNotCalledDeleted(boolean swept) {
+  void withTheHolderDarkAMintedIdWaitsUntilThatIsAbandoned(boolean swept) {
     String id = mint();
     stage.put("a", "escrow", "named", "coins");
     changeStandbyAndLeave(FALSE_MARK);
@@ -62,8 +64,46 @@ class FalseMarkTest {
 
     retireDarkHolder();
 
-    assertThat(shown(id)).isEqualTo("LOST");
+    assertThat(shown(id)).isEqualTo("UNAVAILABLE");
     assertThat(shown("named")).isEqualTo("coins");
+    stage.abandon(staying, "a");
+    assertThat(shown(id)).isEqualTo("LOST");
+    Holding again =
+        stage.await(stage.client(staying).activate("escrow", id, Claim.FAIL.acceptingLoss()));
+    Head ofNewEra = Head.newBuilder().setGeneration(Epochs.generationOfEra(1)).build();
+    assertThat(again.epoch()).isGreaterThan(Epochs.of(ofNewEra));
+    if (swept) {
+      GoneKeepersTest.assertHandedOver(stage, staying);
+    }
+  }
+
+  @Test
+  void aDarkHolderThatReturnsBringsItBack() {
+    String id = mint();
+    SimNetwork.Fault stalled = changeStandbyAndLeave(FALSE_MARK);
+    SimNetwork.Fault dark = retireDarkHolder();
+
+    dark.heal();
+    stalled.heal();
+    stage.awaitHandover(staying);
+
+    assertThat(shown(id)).isEqualTo("coins");
+    stage.group.check();
+  }
+
+  @Test
+  void aLiveHolderThatMissesAQuestionLosesNothing() {
+    String id = mint();
+    changeStandbyAndLeave(FALSE_MARK);
+    SimNetwork.Fault deaf = stage.drop(ClusterRequest.KindCase.RECALL, (_, to) -> to.equals("a"));
+    stage.retire(staying, "a", staying);
+    stage.run(100);
+    stage.refusal(stage.client(staying).activate("escrow", id, Claim.FAIL));
+
+    deaf.heal();
+
+    assertThat(shown(id)).isEqualTo("coins");
+    stage.group.check();
   }
 
   @ParameterizedTest
@@ -86,6 +126,7 @@ class FalseMarkTest {
     changeStandbyAndLeave(FALSE_MARK);
 
     retireDarkHolder();
+    stage.abandon(staying, "a");
 
     assertThat(shown(id)).isEqualTo(arrived ? "coins" : "LOST");
   }
@@ -143,14 +184,15 @@ class FalseMarkTest {
     return minted.id();
   }
 
-  private void changeStandbyAndLeave(ShardMark mark) {
-    stallSweepsOf("a");
+  private SimNetwork.Fault changeStandbyAndLeave(ShardMark mark) {
+    SimNetwork.Fault stalled = stallSweepsOf("a");
     stage.retire("a", leaving, staying);
     for (String member : stage.keepers("a", "escrow")) {
       for (int shard : List.of(0, 1)) {
         stage.await(primary(member, shard).mark(MARK_KEY, mark.toByteString()));
       }
     }
+    return stalled;
   }
 
   private SimNetwork.Fault stallSweepsOf(String cluster) {
@@ -167,10 +209,11 @@ class FalseMarkTest {
                     && !request.hasGenerationAtCut());
   }
 
-  private void retireDarkHolder() {
-    stage.darken("a");
+  private SimNetwork.Fault retireDarkHolder() {
+    SimNetwork.Fault dark = stage.darken("a");
     stage.retire(staying, "a", staying);
     stage.run(60);
+    return dark;
   }
 
   private PrimaryHandle primary(String cluster, int shard) {

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Giving up a damaged record casts no doubt on other ids that have no record, in any group. */
 class ForgottenBesideARuinTest {
-  private final Stage stage = Stage.of("a");
-  private final Forgetting forgetting = new Forgetting(stage);
+  private Stage stage = Stage.of("a");
 
   @Test
   void aDeletedMintedIdIsNotFoundAndTheDamagedOneIsLost() {
@@ -24,6 +23,17 @@ class ForgottenBesideARuinTest {
     String damaged = mintAndGiveUp();
 
     assertThatOnlyOneIsLost(stage, damaged, forgotten);
+  }
+
+  @Test
+  void soTheyAreForAClaimFromAnotherCluster() {
+    stage = Stage.of("a", "b", "c", "d");
+    List<String> forgotten = mintAndForget();
+
+    String damaged = mintAndGiveUp();
+
+    assertThat(forgotten).map(id -> stage.shown("b", "inventory", id)).containsOnly("NOT_FOUND");
+    assertThat(stage.shown("b", "inventory", damaged)).isEqualTo("LOST");
   }
 
   @Test
@@ -48,7 +58,7 @@ class ForgottenBesideARuinTest {
     List<String> unused = names.subList(1, names.size());
     stage.put("a", "inventory", damaged, "sword");
     giveUp(damaged);
-    forgetting.giveUp("a", Forgetting.DIRECTORY, 0);
+    new Forgetting(stage).giveUp("a", Forgetting.DIRECTORY, 0);
     stage.awaitHandover("a");
 
     assertThatOnlyOneIsLost(restoredElsewhere(stage, 2), damaged, unused);
@@ -76,6 +86,7 @@ class ForgottenBesideARuinTest {
   }
 
   private void giveUp(String id) {
+    var forgetting = new Forgetting(stage);
     forgetting.ruin("a", List.of(id));
     forgetting.giveUpRuins("a");
     stage.run(Forgetting.OWNERS_STOP_SECONDS);

@@ -117,9 +117,9 @@ public final class Handovers {
     List<Integer> able = requireNonNull(byAnswer.get(true));
     var sweeps =
         new Sweeps(able, able.stream().filter(m -> !gone.forgotAny(m, chain.getTable())).toList());
-    return sweeps.finish(configuration, chain, list)
-        ? List.of()
-        : requireNonNull(byAnswer.get(false));
+    List<Integer> dark = requireNonNull(byAnswer.get(false));
+    boolean lacksHolder = dark.contains(list.getMembers(0)) && world.needsHolder(chain, list);
+    return sweeps.finish(configuration, chain, list) && !lacksHolder ? List.of() : dark;
   }
 
   private List<Seat> seats(List<Integer> ids) {

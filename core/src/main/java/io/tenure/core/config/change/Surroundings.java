@@ -36,6 +36,9 @@ public interface Surroundings {
 
   boolean finished(ListChain chain, KeeperList list);
 
+  /** Whether an heir has found that the list's standbys cannot finish it without its holder. */
+  boolean needsHolder(ListChain chain, KeeperList list);
+
   /** For how long this host has known of the version. */
   long heldForNanos(long version);
 }

@@ -162,6 +162,11 @@ final class Globe implements Surroundings {
   }
 
   @Override
+  public boolean needsHolder(ListChain chain, KeeperList list) {
+    return facts.needsHolder(chain, list);
+  }
+
+  @Override
   public long heldForNanos(long version) {
     return held.toNanos();
   }
