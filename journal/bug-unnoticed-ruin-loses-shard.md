@@ -17,7 +17,7 @@ The lines are in the bodies of roll calls, which earlier releases do not read.
 | Write each front twice | It nearly doubles the log of small changes |
 | Commit a ruined entry of the tail | If one disk alone had it, an unacknowledged write would cost the acknowledged state |
 
-**What is left.** A replica is [still dropped](bug-ruined-frame-loses-shard.md) if the ruined frame is its latest metadata, part of a checkpoint, an entry that it did not know to have committed, or was written by an earlier release.
+**What was left**, until echoes. A replica was [still dropped](bug-ruined-frame-loses-shard.md) if the ruined frame is its latest metadata, part of a checkpoint, an entry that it did not know to have committed, or was written by an earlier release.
 So the shard is lost if that holds on every replica. A primary notes a commit within a second, and meanwhile the mark's copy and the parity cover the last write.
 
 **Cost.** About 35 bytes of log for each change, 15 for each vouching and 56 for each sync that reaches a new page, which compaction frees. No more syncs under load; an idle host may write one more roll call after a commit.

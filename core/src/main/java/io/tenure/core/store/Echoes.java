@@ -31,6 +31,12 @@ final class Echoes {
       front = new Echo.Front(address, ByteBuffer.allocate(bytes).put(0, in, at, bytes));
     }
 
+    /** One that reaches into the address's page is echoed there, and again after it. */
+    boolean isWantedAt(long address, boolean resting) {
+      boolean begunBefore = Segment.endsInPageBefore(front.address() + 1, address);
+      return isDueAt(address) || (!echoedNearby && (resting || begunBefore));
+    }
+
     boolean isDueAt(long address) {
       return Segment.endsInPageBefore(front.end(), address);
     }
@@ -101,7 +107,7 @@ final class Echoes {
     if (log.appendedBytes() - rowsEchoedAtBytes >= ROWS_SPAN_BYTES) {
       writeRows(log, false);
     }
-    while (!urgent.isEmpty() && urgent.getFirst().isDueAt(log.end())) {
+    while (!urgent.isEmpty() && urgent.getFirst().isWantedAt(log.end(), false)) {
       write(log, urgent, false);
     }
   }
@@ -121,9 +127,11 @@ final class Echoes {
     long address = log.end();
     var fronts = new ArrayList<Echo.Front>(pending.size());
     for (Pending each : pending) {
-      if ((each.isDueAt(address) || (resting && !each.echoedNearby)) && !hasCommitted(each)) {
-        fronts.add(each.front);
+      if (each.isWantedAt(address, resting)) {
         each.echoedNearby = true;
+        if (!hasCommitted(each)) {
+          fronts.add(each.front);
+        }
       }
     }
     pending.removeIf(each -> each.isDueAt(address));

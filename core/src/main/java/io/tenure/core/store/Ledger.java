@@ -79,9 +79,12 @@ final class Ledger {
     return !committers.isEmpty();
   }
 
-  /** Whether a frame that is still to be listed is in an earlier page than the address. */
+  /** Whether a frame that is still to be listed begins in an earlier page than the address. */
   boolean isDueAt(long address) {
-    return !pending.isEmpty() && pending.getFirst().isDueAt(address);
+    return !pending.isEmpty()
+        && (pending.getFirst().isDueAt(address)
+            || (listedNearby == 0
+                && Segment.endsInPageBefore(pending.getFirst().line().address() + 1, address)));
   }
 
   /**
@@ -101,7 +104,8 @@ final class Ledger {
     }
     listedNearby = Math.max(0, listedNearby - due.size());
     due.clear();
-    if (resting) {
+    // A frame that reaches into this page is listed here, and again after it.
+    if (resting || isDueAt(address)) {
       pending.subList(listedNearby, pending.size()).forEach(each -> lines.add(each.line()));
       listedNearby = pending.size();
     }

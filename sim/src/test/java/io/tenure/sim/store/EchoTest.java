@@ -96,6 +96,25 @@ class EchoTest {
     assertThat(rig.store().replicas()).extracting(Store.Replica::id).containsExactly(2L, 9L);
   }
 
+  /** A mark's copy has only the last page. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeadThatReachesIntoTheLastPageOutlastsThePageBefore(boolean committed) {
+    rig.put(2, 1, 10);
+    rig.put(1, 1, 5_000);
+    ShardEntry hit = rig.entry(Kind.PUT, 2, Rig.key(7), 0);
+    rig.replica(2).append(hit.toBuilder().setHead(rig.bytes(3_000)).build());
+    rig.replica(2).commit(committed ? 2 : 1);
+    rig.sync();
+    rig.put(1, 2, 10);
+    rig.sync();
+    rig.machine.kill();
+    disk.spoil("log-1", PAGE, PAGE, SimDisk.Spoiling.GARBLED);
+    rig.restart();
+
+    assertThat(rig.replica(2).last()).isEqualTo(2);
+  }
+
   /** As one that an earlier release wrote. */
   @Test
   void aCheckpointWithNoEchoIsWrittenAgainOnce() {
