@@ -11,9 +11,10 @@ import java.util.List;
  * was still handing them over.
  *
  * @param since its first list, by which its records are keyed
+ * @param until its last list; hosts of release 0.3.1 refuse to be read without it
  * @param member the seat that stands for the cluster
  */
-public record Holder(int seat, int since, int member) {
+public record Holder(int seat, int since, int until, int member) {
   /** Those of all a class's seats, each seat's newest first. */
   static List<Holder> ofAll(ConfigView configView, int table) {
     var holders = new ArrayList<Holder>();
@@ -29,6 +30,7 @@ public record Holder(int seat, int since, int member) {
   }
 
   private static Holder of(ListChain chain, KeeperList list) {
-    return new Holder(chain.getSubject(), list.getHolderSince(), ConfigView.holder(list));
+    return new Holder(
+        chain.getSubject(), list.getHolderSince(), list.getIndex(), ConfigView.holder(list));
   }
 }
