@@ -14,6 +14,8 @@ With 255 and one, all were kept. They were also kept beside 257 in a single shar
 | Repeat the change unasked | Each uses one of 511 eras and ends the cluster's sessions, and the dry run showed only the first |
 | No limit | 1,024 shards of 256 records would put 10 MB in the configuration at once, and for good |
 
+**A shard reports only 256 at a time.** On real hosts 572 records took three changes, and the second said nothing of the 63 that were left. So a change that is full says that there may be more (`soItDoesIfOneShardHasMoreThanItReports`).
+
 **Cost.** One change for every 256 records. Those that are left stay refused meanwhile.
 
 **Tests.** `RuinBesideAMoveTest.andIfThereIsOneRecordMore` and `aGiveUpThatLeavesRecordsSaysSoAndTheNextTakesThem`.

@@ -169,6 +169,21 @@ class RuinBesideAMoveTest {
     stage.awaitHandover("a");
   }
 
+  @Test
+  void soItDoesIfOneShardHasMoreThanItReports() {
+    List<String> damaged = ids(0, "r", 260);
+    ruin(damaged);
+
+    forgetting.giveUpRuins("a");
+    assertThat(lastChange())
+        .isEqualTo("give up 256 damaged records of a; run this again, as there may be more");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    forgetting.giveUpRuins("a");
+
+    assertThat(lastChange()).isEqualTo("give up 4 damaged records of a");
+    stage.awaitHandover("a");
+  }
+
   private String lastChange() {
     return stage.group.configurations().latest().getHistoryList().getLast().getSummary();
   }

@@ -55,6 +55,9 @@ public sealed interface Change {
       SortedMap<Integer, List<RuinedRecords>> ruined,
       int deferred)
       implements Change {
+    /** For one change. Their digests stay in the configuration, at about 40 bytes each. */
+    public static final int MOST_RECORDS = 256;
+
     public GiveUp(
         String cluster, long clusterId, int shardCount, SortedMap<Integer, List<Integer>> shards) {
       this(cluster, clusterId, shardCount, shards, Collections.emptySortedMap(), 0);

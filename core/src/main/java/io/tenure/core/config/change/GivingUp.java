@@ -95,10 +95,13 @@ final class GivingUp {
     if (records > 0) {
       parts.add("%d damaged record%s".formatted(records, records == 1 ? "" : "s"));
     }
-    String rest =
-        change.deferred() == 0
-            ? ""
-            : "; run this again for at least %d more".formatted(change.deferred());
+    String rest = "";
+    if (change.deferred() > 0) {
+      rest = "; run this again for at least %d more".formatted(change.deferred());
+    } else if (records >= Change.GiveUp.MOST_RECORDS) {
+      // A shard reports no more than that at a time.
+      rest = "; run this again, as there may be more";
+    }
     return "give up %s of %s%s".formatted(String.join(" and ", parts), change.cluster(), rest);
   }
 

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * outcome. Damaged records need no closing: one that is mended meanwhile is kept.
  */
 public final class GiveUps {
-  /** For one change. They stay in the configuration, at about 40 bytes each. */
-  private static final int MOST_DIGESTS = 256;
-
   private final String cluster;
   private final Controller controller;
   private final GroupMember group;
@@ -91,7 +88,7 @@ public final class GiveUps {
         continue;
       }
       // Without its digest a record could be any id's, and the whole shard would be in doubt.
-      if (digests > 0 && digests + state.getDigestsCount() > MOST_DIGESTS) {
+      if (digests > 0 && digests + state.getDigestsCount() > Change.GiveUp.MOST_RECORDS) {
         deferred += state.getRuinedCount();
       } else {
         digests += state.getDigestsCount();
