@@ -1,17 +1,25 @@
 import io.tenure.client.Claim;
 import io.tenure.client.Tenure;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cycles of bench.cpp, through the Java client. It takes HOSTS AT_ONCE BYTES, and needs the
- * client's jars on its class path.
+ * client's jars on its class path. With a fourth argument, a game's thread makes the calls, and not
+ * the client's own.
  */
 class JavaBench {
   private static final AtomicLong calls = new AtomicLong();
   private static volatile boolean stopping;
+  private static Executor game;
 
   public static void main(String[] args) throws InterruptedException {
+    game =
+        args.length > 3
+            ? new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true)
+            : Runnable::run;
     try (var tenure = Tenure.connect(args[0].split(","))) {
       byte[] state = new byte[Integer.parseInt(args[2])];
       for (int i = 0; i < Integer.parseInt(args[1]); i++) {
@@ -37,8 +45,10 @@ class JavaBench {
   private static void cycle(Tenure tenure, String id, byte[] state) {
     tenure
         .activateAsync("inventory", id, Claim.WAIT.orCreate())
-        .thenCompose(owned -> owned.writeAsync(state).thenCompose(written -> owned.releaseAsync()))
-        .whenComplete(
+        .thenComposeAsync(
+            owned -> owned.writeAsync(state).thenComposeAsync(saved -> owned.releaseAsync(), game),
+            game)
+        .whenCompleteAsync(
             (released, failure) -> {
               if (failure == null) {
                 calls.addAndGet(3);
@@ -47,6 +57,7 @@ class JavaBench {
                 failure.printStackTrace();
                 Runtime.getRuntime().halt(1);
               }
-            });
+            },
+            game);
   }
 }

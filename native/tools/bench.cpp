@@ -5,7 +5,6 @@
 //   spin HOSTS AT_ONCE BYTES [TLS] through the library, polling without a pause bench bare HOST 1
 //   BYTES              on a blocking socket with none of a client's duties
 #include <asio/ip/tcp.hpp>
-#include <asio/write.hpp>
 #include <ctime>
 #include <iostream>
 
@@ -93,7 +92,7 @@ void on_bare_socket(const tenure::net::Address& address, const std::string& stat
   const auto ask = [&](tenure::Request& request) -> const tenure::Response& {
     request.set_id(1);
     tenure::core::append_frame(request, out);
-    asio::write(socket, asio::buffer(out));
+    for (size_t sent = 0; sent < out.size();) sent += socket.write_some(asio::buffer(out) + sent);
     out.clear();
     while (reader.next(response) == tenure::core::FrameReader::Result::kNeedsMore) {
       const auto room = reader.room();
@@ -108,8 +107,8 @@ void on_bare_socket(const tenure::net::Address& address, const std::string& stat
   open.mutable_open_session();
   tenure::Hold& hold = *release.mutable_release();
   hold.set_class_name("inventory");
-  hold.set_id("bare");
   hold.set_session(ask(open).lease().session());
+  hold.set_id("bare-" + std::to_string(hold.session()));
   tenure::Activate& claim = *activate.mutable_activate();
   claim.set_class_name(hold.class_name());
   claim.set_id(hold.id());

@@ -85,10 +85,6 @@ core::Options options_from(const tenure_options* given) {
   return options;
 }
 
-core::ObjectName name_from(tenure_bytes class_name, tenure_bytes id) {
-  return {class_from(class_name), id_from(id)};
-}
-
 core::Claim activation_from(tenure_bytes class_name, tenure_bytes id, const tenure_claim* given) {
   core::Claim claim;
   claim.class_name = class_from(class_name);

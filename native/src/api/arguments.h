@@ -44,7 +44,6 @@ void copy_out(Struct filled, Struct* given) {
 }
 
 core::Options options_from(const tenure_options* given);
-core::ObjectName name_from(tenure_bytes class_name, tenure_bytes id);
 core::Claim activation_from(tenure_bytes class_name, tenure_bytes id, const tenure_claim* given);
 core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state);
 std::string state_from(tenure_bytes state);

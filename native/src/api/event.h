@@ -23,6 +23,11 @@ struct Event {
   };
 
   bool is_claim() const { return call == TENURE_CALL_ACTIVATE || call == TENURE_CALL_MINT; }
+  /// Such a call is never refused for the number of others, which would keep an object owned.
+  bool lets_go() const {
+    return call == TENURE_CALL_CLOSE || call == TENURE_CALL_RELEASE || call == TENURE_CALL_DELETE ||
+           call == TENURE_CALL_WRITE_AND_RELEASE;
+  }
   /// Its bytes point into this.
   tenure_event view() const;
 
@@ -38,11 +43,22 @@ struct Event {
   Outcome outcome;
   bool ended = false;
 
-  /// Only the client's thread touches this.
-  std::weak_ptr<core::Claimant> claimant;
+  /// The call's arguments. Once it has begun, only the client's thread touches them.
+  core::Claim claim;
+  std::shared_ptr<core::Holding> holding;
+  std::string state;
+  std::optional<std::weak_ptr<core::Claimant>> claimant;
 };
 
 using EventPtr = std::shared_ptr<Event>;
+
+inline EventPtr new_call(int32_t call, uint64_t tag) {
+  auto event = std::make_shared<Event>();
+  event->kind = TENURE_EVENT_DONE;
+  event->call = call;
+  event->tag = tag;
+  return event;
+}
 
 inline tenure_bytes view_of(const std::string& bytes) { return {bytes.c_str(), bytes.size()}; }
 

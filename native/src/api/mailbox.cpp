@@ -8,41 +8,39 @@ namespace {
 
 constexpr size_t kMaxOpenCalls = 200'000;
 
-/// Refusing such a call for the number of others would keep an object owned.
-bool lets_go(int32_t call) {
-  return call == TENURE_CALL_CLOSE || call == TENURE_CALL_RELEASE || call == TENURE_CALL_DELETE ||
-         call == TENURE_CALL_WRITE_AND_RELEASE;
-}
-
 }  // namespace
 
-EventPtr Mailbox::begin(int32_t call, uint64_t tag, tenure_object object) {
-  auto event = std::make_shared<Event>();
-  event->kind = TENURE_EVENT_DONE;
-  event->call = call;
-  event->tag = tag;
-  event->object = object;
-
+bool Mailbox::begin(const EventPtr& call) {
   const std::lock_guard lock(mutex_);
   if (closing_) throw Refusal(TENURE_CLOSED, core::client_closed().message());
-  if (calls_.size() >= kMaxOpenCalls && !lets_go(call)) {
+  if (calls_.size() >= kMaxOpenCalls && !call->lets_go()) {
     throw Refusal(TENURE_OVERLOADED, "too many calls are under way or unpolled; call tenure_poll");
   }
-  event->number = ++last_number_;
-  calls_.emplace(std::pair(tag, event->number), event);
-  if (call == TENURE_CALL_CLOSE) {
+  call->number = ++last_number_;
+  calls_.emplace(std::pair(call->tag, call->number), call);
+  begun_.push_back(call);
+  if (call->call == TENURE_CALL_CLOSE) {
     closing_ = true;
-    close_ = event;
+    close_ = call;
   }
-  return event;
+  return begun_.size() == 1;
+}
+
+bool Mailbox::pass_on(const EventPtr& call) {
+  const std::lock_guard lock(mutex_);
+  begun_.push_back(call);
+  return begun_.size() == 1;
+}
+
+void Mailbox::collect(std::vector<EventPtr>& calls) {
+  const std::lock_guard lock(mutex_);
+  calls.swap(begun_);
 }
 
 bool Mailbox::end(const EventPtr& call, Event::Outcome outcome) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const bool seen = !call->ended;
   deliver(call, std::move(outcome));
-  lock.unlock();
-  changed_.notify_all();
   return seen;
 }
 
@@ -59,7 +57,6 @@ void Mailbox::notify(int32_t kind, tenure_object object, core::Loss loss) {
   event->loss = loss;
   const std::lock_guard lock(mutex_);
   ready_.push_back(std::move(event));
-  changed_.notify_all();
 }
 
 std::vector<Mailbox::Cancelled> Mailbox::cancel(uint64_t first_tag, uint64_t last_tag) {

@@ -12,15 +12,23 @@
 
 namespace tenure::api {
 
-/// Carries events from a client's thread to the game's, and sees to it that every call that was
-/// started has exactly one. Any thread may use it.
+/// Carries calls from the game's threads to a client's, and events back. It sees to it that every
+/// call has exactly one. Any thread may use it.
 class Mailbox {
  public:
   /// A claim that was cancelled, and the handle of a grant that the game will never see, or 0.
   using Cancelled = std::pair<EventPtr, tenure_object>;
 
-  /// Opens a call, or throws a Refusal. After TENURE_CALL_CLOSE it opens no other.
-  EventPtr begin(int32_t call, uint64_t tag, tenure_object object = 0);
+  /// Opens a call, or throws a Refusal. After TENURE_CALL_CLOSE it opens no other. True if the
+  /// client's thread has to be told, which is once for all the calls that it will find together.
+  bool begin(const EventPtr& call);
+  /// The same for work that has no event of its own, and must keep its place among the calls.
+  bool pass_on(const EventPtr& call);
+  /// Fills an empty vector with the calls that have begun since the last time.
+  void collect(std::vector<EventPtr>& calls);
+
+  /// The next two wake nobody, so that one `wake` can serve many events.
+  void wake() { changed_.notify_all(); }
   /// False if the game will not see this outcome, because the call was cancelled.
   bool end(const EventPtr& call, Event::Outcome outcome);
   void notify(int32_t kind, tenure_object object, core::Loss loss);
@@ -41,6 +49,7 @@ class Mailbox {
   std::condition_variable changed_;
   /// The calls whose events have not been taken, by tag and number.
   std::map<std::pair<uint64_t, uint64_t>, EventPtr> calls_;
+  std::vector<EventPtr> begun_;
   std::deque<EventPtr> ready_;
   EventPtr close_;
   uint64_t last_number_ = 0;

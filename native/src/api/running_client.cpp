@@ -18,9 +18,7 @@ RunningClient::~RunningClient() {
 
 void RunningClient::connect(core::Options options, uint64_t tag) {
   core_.emplace(*loop_, std::move(options));
-  core_->await_session([this, call = mailbox_.begin(TENURE_CALL_CONNECT, tag)](Response verdict) {
-    mailbox_.end(call, Event::Outcome::of(std::move(verdict)));
-  });
+  begin(new_call(TENURE_CALL_CONNECT, tag));
   thread_ = std::thread([this] { run(); });
 }
 
@@ -43,16 +41,81 @@ void RunningClient::run() noexcept {
   });
 }
 
-void RunningClient::claim(core::Claim claim, uint64_t tag) {
-  EventPtr call = mailbox_.begin(claim.id ? TENURE_CALL_ACTIVATE : TENURE_CALL_MINT, tag);
-  loop_->post([this, call = std::move(call), claim = std::move(claim)]() mutable {
-    call->claimant = core_->claim(std::move(claim), [this, call](const auto& holding, Failure why) {
-      if (holding) {
-        hand_over(call, holding);
-      } else {
-        mailbox_.end(call, Event::Outcome::of(std::move(why)));
-      }
-    });
+void RunningClient::begin(const EventPtr& call) {
+  if (mailbox_.begin(call)) loop_->post([this] { start_all(); });
+}
+
+void RunningClient::start_all() {
+  mailbox_.collect(starting_);
+  for (const EventPtr& call : starting_) start(call);
+  starting_.clear();
+}
+
+void RunningClient::start(const EventPtr& call) {
+  const std::shared_ptr<core::Holding> holding = std::move(call->holding);
+  switch (call->call) {
+    case TENURE_CALL_CONNECT:
+      return core_->await_session(ending(call));
+    case TENURE_CALL_CLOSE:
+      return core_->close([this] { loop_->stop(); });
+    case TENURE_CALL_PREFETCH:
+      return core_->prefetch({call->claim.class_name, *call->claim.id}, call->claim.create,
+                             ending(call));
+    case TENURE_CALL_WRITE:
+      return holding->write(std::move(call->state), ending(call));
+    case TENURE_CALL_READ:
+      return holding->read(ending(call));
+    case TENURE_CALL_WRITE_AND_RELEASE:
+      return holding->write_and_release(std::move(call->state), ending(call));
+    case TENURE_CALL_RELEASE:
+      return holding->release(ending(call));
+    case TENURE_CALL_DELETE:
+      return holding->erase(ending(call));
+    default:
+      return start_claim(call);
+  }
+}
+
+// A claim comes here a second time when it is cancelled.
+void RunningClient::start_claim(const EventPtr& call) {
+  if (call->claimant) {
+    if (const auto claimant = call->claimant->lock()) claimant->cancel();
+    return;
+  }
+  call->claimant =
+      core_->claim(std::move(call->claim), [this, call](const auto& holding, Failure why) {
+        if (holding) {
+          hand_over(call, holding);
+        } else {
+          end(call, Event::Outcome::of(std::move(why)));
+        }
+      });
+}
+
+core::Reply RunningClient::ending(const EventPtr& call) {
+  return [this, call](Response verdict) {
+    const bool accepted = call->call == TENURE_CALL_PREFETCH && verdict.has_done();
+    Event::Outcome outcome = Event::Outcome::of(std::move(verdict));
+    if (accepted) outcome.flags = TENURE_ACCEPTED;
+    end(call, std::move(outcome));
+  };
+}
+
+bool RunningClient::end(const EventPtr& call, Event::Outcome outcome) {
+  wake_game_soon();
+  return mailbox_.end(call, std::move(outcome));
+}
+
+void RunningClient::notify(int32_t kind, tenure_object object, core::Loss loss) {
+  wake_game_soon();
+  mailbox_.notify(kind, object, loss);
+}
+
+void RunningClient::wake_game_soon() {
+  if (std::exchange(wake_due_, true)) return;
+  loop_->post([this] {
+    wake_due_ = false;
+    mailbox_.wake();
   });
 }
 
@@ -63,10 +126,9 @@ void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::
   Event::Outcome outcome;
   outcome.granted = handle;
   outcome.saved = holding->ownership().saved();
-  if (mailbox_.end(call, std::move(outcome))) {
-    holding->listen(
-        [this, handle] { mailbox_.notify(TENURE_EVENT_WANTED, handle, core::Loss::kNone); },
-        [this, handle](core::Loss why) { mailbox_.notify(TENURE_EVENT_LOST, handle, why); });
+  if (end(call, std::move(outcome))) {
+    holding->listen([this, handle] { notify(TENURE_EVENT_WANTED, handle, core::Loss::kNone); },
+                    [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); });
   } else {
     Handles<Object>::all().remove(handle);
     discard(holding, call->call == TENURE_CALL_MINT);
@@ -79,50 +141,27 @@ bool RunningClient::cancel(uint64_t first_tag, uint64_t last_tag) {
     // Nobody has learned a minted id, so nobody else could delete its object.
     if (const auto object = Handles<Object>::all().remove(unseen))
       discard(object->holding, call->call == TENURE_CALL_MINT);
-    loop_->post([call = call] {
-      if (const auto claimant = call->claimant.lock()) claimant->cancel();
-    });
+    pass_on(call);
   }
   return !cancelled.empty();
 }
 
-void RunningClient::prefetch(core::ObjectName name, bool create, uint64_t tag) {
-  loop_->post(
-      [this, call = mailbox_.begin(TENURE_CALL_PREFETCH, tag), name = std::move(name), create] {
-        core_->prefetch(name, create, [this, call](const Response& verdict) {
-          Event::Outcome outcome = Event::Outcome::of(verdict);
-          if (verdict.has_done()) outcome.flags = TENURE_ACCEPTED;
-          mailbox_.end(call, std::move(outcome));
-        });
-      });
-}
-
-void RunningClient::use(const Object& object, int32_t call, uint64_t tag, Use start) {
-  loop_->post([this, event = mailbox_.begin(call, tag, object.handle), holding = object.holding,
-               start = std::move(start)] {
-    start(*holding, [this, event](Response verdict) {
-      mailbox_.end(event, Event::Outcome::of(std::move(verdict)));
-    });
-  });
-}
-
 void RunningClient::discard(const std::shared_ptr<core::Holding>& holding, bool erase) {
   if (holding->ownership().letting_go.exchange(true)) return;
-  loop_->post([holding, erase] {
-    const auto unheard = [](const Response&) {};
-    erase ? holding->erase(unheard) : holding->release(unheard);
-  });
+  const EventPtr call = new_call(erase ? TENURE_CALL_DELETE : TENURE_CALL_RELEASE, 0);
+  call->holding = holding;
+  call->ended = true;
+  pass_on(call);
 }
 
-void RunningClient::close(uint64_t tag) {
-  mailbox_.begin(TENURE_CALL_CLOSE, tag);
-  loop_->post([this] { core_->close([this] { loop_->stop(); }); });
+void RunningClient::pass_on(const EventPtr& call) {
+  if (mailbox_.pass_on(call)) loop_->post([this] { start_all(); });
 }
 
 void RunningClient::destroy(core::Duration wait) {
   try {
     cancel(0, UINT64_MAX);
-    close(0);
+    begin(new_call(TENURE_CALL_CLOSE, 0));
   } catch (const std::exception&) {
     // It is closing already, or there is no memory to say goodbye with. It is stopped either way.
   }

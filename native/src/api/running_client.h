@@ -26,9 +26,6 @@ struct Object {
 /// client's thread, and the outcome comes back through the mailbox.
 class RunningClient : public std::enable_shared_from_this<RunningClient> {
  public:
-  /// Starts a call on a holding.
-  using Use = std::function<void(core::Holding&, core::Reply)>;
-
   /// With a null file it uses no TLS.
   explicit RunningClient(const char* tls_file);
   RunningClient(const RunningClient&) = delete;
@@ -36,14 +33,12 @@ class RunningClient : public std::enable_shared_from_this<RunningClient> {
   ~RunningClient();
 
   void connect(core::Options options, uint64_t tag);
-  void claim(core::Claim claim, uint64_t tag);
+  /// Throws a Refusal if the call cannot begin.
+  void begin(const EventPtr& call);
   /// False if no claim with such a tag is open.
   bool cancel(uint64_t first_tag, uint64_t last_tag);
-  void prefetch(core::ObjectName name, bool create, uint64_t tag);
-  void use(const Object& object, int32_t call, uint64_t tag, Use start);
   /// Releases or deletes an object with no event, unless it is already being let go.
   void discard(const std::shared_ptr<core::Holding>& holding, bool erase);
-  void close(uint64_t tag);
   /// Closes, waits so long for that, and ends the thread and the objects' handles. Call it once.
   void destroy(core::Duration wait);
 
@@ -53,13 +48,23 @@ class RunningClient : public std::enable_shared_from_this<RunningClient> {
 
  private:
   void run() noexcept;
+  void pass_on(const EventPtr& call);
+  void start_all();
+  void start(const EventPtr& call);
+  void start_claim(const EventPtr& call);
+  core::Reply ending(const EventPtr& call);
+  bool end(const EventPtr& call, Event::Outcome outcome);
+  void notify(int32_t kind, tenure_object object, core::Loss loss);
+  void wake_game_soon();
   void hand_over(const EventPtr& call, const std::shared_ptr<core::Holding>& holding);
 
   /// Its tasks hold no share of this, so that this is never destroyed on its own thread.
   const std::unique_ptr<net::EventLoop> loop_;
   Mailbox mailbox_;
-  /// Once the thread has started, only that touches this.
+  /// Once the thread has started, only that touches these three.
   std::optional<core::Client> core_;
+  std::vector<EventPtr> starting_;
+  bool wake_due_ = false;
   std::thread thread_;
 };
 

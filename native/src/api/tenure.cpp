@@ -52,35 +52,28 @@ std::shared_ptr<api::Object> live(std::shared_ptr<api::Object> object) {
   return object;
 }
 
-/// Starts a call on an object. `prepare` checks the arguments, and returns what starts it.
-template <typename Prepare>
-tenure_code use(tenure_object handle, int32_t call, uint64_t tag, Prepare prepare) {
-  return guarded([&] {
-    const auto object = live(Objects::all().find(handle));
-    object->client->use(*object, call, tag, prepare());
-  });
+void begin_claim(tenure_client client, int32_t kind, uint64_t tag, core::Claim claim) {
+  const api::EventPtr call = api::new_call(kind, tag);
+  call->claim = std::move(claim);
+  live(Clients::all().find(client))->begin(call);
 }
 
-/// The same for a call that lets go. If that is refused, the object is released all the same.
-template <typename Prepare>
-tenure_code part(tenure_object handle, int32_t call, uint64_t tag, Prepare prepare) {
+/// Starts a call on an object. If one that lets go is refused, the object is released all the same.
+tenure_code use(tenure_object handle, int32_t kind, uint64_t tag, tenure_bytes state = {}) {
   return guarded([&] {
     const auto object = live(Objects::all().find(handle));
+    const api::EventPtr call = api::new_call(kind, tag);
+    call->object = handle;
+    call->holding = object->holding;
     try {
-      object->client->use(*object, call, tag, prepare());
-      object->holding->ownership().letting_go = true;
+      call->state = api::state_from(state);
+      object->client->begin(call);
     } catch (const std::exception&) {
-      object->client->discard(object->holding, false);
+      if (call->lets_go()) object->client->discard(object->holding, false);
       throw;
     }
+    if (call->lets_go()) object->holding->ownership().letting_go = true;
   });
-}
-
-api::RunningClient::Use saving(void (core::Holding::*save)(std::string, core::Reply),
-                               tenure_bytes state) {
-  return [save, copy = api::state_from(state)](core::Holding& holding, core::Reply reply) mutable {
-    (holding.*save)(std::move(copy), std::move(reply));
-  };
 }
 
 }  // namespace
@@ -122,7 +115,8 @@ tenure_code tenure_connect(const tenure_options* options, uint64_t tag, tenure_c
 }
 
 tenure_code tenure_close(tenure_client client, uint64_t tag) {
-  return guarded([&] { live(Clients::all().find(client))->close(tag); });
+  return guarded(
+      [&] { live(Clients::all().find(client))->begin(api::new_call(TENURE_CALL_CLOSE, tag)); });
 }
 
 tenure_code tenure_destroy(tenure_client client, uint32_t wait_ms) {
@@ -132,14 +126,14 @@ tenure_code tenure_destroy(tenure_client client, uint32_t wait_ms) {
 tenure_code tenure_activate(tenure_client client, tenure_bytes class_name, tenure_bytes id,
                             const tenure_claim* claim, uint64_t tag) {
   return guarded([&] {
-    live(Clients::all().find(client))->claim(api::activation_from(class_name, id, claim), tag);
+    begin_claim(client, TENURE_CALL_ACTIVATE, tag, api::activation_from(class_name, id, claim));
   });
 }
 
 tenure_code tenure_mint(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
                         uint64_t tag) {
   return guarded(
-      [&] { live(Clients::all().find(client))->claim(api::mint_from(class_name, state), tag); });
+      [&] { begin_claim(client, TENURE_CALL_MINT, tag, api::mint_from(class_name, state)); });
 }
 
 tenure_code tenure_cancel(tenure_client client, uint64_t tag) {
@@ -154,7 +148,8 @@ tenure_code tenure_prefetch(tenure_client client, tenure_bytes class_name, tenur
                             uint32_t flags, uint64_t tag) {
   return guarded([&] {
     api::require(flags == 0 || flags == TENURE_CREATE, "a prefetch's only flag is TENURE_CREATE");
-    live(Clients::all().find(client))->prefetch(api::name_from(class_name, id), flags != 0, tag);
+    const tenure_claim claim{sizeof claim, TENURE_IF_OWNED_FAIL, flags, 0};
+    begin_claim(client, TENURE_CALL_PREFETCH, tag, api::activation_from(class_name, id, &claim));
   });
 }
 
@@ -191,24 +186,23 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
 }
 
 tenure_code tenure_write(tenure_object object, tenure_bytes state, uint64_t tag) {
-  return use(object, TENURE_CALL_WRITE, tag, [&] { return saving(&core::Holding::write, state); });
+  return use(object, TENURE_CALL_WRITE, tag, state);
 }
 
 tenure_code tenure_read(tenure_object object, uint64_t tag) {
-  return use(object, TENURE_CALL_READ, tag, [] { return &core::Holding::read; });
+  return use(object, TENURE_CALL_READ, tag);
 }
 
 tenure_code tenure_write_and_release(tenure_object object, tenure_bytes state, uint64_t tag) {
-  return part(object, TENURE_CALL_WRITE_AND_RELEASE, tag,
-              [&] { return saving(&core::Holding::write_and_release, state); });
+  return use(object, TENURE_CALL_WRITE_AND_RELEASE, tag, state);
 }
 
 tenure_code tenure_release(tenure_object object, uint64_t tag) {
-  return part(object, TENURE_CALL_RELEASE, tag, [] { return &core::Holding::release; });
+  return use(object, TENURE_CALL_RELEASE, tag);
 }
 
 tenure_code tenure_delete(tenure_object object, uint64_t tag) {
-  return part(object, TENURE_CALL_DELETE, tag, [] { return &core::Holding::erase; });
+  return use(object, TENURE_CALL_DELETE, tag);
 }
 
 tenure_code tenure_free(tenure_object object) {

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kLengthBytes = 4;
 constexpr size_t kUsualBytes = size_t{32} << 10;
-constexpr size_t kMaxKeptBytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -27,9 +26,12 @@ FrameReader::Room FrameReader::room() {
     end_ -= begin_;
     begin_ = 0;
   }
-  if (end_ == 0 && buffer_.size() > kMaxKeptBytes) buffer_ = std::vector<char>();
   buffer_.resize(std::max({buffer_.size(), kUsualBytes, awaited_}));
   return {buffer_.data() + end_, buffer_.size() - end_};
+}
+
+void FrameReader::shrink() {
+  if (begin_ == end_ && buffer_.size() > kUsualBytes) *this = FrameReader();
 }
 
 FrameReader::Result FrameReader::next(Response& response) {

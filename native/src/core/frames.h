@@ -29,6 +29,8 @@ class FrameReader {
   Room room();
   void filled(size_t bytes) { end_ += bytes; }
   Result next(Response& response);
+  /// Gives back what large frames have taken, unless part of one has come. Any room becomes void.
+  void shrink();
 
  private:
   std::vector<char> buffer_;

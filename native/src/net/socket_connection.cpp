@@ -15,7 +15,9 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr size_t kMaxUnsentBytes = size_t{64} << 20;
-constexpr size_t kMaxKeptBytes = size_t{1} << 20;
+constexpr size_t kLargeBytes = size_t{16} << 10;
+/// For how long buffers stay large after their last use. Fresh pages cost more than sending does.
+constexpr core::Duration kKeepLarge = 1s;
 /// Allows for one lost packet, which TCP repeats after a second.
 constexpr core::Duration kConnectTimeout = 1400ms;
 /// How long a host may leave a request unanswered before its name is looked up again.
@@ -51,7 +53,8 @@ class SocketConnection final : public core::Connection,
   void start_talking();
   void flush();
   void read();
-  void deliver();
+  void deliver(size_t bytes);
+  bool may_shrink_after(size_t bytes);
   void review_name_soon();
   void review_name();
   void fail(const std::error_code& error);
@@ -69,6 +72,7 @@ class SocketConnection final : public core::Connection,
   core::FrameReader reader_;
   std::string unsent_{core::kPreamble};
   std::string sending_;
+  core::Time keep_large_until_;
   /// Whether a flush is sure to come: after connecting, after a write, or in a task of its own.
   bool flush_due_ = true;
   bool named_ = false;
@@ -146,18 +150,27 @@ bool SocketConnection::send(const Request& request) {
   return true;
 }
 
+bool SocketConnection::may_shrink_after(size_t bytes) {
+  const core::Time now = loop_.now();
+  if (bytes >= kLargeBytes) keep_large_until_ = now + kKeepLarge;
+  return now > keep_large_until_;
+}
+
 void SocketConnection::flush() {
+  const bool shrink = may_shrink_after(sending_.size());
   sending_.clear();
+  if (shrink && sending_.capacity() > kLargeBytes) sending_.shrink_to_fit();
   if (unsent_.empty()) {
     flush_due_ = false;
-    for (std::string* buffer : {&sending_, &unsent_}) {
-      if (buffer->capacity() > kMaxKeptBytes) buffer->shrink_to_fit();
-    }
     return;
   }
   sending_.swap(unsent_);
   with_stream([this](auto& stream) {
-    asio::async_write(stream, asio::buffer(sending_),
+    // Asio would otherwise make a system call for each 64 KiB.
+    const auto all_at_once = [](const std::error_code& error, size_t) {
+      return error ? 0 : kMaxUnsentBytes;
+    };
+    asio::async_write(stream, asio::buffer(sending_), all_at_once,
                       while_open([this](const std::error_code& error, size_t) {
                         error ? fail(error) : flush();
                       }));
@@ -169,13 +182,13 @@ void SocketConnection::read() {
   with_stream([&](auto& stream) {
     stream.async_read_some(asio::buffer(room.data, room.size),
                            while_open([this](const std::error_code& error, size_t bytes) {
-                             reader_.filled(bytes);
-                             error ? fail(error) : deliver();
+                             error ? fail(error) : deliver(bytes);
                            }));
   });
 }
 
-void SocketConnection::deliver() {
+void SocketConnection::deliver(size_t bytes) {
+  reader_.filled(bytes);
   awaits_answer_ = false;
   listener_.receiving();
   while (!closed_) {
@@ -188,6 +201,7 @@ void SocketConnection::deliver() {
         fail("it does not speak the client protocol; check the port, and TLS");
         break;
       case core::FrameReader::Result::kNeedsMore:
+        if (may_shrink_after(bytes)) reader_.shrink();
         read();
         return;
     }

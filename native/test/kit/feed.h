@@ -18,6 +18,7 @@ inline std::vector<std::string> feed(std::string_view stream, size_t piece) {
   core::FrameReader reader;
   std::vector<std::string> read;
   while (!stream.empty()) {
+    reader.shrink();
     const core::FrameReader::Room room = reader.room();
     const size_t bytes = stream.copy(room.data, std::min(room.size, piece));
     stream.remove_prefix(bytes);
