@@ -129,7 +129,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     }
     return tally.kept() == tally.minted()
         ? summary
-        : "%s\n%d were left alone, since they differ, were deleted or have moved: %s"
+        : "%s\n%d were left alone, since they differ, were deleted, are LOST or have moved: %s"
             .formatted(summary, tally.kept() - tally.minted(), String.join(", ", tally.examples()));
   }
 }
