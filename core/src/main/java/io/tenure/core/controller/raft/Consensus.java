@@ -419,6 +419,11 @@ public final class Consensus {
     if (!attempt.equals(rejoining)) {
       return;
     }
+    if (attempt.stuckAsRemoved()) {
+      // Forgetting the answers is safe, since a restart does the same.
+      ask(beginAsking(attempt.self()));
+      return;
+    }
     Set<Address> targets = attempt.nextRound(neighbours.some());
     if (attempt.complete()) {
       resume(attempt);

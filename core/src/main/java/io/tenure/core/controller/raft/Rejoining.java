@@ -19,6 +19,8 @@ final class Rejoining {
   /** How often a sole voter asks other hosts whether it is still that, before it believes so. */
   private static final int ROUNDS_WHEN_ALONE = 5;
 
+  private static final int ROUNDS_WHEN_REMOVED = 10;
+
   private final Address here;
   private final Voter self;
   private final Runs runs;
@@ -85,6 +87,14 @@ final class Rejoining {
 
   boolean hopeless() {
     return aloneOnDisk && !floor.equals(ownLast);
+  }
+
+  /**
+   * Whether the answers have long shown this voter as removed. That change may never have been
+   * committed, and its leader may be gone since. The others then need this voter.
+   */
+  boolean stuckAsRemoved() {
+    return rounds >= ROUNDS_WHEN_REMOVED && !voters.contains(self);
   }
 
   boolean complete() {
