@@ -104,7 +104,7 @@ final class Hearings {
   }
 
   /** On a voter: a leader that does not answer it either need not be waited for. */
-  void leaderQuiet(Peer leader, long usualNanos) {
+  void leaderQuiet(Peer leader, long usualNanos, Runnable ifSilent) {
     if (tried.add(leader)) {
       Async<Finding> finding =
           prober.probe(
@@ -118,6 +118,7 @@ final class Hearings {
             if (finding.now() != Finding.ANSWERS) {
               silentLeader = leader;
               controller.suspectLeader(leader.address());
+              ifSilent.run();
             }
           });
     }

@@ -37,14 +37,20 @@ public final class Judge {
 
   private static final long MEMORY_NANOS = SECONDS.toNanos(3);
 
+  private static final PeerComplaint LEADER_SILENT =
+      PeerComplaint.newBuilder().setLeaderSilent(true).build();
+
   private final Ports ports;
+  private final Messenger messenger;
   private final Controller controller;
   private final Roster roster;
   private final Quarantine quarantine;
   private final Prober prober;
   private final Hearings hearings;
   private final SlowHosts slowHosts;
+  private final SecondOpinion secondOpinion;
   private final Testimony slow;
+  private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
@@ -54,6 +60,7 @@ public final class Judge {
   public Judge(
       Ports ports, Messenger messenger, Controller controller, Roster roster, ShardMapMachine map) {
     this.ports = ports;
+    this.messenger = messenger;
     this.controller = controller;
     this.roster = roster;
     crowdedUntilNanos = now();
@@ -62,6 +69,7 @@ public final class Judge {
     quarantine = new Quarantine(ports, controller, roster, verdicts);
     slowHosts = new SlowHosts(ports, quarantine, map);
     slow = slowHosts.testimony;
+    secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
             controller,
@@ -99,20 +107,55 @@ public final class Judge {
       if (controller.leading() && quarantine.well(host.peer().name())) {
         hearings.quiet(host, complaint.getUsualNanos());
       } else if (!controller.leading() && host.peer().address().equals(controller.leader())) {
-        hearings.leaderQuiet(host.peer(), complaint.getUsualNanos());
+        hearings.leaderQuiet(
+            host.peer(),
+            complaint.getUsualNanos(),
+            () -> messenger.send(host.peer().address(), LEADER_SILENT));
       }
     }
     if (controller.leading()) {
+      if (complaint.getLeaderSilent() && quiet.witnesses(ports.self().name()).size() > 1) {
+        ports.scheduler().after(Lateness.TICK_NANOS, this::setSelfAside);
+      }
       running(complaint.getResetList()).forEach(host -> hearings.reset(host.peer()));
       running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
       for (Roster.Host host : running(complaint.getSlowList())) {
-        slowHosts.hear(witness.name(), host.peer().name(), complaint);
-        if (!crowded()) {
-          slowHosts.weigh(host.peer().name());
-        }
+        hearOfSlow(witness.name(), host.peer(), complaint);
+      }
+      for (Roster.Host host : running(complaint.getSuspectedList())) {
+        hearOfSuspected(witness, host.peer(), complaint);
       }
     }
     reviewSoon();
+  }
+
+  /** This leader woke before it was deposed, but any other host would have gone for its silence. */
+  private void setSelfAside() {
+    quarantine.setAside(ports.self(), Verdict.Kind.SILENT, "it has stopped answering");
+  }
+
+  private void hearOfSlow(String witness, Peer accused, PeerComplaint complaint) {
+    slowHosts.hear(witness, accused.name(), complaint);
+    if (!crowded()) {
+      slowHosts.weigh(accused.name());
+    }
+  }
+
+  /** If the leader's probes bear a suspicion out, it and all who voiced that are witnesses. */
+  private void hearOfSuspected(Peer witness, Peer accused, PeerComplaint complaint) {
+    suspected.add(witness.name(), accused.name(), now());
+    if (accused.equals(ports.self()) || crowded()) {
+      return;
+    }
+    secondOpinion.seek(
+        witness,
+        accused,
+        complaint,
+        () -> {
+          hearOfSlow(ports.self().name(), accused, complaint);
+          suspected.witnesses(accused.name()).forEach(each -> hearOfSlow(each, accused, complaint));
+          reviewSoon();
+        });
   }
 
   /** Shards are waiting for it: they have found no substitute, or it is their primary. */
@@ -133,7 +176,7 @@ public final class Judge {
   }
 
   private void reviewSoon() {
-    if (!reviewing && !(slow.isEmpty() && quiet.isEmpty() && stuck.isEmpty())) {
+    if (!reviewing && !Stream.of(slow, suspected, quiet, stuck).allMatch(Testimony::isEmpty)) {
       reviewing = true;
       ports.scheduler().after(Lateness.TICK_NANOS, this::review);
     }
@@ -143,6 +186,7 @@ public final class Judge {
     reviewing = false;
     long grace = controller.graceNanos();
     slowHosts.lapse();
+    suspected.keep(now() - SlowHosts.LAPSE_NANOS, quarantine::well, quarantine::well);
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
     stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
     if (controller.leading()) {
@@ -159,7 +203,7 @@ public final class Judge {
   /** Whether more than a third of the hosts have lately been accused, each by two others. */
   private boolean crowded() {
     long accused =
-        Stream.of(slow, quiet)
+        Stream.of(slow, suspected, quiet)
             .flatMap(said -> said.accused().stream().filter(h -> said.witnesses(h).size() > 1))
             .distinct()
             .count();

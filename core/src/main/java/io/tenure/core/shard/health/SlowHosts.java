@@ -29,7 +29,7 @@ final class SlowHosts {
   private static final double NEW_LEADERS_ALLOWANCE = 4;
 
   /** Slowness is seen only in answers, which are few at a light load. */
-  private static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
+  static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
 
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 

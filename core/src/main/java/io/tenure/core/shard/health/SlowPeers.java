@@ -70,16 +70,21 @@ final class SlowPeers {
       timer.suspicion.prompt();
       return null;
     }
-    timer.suspicion.late((double) tookNanos / limit);
-    if (!timer.suspicion.enough() || manyOthersAreLate(timer) || !due(timer.peer)) {
+    double severity = (double) tookNanos / limit;
+    timer.suspicion.late(severity);
+    boolean slow = timer.suspicion.enough();
+    if ((!slow && severity < Suspicion.GROSS) || manyOthersAreLate(timer)) {
       return null;
     }
-    return PeerComplaint.newBuilder()
-        .addSlow(timer.peer)
-        .setSlowNanos(tookNanos)
-        .setUsualNanos(usual)
-        .setSeverity((float) timer.suspicion.severity())
-        .build();
+    PeerComplaint.Builder complaint =
+        PeerComplaint.newBuilder()
+            .setSlowNanos(tookNanos)
+            .setUsualNanos(usual)
+            .setSeverity((float) timer.suspicion.severity());
+    if (!slow) {
+      return complaint.addSuspected(timer.peer).build();
+    }
+    return due(timer.peer) ? complaint.addSlow(timer.peer).build() : null;
   }
 
   /** A third of them. The cause is then load, and moving shards would add to it. */

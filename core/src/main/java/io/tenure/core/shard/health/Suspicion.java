@@ -15,7 +15,7 @@ final class Suspicion {
   private static final int FEWEST_ANSWERS = 3;
 
   /** Two answers so many times the limit will do, but only one straight after the other. */
-  private static final double GROSS = 4;
+  static final double GROSS = 4;
 
   /** The share of the evidence that outlasts one answer. */
   private static final double KEPT = 0.75;
