@@ -43,6 +43,7 @@ final class Compaction {
   private final WorkScheduler work;
   private final Log log;
   private final RollCall rollCall;
+  private final CommitMarks marks;
   private final Segments segments;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
@@ -71,6 +72,7 @@ final class Compaction {
       WorkScheduler work,
       Log log,
       RollCall rollCall,
+      CommitMarks marks,
       Segments segments,
       List<LogReplica> replicas,
       List<Segment> condemned,
@@ -80,6 +82,7 @@ final class Compaction {
     this.work = work;
     this.log = log;
     this.rollCall = rollCall;
+    this.marks = marks;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
@@ -125,7 +128,9 @@ final class Compaction {
     appendedAtRest = log.appendedBytes();
     behind = owedBytes() > 0;
     if (replicas.isEmpty()) {
-      log.anchor(firstSegment, this::finish);
+      log.anchor(firstSegment);
+      // Until a mark has a copy of the last page, a power cut can garble it though it has synced.
+      marks.sync(this::finish);
     } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
       log.sync(this::goOn);

@@ -193,12 +193,11 @@ final class Log {
     sync(synced);
   }
 
-  /** Lets recovery skip the segments before this one, from when {@code synced} runs. */
-  void anchor(long segmentNumber, Runnable synced) {
+  /** Lets recovery skip the segments before this one, once all so far has synced. */
+  void anchor(long segmentNumber) {
     replayFrom = segmentNumber;
     beginSegment();
     echoes.writeAll(this);
-    sync(synced);
   }
 
   /**

@@ -58,7 +58,9 @@ public final class LogStore implements Store {
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     log = new Log(ports, segments, new Echoes(this::committed));
     rollCall = new RollCall(log, markFiles);
-    compactor = new Compactor(ports, work, log, rollCall, segments, replicas.values());
+    marks =
+        new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
+    compactor = new Compactor(ports, work, log, rollCall, marks, segments, replicas.values());
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
@@ -68,8 +70,6 @@ public final class LogStore implements Store {
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
     Recovery recovery = recover(mark, mark == null && markFiles.areBothDamaged());
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
-    marks =
-        new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);
   }

@@ -1,0 +1,33 @@
+package io.tenure.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.wire.ShardEntry;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CompactionCrashTest {
+  /** Nobody waits for the later writes, so only the compaction can ask for a mark. */
+  @Test
+  void aSavedRecordOutlastsPowerCutsJustAfterItsOldSegmentIsFreed() {
+    long garbled = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      var rig = new Rig(seed, 4L << 20);
+      rig.machine.disk().garbleTornPages();
+      ShardEntry saved = rig.put(1, 1, 100);
+      rig.sync();
+      while (rig.world.probe("store_swept") <= seed % 8) {
+        rig.put(1, 2, rig.random.nextInt(3_000));
+        rig.world.runFor(Duration.ofNanos(rig.random.nextInt(1_000_000)));
+      }
+
+      for (int cuts = 0; cuts < 20; cuts++) {
+        rig.restart();
+        assertThat(rig.world.probe("store_log_gap")).as("seed %d", seed).isZero();
+        assertThat(rig.replica(1).body(saved.getKey())).isEqualTo(saved.getBody());
+      }
+      garbled += rig.world.probe("sim_page_garbled");
+    }
+    assertThat(garbled).isPositive();
+  }
+}
