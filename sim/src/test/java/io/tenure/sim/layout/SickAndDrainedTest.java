@@ -2,7 +2,6 @@ package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
@@ -26,7 +25,8 @@ class SickAndDrainedTest {
     var held = rig.holdAll(client);
     for (int second = 0; second < 30; second++) {
       held.forEach(each -> client.write(each, "busy"));
-      rig.world.runFor(ofSeconds(1));
+      // No multiple of the stutter's period, or every write might find the host running.
+      rig.world.runFor(ofMillis(1_007));
     }
 
     for (int look = 0; look < 30; look++) {

@@ -21,7 +21,12 @@ class RuinBesideALossTest {
           .mapToObj(n -> Forgetting.idIn(Forgetting.ESCROW, 0, "p" + n + "-"))
           .toList();
 
-  private final Stage stage = Stage.of("a", "b", "c", "d");
+  /** As a standby of the one that leaves, {@code a} would hold up its handover with the damage. */
+  private final Stage stage =
+      Stage.where(
+          each -> !each.keepers(each.keepers("a", "escrow").get(2), "escrow").contains("a"),
+          List.of("a", "b", "c", "d"));
+
   private final String staying = stage.keepers("a", "escrow").get(1);
   private final String leaving = stage.keepers("a", "escrow").get(2);
 

@@ -97,7 +97,7 @@ class SplitOverARackTest {
   @Test
   void andIfTheRackMatesLastWriteWasTorn() {
     long torn = 0;
-    for (int seed = 1; seed <= 8; seed++) {
+    for (int seed = 1; seed <= 8 || (torn == 0 && seed <= 100); seed++) {
       world = new World(seed);
       group = new SimGroup(world, Settings.DEFAULTS);
       everyWriteOutlastsAPowerCutInOne();

@@ -36,6 +36,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A group of clusters 40 ms apart, with the steps that stories about objects are told in. */
 final class Stage {
@@ -85,6 +87,15 @@ final class Stage {
 
   static Stage of(String... joined) {
     return new Stage(List.of(joined));
+  }
+
+  /** The seed decides which clusters stand by for which, so this takes the first that suits. */
+  static Stage where(Predicate<Stage> suits, List<String> joined) {
+    return IntStream.rangeClosed(1, 50)
+        .mapToObj(seed -> new Stage(new World(seed), 3, joined))
+        .filter(suits)
+        .findFirst()
+        .orElseThrow();
   }
 
   SimClient client(String cluster) {

@@ -8,14 +8,16 @@ import io.tenure.client.Holding;
 import io.tenure.core.config.change.Change;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Moves must never leave an intact object where nobody can have it. */
 class TrapsTest {
+  private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
+
   /** How a cluster's two standbys fail. */
   enum Failure {
     LONG_DARK,
@@ -26,17 +28,9 @@ class TrapsTest {
   @ParameterizedTest
   @EnumSource
   void aClusterWithNoStandbyFetchesNothing(Failure failure) {
-    var others = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
-    var stage = new Stage(others);
+    var stage = Stage.where(each -> homeApartFromA(each).isPresent(), FIVE);
     List<String> keepers = stage.keepers("a", "escrow");
-    others.removeAll(keepers);
-    String home =
-        others.stream()
-            .filter(
-                each ->
-                    !keepers.subList(1, 3).containsAll(stage.keepers(each, "escrow").subList(1, 3)))
-            .findFirst()
-            .orElseThrow();
+    String home = homeApartFromA(stage).orElseThrow();
     stage.put(home, "escrow", "e", "terms");
     if (failure == Failure.SHORT_OF_A_RACK) {
       keepers.subList(1, 3).forEach(standby -> stage.group.hosts(standby).getLast().powerOff());
@@ -50,6 +44,16 @@ class TrapsTest {
         .isEqualTo(ErrorCode.UNAVAILABLE);
 
     assertThat(stage.get(home, "escrow", "e")).isEqualTo("terms");
+  }
+
+  /** A cluster that still has a standby when both of {@code a}'s are gone. */
+  private static Optional<String> homeApartFromA(Stage stage) {
+    List<String> keepers = stage.keepers("a", "escrow");
+    return FIVE.stream()
+        .filter(each -> !keepers.contains(each))
+        .filter(
+            each -> !keepers.subList(1, 3).containsAll(stage.keepers(each, "escrow").subList(1, 3)))
+        .findFirst();
   }
 
   @Test

@@ -48,6 +48,10 @@ class StarvedHostsTest {
     long elections = world.probe("controller_elected");
     group.hosts().forEach(host -> starve(host, 1_500));
     play(60);
+    // It is up to the seed when a host first waits through several of its own ticks for a peer.
+    for (int more = 0; more < 60 && world.probe("shard_peer_late") == 0; more++) {
+      play(10);
+    }
 
     assertThat(held).allMatch(Holding::isOwned);
     assertThat(world.probe("shard_peer_late")).isPositive();

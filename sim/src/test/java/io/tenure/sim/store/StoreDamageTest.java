@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.IntFunction;
@@ -161,7 +162,8 @@ class StoreDamageTest {
     // Or the mark's copy would mend the record.
     ShardEntry filler = each.put(3, 7, 16_384);
     each.sync();
-    spoilParity(each, filler);
+    // More bad sectors than the write's parity can mend.
+    each.machine.disk().spoil(LOG, endOf(each, filler) - 12_000, 6_000, SimDisk.Spoiling.GARBLED);
     badOffsets.apply(endOf(each, record)).forEach(at -> each.machine.disk().flip(LOG, at, bits));
     for (int life = 0; life < 3; life++) {
       each.restart();
