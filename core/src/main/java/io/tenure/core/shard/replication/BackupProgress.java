@@ -36,6 +36,16 @@ final class BackupProgress {
       return through >= 0;
     }
 
+    boolean waitsForDisk() {
+      return syncs() || unvouchedFrom > 0;
+    }
+
+    void repeatOpenQuestion() {
+      if (!isVoid() && question > backup.answered) {
+        backup.wake();
+      }
+    }
+
     /** Whether nobody waits for its answer any more. */
     boolean isVoid() {
       return backup.retired || attempt != backup.attempt;

@@ -190,6 +190,10 @@ final class Link {
       if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {
         repeat(flight);
       }
+      if (ticks == 2 && flight.runs.stream().anyMatch(BackupProgress.Sent::waitsForDisk)) {
+        // A question needs no sync, so in a batch of its own it is answered at once.
+        flight.runs.forEach(BackupProgress.Sent::repeatOpenQuestion);
+      }
     }
     checkReady();
   }
