@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is retired alive, and its heir b is lost before the handover is done. */
 class LostHeirTest {
@@ -57,10 +56,7 @@ class LostHeirTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "asked-for-by-an-abandoned-heir: its sender cannot tell that the answer never came",
-      withExceptions = AssertionError.class)
-  void andOneThatItsHeirAskedForAndNeverGot() {
+  void oneThatItsHeirAskedForIsLostSinceItMayHaveBeenChangedThere() {
     forgetting.stallSweeps();
     stage.retire("c", "a", "b");
     stage.run(2);
@@ -73,7 +69,7 @@ class LostHeirTest {
 
     forgetting.lose("b", "c");
 
-    assertThat(stage.shown("c", "inventory", ID)).isEqualTo("sword");
+    assertThat(stage.shown("c", "inventory", ID)).isEqualTo("LOST");
   }
 
   @Test

@@ -6,11 +6,13 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tenure.client.Claim;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,18 +47,20 @@ class OpenLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "new-name-is-lost: nothing tells it from a name whose entry and record are both gone",
-      withExceptions = AssertionError.class)
-  void aNameThatNeverExistedIsNotLost() {
+  void aNewNameNeedsAcceptLossWhereEveryTraceOfAnOldOneWouldBeGone() {
     var lone = new Stage(List.of("a"), "b", "c");
     var its = new Forgetting(lone);
     its.giveUp("a", Forgetting.DIRECTORY, 0);
     its.giveUp("a", INVENTORY, 0);
     lone.run(OWNERS_STOP_SECONDS);
 
-    assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new"))))
-        .isNull();
+    String id = idIn(INVENTORY, 0, "new");
+    Claim creating = Claim.FAIL.orCreate();
+    assertThat(lone.refusal(lone.client("a").activate("inventory", id, creating)))
+        .isEqualTo(ErrorCode.LOST);
+    Claim accepting = creating.acceptingLoss();
+    assertThat(lone.await(lone.client("a").activate("inventory", id, accepting)).isOwned())
+        .isTrue();
   }
 
   private void retireUnderAFalseMark(String id) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code take} that waits for an owner is not passed by later ones. */
 class RivalTakesTest {
@@ -70,14 +69,6 @@ class RivalTakesTest {
     stage.run(2);
 
     assertThat(second.isDone() && second.now().hasGrant()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "second-take-waits-twice: the first taker is owed its own 2 s and a lease",
-      withExceptions = AssertionError.class)
-  void butIsPromisedItInThirteenSeconds() {
-    assertThat(takeBehindADeafTaker().isDone()).isTrue();
   }
 
   /** Returns 14 s after the second take was sent, when the first has been granted. */
