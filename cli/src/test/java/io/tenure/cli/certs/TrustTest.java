@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.port.Address;
 import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Listener;
+import io.tenure.host.net.Loop;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
