@@ -37,6 +37,15 @@ record. Serving it would bring a deleted escrow back in the second.
 
 **The test that was wrong.** `OpenLossesTest.soItDoesForAMintedId` planted a mark at an heir about an earlier holder, which 0.2.0 could not write. It was replaced by cases with the mark that it could.
 
+**On real hosts.** Release 0.2.0 wrote the mark in three runs of three, when a replica of the holder was paused for 0.4 s amid purges and a change of standbys. In one run with no pause it did not.
+The holder was then killed, the others were upgraded, and 96 of its minted escrows were read:
+
+| | Holder retired dark | Holder back | Or abandoned |
+|---|---|---|---|
+| The first fix | `LOST` | `LOST` | Not run |
+| This one | `UNAVAILABLE` | Served | `LOST` |
+| The first fix, with no purges | Served | Served | Not run |
+
 **Cost.** One number in each mark, and one kind of fact. Such objects are not granted 22 s after the retirement, as other protected ones are, and past 1,024 of them in a shard its sweep stops for the rest too.
 That needs a holder that is dark, with a change of standbys unfinished or forgotten, and a shard that has forgotten no id since the upgrade.
 A pointer keeps its generation, or it would outrank the object that it leads to. So an id that was lost on its way starts again in the same era.

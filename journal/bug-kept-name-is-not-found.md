@@ -18,4 +18,6 @@ A rebuild with `--unchanged` keeps nothing where the survivors have every write,
 
 **Cost.** In a group of one, every new name of a kept class is `LOST` for good until a claim says `acceptLoss`, and an import skips it. That also holds for a class that was kept before the upgrade.
 
+No rule can spare them: the survivors hold the same bytes whether or not the lost hosts created a given name. A new class is free of the doubt, as real hosts showed after an export and an import. But it says `NOT_FOUND` of a lost name too.
+
 **Tests.** `RebuildTest.aNameThatTheKeptCopiesLackIsLostAndRepeatsNoEpoch` and `norIsItNewToAnImportOrInAnotherGroup`. Both failed before. The test that they replace had to clear the history to pass the checker.
