@@ -80,7 +80,7 @@ final class RebuildText {
                 .collect(Collectors.joining(", "));
   }
 
-  /** After a rebuild: what it still waits for. Empty if nothing. */
+  /** What a cluster whose controller works still needs from an operator. Empty if nothing. */
   static String unanswered(RebuildFacts facts) {
     var text = new StringBuilder();
     if (facts.awaitsSwitchedOff()) {
@@ -128,7 +128,19 @@ final class RebuildText {
             tenure config give-up                Takes objects from their standbys. All others are LOST.
           """)
           .append(NEW_NAMES);
+    } else if (facts.losses().shards() > 0) {
+      text.append(lost(facts.losses()));
     }
     return text.toString();
+  }
+
+  private static String lost(RebuildFacts.Losses losses) {
+    return "\nLOST shards: %d. `tenure status` names the disks that had them; put one back if you can.\n"
+            .formatted(losses.shards())
+        + (losses.gatherable() == 0
+            ? ""
+            : "Otherwise run `tenure cluster recover --gather` once: it may bring back %d with every write.\n"
+                .formatted(losses.gatherable()))
+        + "Failing that, `tenure config give-up` writes them off.";
   }
 }

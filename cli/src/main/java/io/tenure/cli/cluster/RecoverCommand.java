@@ -177,7 +177,7 @@ final class RecoverCommand implements Runnable {
 
   private static String risks(RecoveryPlan plan) {
     if (!plan.rebuild() && plan.lost().isEmpty() && unanswered(plan).isEmpty()) {
-      return "Cluster %s needs no recovery: its controller works and every host answers.\nIf `tenure status` lists LOST shards, try --gather."
+      return "Cluster %s needs no recovery: its controller works and every host answers."
           .formatted(plan.cluster());
     }
     var text = new StringBuilder(hosts(plan));

@@ -91,13 +91,8 @@ public final class ConfigCommand implements Subcommand {
           mayStrand,
           () -> {
             var answer = host.client().post(path, body, ConfigDocument.class);
-            return new ChangeOptions.Made(answer, answer, advice());
+            return new ChangeOptions.Made(answer, answer, "");
           });
-    }
-
-    /** What to print after the change's effects. */
-    String advice() {
-      return "";
     }
   }
 
@@ -216,25 +211,21 @@ public final class ConfigCommand implements Subcommand {
       description = {
         "Gives up the shards that `tenure status` shows as LOST, so that their ids can be used.",
         "Objects that no other cluster has are lost for good. The cluster's sessions end within a"
-            + " minute.",
-        GiveUp.GATHER_FIRST
+            + " minute."
       })
   static final class GiveUp extends Step {
-    static final String GATHER_FIRST =
-        "Where `tenure status` names `tenure cluster recover --gather` or `--unchanged`, see to that first: it may bring lost shards back whole.";
-
     @Parameters(paramLabel = "CLUSTER", description = "The cluster of the host that is asked.")
     String cluster;
 
-    @Override
-    public void run() {
-      var body = new ChangeBodies.Abandon(cluster, only.after, change.comment, change.dryRun);
-      send("/v1/config/give-up", body);
-    }
+    @Option(
+        names = "--force",
+        description = "Go on even if `tenure cluster recover` may yet bring shards back whole.")
+    @Nullable Boolean force;
 
     @Override
-    String advice() {
-      return change.dryRun ? GATHER_FIRST + "\n" : "";
+    public void run() {
+      var body = new ChangeBodies.GiveUp(cluster, only.after, change.comment, force, change.dryRun);
+      send("/v1/config/give-up", body);
     }
   }
 }

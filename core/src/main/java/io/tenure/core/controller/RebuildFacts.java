@@ -23,12 +23,22 @@ public record RebuildFacts(
     boolean awaitsSwitchedOff,
     boolean awaitsUnchanged,
     List<String> soundIfUnchanged,
-    List<String> mayBeOlder) {
+    List<String> mayBeOlder,
+    Losses losses) {
+
+  /**
+   * Counts of the shards that are lost.
+   *
+   * @param gatherable those that {@code --gather} may bring back
+   * @param openIfUnchanged those that {@code --unchanged} may open
+   */
+  public record Losses(long shards, long gatherable, long openIfUnchanged) {}
 
   /** Where a class may save. */
   public record Rules(String name, int replicas, List<String> rules) {}
 
   /** Those of a host that is in no group. */
   public static final RebuildFacts NONE =
-      new RebuildFacts(0, 0, "", List.of(), false, false, false, List.of(), List.of());
+      new RebuildFacts(
+          0, 0, "", List.of(), false, false, false, List.of(), List.of(), new Losses(0, 0, 0));
 }

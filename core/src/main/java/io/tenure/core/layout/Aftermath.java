@@ -50,6 +50,7 @@ public final class Aftermath {
   private final ShardMap map;
   private final Sessions sessions;
   private final RebuildQuestions questions;
+  private final Salvage salvage;
   private final Coalesced review;
   private Async<?> step = Async.DONE;
   private String obstacle = "";
@@ -63,6 +64,7 @@ public final class Aftermath {
     this.map = map;
     this.sessions = sessions;
     questions = new RebuildQuestions(cluster, controller, group, map);
+    salvage = new Salvage(map, questions, () -> !kept().isEmpty());
     controller.reportRebuildFacts(questions::facts);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     controller.rebuild().onChange(this::wake);
@@ -73,6 +75,10 @@ public final class Aftermath {
 
   public RebuildQuestions questions() {
     return questions;
+  }
+
+  public Salvage salvage() {
+    return salvage;
   }
 
   /** Why the cluster serves nothing yet, for an operator; null unless that is due to a rebuild. */

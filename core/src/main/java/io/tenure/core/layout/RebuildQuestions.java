@@ -12,6 +12,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -81,6 +82,7 @@ public final class RebuildQuestions {
             .collect(Collectors.toSet());
     Rebuild asking = Rebuilds.awaitingUnchanged(configuration, controller.clusterId());
     Predicate<Integer> opens = table -> asking != null && isDoubtedOnlyBy(asking, table);
+    List<ShardState> lost = map.states().stream().filter(ShardState::getLost).toList();
     return new RebuildFacts(
         configuration.getVersion(),
         configuration.getTimestampMs(),
@@ -96,7 +98,15 @@ public final class RebuildQuestions {
         pending != null && !pending.getSwitchedOff(),
         asking != null && !doubted.isEmpty(),
         classes(table -> doubted.contains(table) && opens.test(table)),
-        classes(table -> doubted.contains(table) && !opens.test(table)));
+        classes(table -> doubted.contains(table) && !opens.test(table)),
+        new RebuildFacts.Losses(
+            lost.size(),
+            lost.stream().filter(Outage::mayBeGathered).count(),
+            lost.stream()
+                .filter(state -> asking != null && state.getMayBeOlder())
+                .filter(
+                    state -> state.getMayBeGivenUp() || opens.test(state.getPlacement().getTable()))
+                .count()));
   }
 
   private boolean isDoubtedOnlyBy(Rebuild asking, int table) {

@@ -30,9 +30,9 @@ public record Outage(ShardId shard, boolean lost, String reason) {
       return "it is LOST: no surviving disk has all its writes, which were on "
           + String.join(", ", lastHolders(state))
           + ". Put one of those disks back"
-          + (state.getRecovering()
-              ? ""
-              : ", or try `tenure cluster recover --gather` once, as the other disks may have them together")
+          + (mayBeGathered(state)
+              ? ", or try `tenure cluster recover --gather` once, as the other disks may have them together"
+              : "")
           + ". Failing that, see `tenure config give-up`";
     }
     if (Terms.running(Terms.primary(state), roster) != null) {
@@ -73,6 +73,18 @@ public record Outage(ShardId shard, boolean lost, String reason) {
             + String.join(", ", down)
             + returnOrRecover()
             + (unmet.isEmpty() ? "" : "; " + unmet);
+  }
+
+  /**
+   * Whether a rebuild may open this lost shard. It does without grants and releases, so it asks
+   * less of a primary that has gaps, and it needs no disk of a term that took no saves. It would
+   * only empty a shard of the directory.
+   */
+  public static boolean mayBeGathered(ShardState state) {
+    return !state.getRecovering()
+        && state.getClosedFor() == 0
+        && state.getPlacement().getTable() != ShardId.DIRECTORY
+        && (state.getPrimaryFilling() || Terms.lastSaving(state) < state.getOpen().getNumber());
   }
 
   private static String returnOrRecover() {

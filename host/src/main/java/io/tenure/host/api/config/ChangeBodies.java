@@ -59,7 +59,20 @@ public final class ChangeBodies {
       boolean dryRun)
       implements Body {}
 
-  /** {@code POST /v1/config/abandon}, and {@code give-up}. */
+  /**
+   * {@code POST /v1/config/give-up}.
+   *
+   * @param force true to go on even if the shards may yet be brought back
+   */
+  public record GiveUp(
+      String cluster,
+      @Nullable Long after,
+      @Nullable String comment,
+      @Nullable Boolean force,
+      boolean dryRun)
+      implements Body {}
+
+  /** {@code POST /v1/config/abandon}. */
   public record Abandon(
       String cluster, @Nullable Long after, @Nullable String comment, boolean dryRun)
       implements Body {}

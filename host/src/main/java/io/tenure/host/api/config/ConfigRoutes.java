@@ -57,11 +57,11 @@ public final class ConfigRoutes implements RouteSet {
     router.post(
         "/v1/config/give-up",
         Role.OPERATOR,
-        ChangeBodies.Abandon.class,
+        ChangeBodies.GiveUp.class,
         (call, body) -> giveUp(node, call, body));
   }
 
-  private static Async<ConfigDocument> giveUp(Node node, Call call, ChangeBodies.Abandon body) {
+  private static Async<ConfigDocument> giveUp(Node node, Call call, ChangeBodies.GiveUp body) {
     String own = node.ports().self().cluster();
     if (!own.equals(body.cluster())) {
       throw new Refusal(
@@ -69,8 +69,12 @@ public final class ConfigRoutes implements RouteSet {
           "this host is of cluster %s; only a host of %s knows which shards that has lost"
               .formatted(own, body.cluster()));
     }
-    return node.giveUps()
-        .giveUp(body.after(), comment(body), call.principal(), body.dryRun())
+    return node.aftermath()
+        .salvage()
+        .requireNoneLeft(Boolean.TRUE.equals(body.force()))
+        .then(
+            _ ->
+                node.giveUps().giveUp(body.after(), comment(body), call.principal(), body.dryRun()))
         .map(outcome -> view(node.group(), outcome, body.dryRun()));
   }
 

@@ -1,0 +1,66 @@
+package io.tenure.core.layout;
+
+import io.tenure.core.controller.RebuildFacts;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.BooleanSupplier;
+
+/** Keeps {@code config give-up} from writing off shards that could still be served whole. */
+public final class Salvage {
+  private final ShardMap map;
+  private final RebuildQuestions questions;
+  private final BooleanSupplier reopening;
+
+  /**
+   * @param reopening whether an operator has ended a doubt that the shard map still has
+   */
+  Salvage(ShardMap map, RebuildQuestions questions, BooleanSupplier reopening) {
+    this.map = map;
+    this.questions = questions;
+    this.reopening = reopening;
+  }
+
+  /**
+   * Refuses, and names the step, while one that loses nothing may bring a lost shard back.
+   *
+   * @param force the operator has tried those steps, or cannot take them
+   */
+  public Async<Done> requireNoneLeft(boolean force) {
+    return map.catchUp()
+        .handle(
+            _ -> judge(questions.facts(), force),
+            refusal ->
+                notYet(
+                    "only the cluster's controller knows which shards are lost: "
+                        + refusal.reason()));
+  }
+
+  private Async<Done> judge(RebuildFacts facts, boolean force) {
+    if (reopening.getAsBoolean()) {
+      return notYet(
+          "nothing was given up, as lost shards are about to reopen; see `tenure status`, and try again if any stay lost");
+    }
+    if (!force && facts.losses().openIfUnchanged() > 0) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          ("nothing was given up: `tenure cluster recover --unchanged` may open %d of the lost shards with every write."
+                  + " Run `tenure cluster recover` and answer its question. Only if the answer is no, repeat this with --force")
+              .formatted(facts.losses().openIfUnchanged()));
+    }
+    if (!force && facts.losses().gatherable() > 0) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          ("nothing was given up: `tenure cluster recover --gather` may bring back %d of the lost shards with every write."
+                  + " Run that once. Only if they stay lost, repeat this with --force")
+              .formatted(facts.losses().gatherable()));
+    }
+    return Async.DONE;
+  }
+
+  private static Async<Done> notYet(String why) {
+    return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, why, 1_000));
+  }
+}
