@@ -17,4 +17,8 @@ in terms that took no saves, and needs no disk of such a term. So `Outage.mayBeG
 
 **Cost.** The map does not record that a gathering was in vain, so the operator may have to say `--force` after one. So must one whose answer to `--unchanged` is no.
 
+**A gathering that stopped the group.** On real hosts, in a group of three with b cut off, `--gather` at a was accepted. A rebuilt controller abstains until it has relearnt its vote,
+which needed b. That left c without a majority, so no cluster granted anything until the cut healed, and b could not be retired. `--gather` is refused while a joined cluster is dark.
+Keeping the vote through a gathering would be better, but the command also serves disks that were put back, whose vote cannot be trusted. A cluster that goes dark in the seconds after the check still has that effect.
+
 **Tests.** `SalvageTest`, on three seeds. Each of its cases fails with its refusal taken out.

@@ -27,6 +27,9 @@ final class RebuildText {
   /** Before a rebuild. */
   static String questions(RecoveryPlan plan, RebuildFacts facts) {
     return lastKnown(plan, facts)
+        + (plan.lost().isEmpty()
+            ? "\nNo host is missing. Skip these questions, unless one was started with an empty folder:\nits old disk then counts as a missing host.\n"
+            : "")
         + """
 
           1. Are the missing hosts all switched off or destroyed, and not just out of reach?

@@ -64,7 +64,7 @@ public final class Aftermath {
     this.map = map;
     this.sessions = sessions;
     questions = new RebuildQuestions(cluster, controller, group, map);
-    salvage = new Salvage(map, questions, () -> !kept().isEmpty());
+    salvage = new Salvage(cluster, group, map, questions, () -> !kept().isEmpty());
     controller.reportRebuildFacts(questions::facts);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     controller.rebuild().onChange(this::wake);

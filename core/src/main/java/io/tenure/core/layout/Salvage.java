@@ -1,15 +1,20 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.RebuildFacts;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Keeps {@code config give-up} from writing off shards that could still be served whole. */
+/** Keeps the commands for lost shards from being used when they would do needless harm. */
 public final class Salvage {
+  private final String cluster;
+  private final GroupMember group;
   private final ShardMap map;
   private final RebuildQuestions questions;
   private final BooleanSupplier reopening;
@@ -17,14 +22,49 @@ public final class Salvage {
   /**
    * @param reopening whether an operator has ended a doubt that the shard map still has
    */
-  Salvage(ShardMap map, RebuildQuestions questions, BooleanSupplier reopening) {
+  Salvage(
+      String cluster,
+      GroupMember group,
+      ShardMap map,
+      RebuildQuestions questions,
+      BooleanSupplier reopening) {
+    this.cluster = cluster;
+    this.group = group;
     this.map = map;
     this.questions = questions;
     this.reopening = reopening;
   }
 
   /**
-   * Refuses, and names the step, while one that loses nothing may bring a lost shard back.
+   * Refuses a gathering while a joined cluster is dark. The rebuilt cluster would serve nothing
+   * without that one's answers, and by abstaining it could cost the others their standing.
+   */
+  public Async<Done> requireGroupInReach() {
+    return group
+        .operator()
+        .status()
+        .map(
+            status -> {
+              List<String> dark =
+                  status.clusters().stream()
+                      .filter(other -> other.dark() && other.state().equals("joined"))
+                      .map(GroupStatus.Cluster::name)
+                      .filter(name -> !name.equals(cluster))
+                      .toList();
+              if (!dark.isEmpty()) {
+                throw new Refusal(
+                    ErrorCode.CONFLICT,
+                    ("nothing was changed: gathering needs every joined cluster, and without %s it could stop the whole group."
+                            + " First bring back what is dark, or `tenure config retire` it")
+                        .formatted(String.join(", ", dark)));
+              }
+              return Done.DONE;
+            });
+  }
+
+  /**
+   * Refuses a give-up, and names the step, while one that loses nothing may bring a lost shard
+   * back.
    *
    * @param force the operator has tried those steps, or cannot take them
    */

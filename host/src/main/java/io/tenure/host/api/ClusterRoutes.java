@@ -88,7 +88,9 @@ public final class ClusterRoutes implements RouteSet {
         "/v1/cluster/recover",
         Role.OPERATOR,
         Recover.class,
-        (call, body) -> controller.recover(body.lost(), body.rebuild(), body.options()));
+        (call, body) ->
+            (body.gather() ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
+                .then(_ -> controller.recover(body.lost(), body.rebuild(), body.options())));
     RebuildQuestions questions = node.aftermath().questions();
     router.post(
         "/v1/cluster/switched-off",

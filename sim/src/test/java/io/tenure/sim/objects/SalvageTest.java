@@ -9,7 +9,9 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.layout.Salvage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -74,6 +76,19 @@ class SalvageTest {
 
     assertThatThrownBy(() -> mayGiveUp(true)).hasMessageContaining("about to reopen");
     everyWriteIsServed();
+  }
+
+  @Test
+  void gatheringWaitsUntilADarkClusterIsRetired() {
+    Salvage salvage = group.node("a").aftermath().salvage();
+    world.await(salvage.requireGroupInReach());
+    group.hosts("b").forEach(Machine::powerOff);
+
+    assertThatThrownBy(() -> world.await(salvage.requireGroupInReach()))
+        .hasMessageContainingAll("without b", "config retire");
+
+    group.change("a", new Change.Retire(List.of("b"), true, "c"));
+    world.await(salvage.requireGroupInReach());
   }
 
   private void mayGiveUp(boolean force) {
