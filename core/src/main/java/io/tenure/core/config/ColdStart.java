@@ -7,9 +7,11 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.DisksAreCurrent;
+import io.tenure.core.wire.StandingReply;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +54,22 @@ public final class ColdStart {
         && Seats.of(configuration, parts.clusterId()) != null;
   }
 
-  /** How many of that configuration's clusters must vouch for this one. */
-  int quorum(Configuration configuration) {
-    return needsBoth(configuration) ? 2 : (Seats.joined(configuration).size() + 1) / 2;
+  /** Completes once enough of that configuration's clusters have vouched for this one. */
+  Async<?> vouched(Configuration configuration, List<Async<StandingReply>> answers) {
+    var enough = Async.first(needsBoth(configuration) ? 2 : (answers.size() + 1) / 2, answers);
+    if (lease.knowsOfStanding() || declaredCurrent) {
+      return enough;
+    }
+    // The quickest may have been dark while a slower one heard of later work.
+    return Async.all(
+            answers.stream().map(each -> each.handle(_ -> Async.DONE, _ -> Async.DONE)).toList())
+        .then(
+            _ -> {
+              if (rollbacks.isContradicted()) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, "another cluster remembers later work");
+              }
+              return enough;
+            });
   }
 
   /** See {@link Group#disksChecked}. Standing proves it, but a retired cluster has none. */
@@ -68,7 +83,7 @@ public final class ColdStart {
           Seats.joined(held).stream()
               .map(seat -> rollbacks.report(seat, held.getVersion()))
               .toList();
-      check = Async.first(quorum(held), answers).map(_ -> Done.DONE);
+      check = vouched(held, answers).map(_ -> Done.DONE);
     }
     return check;
   }

@@ -1,7 +1,6 @@
 package io.tenure.core.config;
 
 import com.google.protobuf.Empty;
-import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Milestone;
@@ -26,6 +25,10 @@ final class Rollbacks {
   private final Acceptor acceptor;
   private final MilestoneMachine logged = new MilestoneMachine();
   private final Milestones heard = new Milestones();
+
+  /** Of this cluster, by the answers to this host's reports. */
+  private final Milestones remembered = new Milestones();
+
   private final Function<MilestoneCommand, Async<Empty>> commit;
   private Async<?> committing = Async.DONE;
   private boolean shardsCommitted;
@@ -73,11 +76,21 @@ final class Rollbacks {
         .call(seat.getClusterId(), request, StandingReply.class)
         .map(
             reply -> {
+              remembered.add(
+                  Milestone.newBuilder()
+                      .setEra(request.getEra())
+                      .setPosition(reply.getFurthest())
+                      .build());
               if (isBehind(request.getEra(), reply.getFurthest())) {
                 throw Round.objection(seat, "has heard of later commits");
               }
               return reply;
             });
+  }
+
+  /** Whether this host lacks a milestone that any cluster has answered a report with. */
+  boolean isContradicted() {
+    return remembered.all().stream().anyMatch(each -> lacks(each.getEra(), each.getPosition()));
   }
 
   /** Gives the furthest position that the asker's controller has reported in its era. */
@@ -113,7 +126,7 @@ final class Rollbacks {
     var command = MilestoneCommand.newBuilder();
     heard.all().stream().filter(logged.others()::lacks).forEach(command::addOthers);
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
-    if (worked && checked && Seats.joined(acceptor.configuration()).size() > 1) {
+    if (worked && checked && !parts.witnesses(acceptor.configuration()).isEmpty()) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
     }

@@ -20,6 +20,9 @@ final class Standing {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
   private static final int QUICK_RETRIES = 3;
 
+  /** In place of a version, in a request that only reports a milestone. */
+  private static final long NO_STANDING = 0;
+
   private final Parts parts;
   private final Acceptor acceptor;
   private final Finisher finisher;
@@ -51,7 +54,9 @@ final class Standing {
                     ? request.toBuilder().setCluster(from.cluster()).build()
                     : request,
             request -> {
-              otherEras.heard(request.getCluster(), request.getEra());
+              if (request.getVersion() != NO_STANDING) {
+                otherEras.heard(request.getCluster(), request.getEra());
+              }
               long furthest = rollbacks.note(request);
               return answer(request).map(reply -> reply.toBuilder().setFurthest(furthest).build());
             });
@@ -71,9 +76,14 @@ final class Standing {
 
   void renew() {
     ask(0);
-    // A retired cluster asks for no standing, but only its leader can stop it if it was put back.
-    if (parts.everJoined() && Seats.of(acceptor.configuration(), parts.clusterId()) == null) {
-      var _ = coldStart.disksChecked();
+    Configuration configuration = acceptor.configuration();
+    boolean retired = parts.everJoined() && Seats.of(configuration, parts.clusterId()) == null;
+    // A retired cluster needs no standing, but its owners still save, and its disks may be put
+    // back.
+    if (retired && parts.controller().leading()) {
+      for (Seat seat : Seats.joined(configuration)) {
+        var _ = rollbacks.report(seat, NO_STANDING);
+      }
     }
   }
 
@@ -87,7 +97,8 @@ final class Standing {
     long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
-    Async.first(coldStart.quorum(configuration), grants)
+    coldStart
+        .vouched(configuration, grants)
         .whenDone(
             enough -> lease.extend(own.getId(), end),
             tooFew -> {

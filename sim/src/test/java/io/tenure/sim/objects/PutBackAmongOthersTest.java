@@ -7,10 +7,12 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.StandingRequest;
+import io.tenure.protocol.wire.Hold;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,19 +49,74 @@ class PutBackAmongOthersTest {
     assertStopsUntilAnOperatorKeepsTheOlder(stage);
   }
 
-  /** Leaves c switched off. */
-  private static Stage putBack(long seed) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNearClusterThatMissedTheSaveDoesNotOutrunAFarOneThatHeard(long seed) {
+    Stage stage = stage(seed);
+    stage.world.network().roundTrip("b", "c", Duration.ofMillis(300));
+    SimNetwork.Fault cut = stage.world.network().cut(stage.group.site("a"), stage.group.site("c"));
+    undo(stage, () -> stage.put("c", "inventory", "p", "new"));
+    cut.heal();
+    List<Machine<Node>> hosts = stage.group.hosts("c");
+    hosts.forEach(Machine::start);
+
+    assertThat(
+            stage.world.runWithin(
+                Duration.ofSeconds(10),
+                () -> hosts.stream().anyMatch(host -> host.get().group().active())))
+        .as("a host may grant")
+        .isFalse();
+    assertStopsUntilAnOperatorKeepsTheOlder(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anOwnersLastSaveAfterTheRetirementCountsToo(long seed) {
+    Stage stage = stage(seed);
+    Hold hold = stage.holdDeaf("c", "inventory", "p");
+    stage.group.change("a", new Change.Retire(List.of("c"), false, "a"));
+    stage.run(5);
+    undo(stage, () -> stage.raw("c", Stage.write(hold, 2, "new")));
+    stage.group.hosts("c").forEach(Machine::start);
+
+    assertStopsUntilAnOperatorKeepsTheOlder(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aDarkClusterDoesNotHoldUpOneThatOnlyLostPower(long seed) {
+    Stage stage = stage(seed);
+    stage.darken("b");
+    stage.group.hosts("c").forEach(Machine::powerOff);
+    stage.group.hosts("c").forEach(Machine::start);
+    stage.run(6);
+
+    assertThat(stage.group.hosts("c")).allMatch(host -> host.get().group().active());
+    assertThat(granted(stage)).isEqualTo("old");
+  }
+
+  private static Stage stage(long seed) {
     var stage = new Stage(new World(seed), 3, List.of("a", "b", "c"));
     stage.group.skipComparingMaps();
-    List<Machine<Node>> hosts = stage.group.hosts("c");
     stage.put("c", "inventory", "p", "old");
     stage.run(5);
+    return stage;
+  }
+
+  private static Stage putBack(long seed) {
+    Stage stage = stage(seed);
+    undo(stage, () -> stage.put("c", "inventory", "p", "new"));
+    return stage;
+  }
+
+  /** Leaves c switched off, with its disks from before the work. */
+  private static void undo(Stage stage, Runnable work) {
+    List<Machine<Node>> hosts = stage.group.hosts("c");
     List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
-    stage.put("c", "inventory", "p", "new");
+    work.run();
     stage.run(3);
     hosts.forEach(Machine::powerOff);
     hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
-    return stage;
   }
 
   private static SimNetwork.Fault dropItsReports(Stage stage) {

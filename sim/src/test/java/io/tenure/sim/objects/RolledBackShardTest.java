@@ -9,6 +9,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.sim.group.SimClient;
@@ -17,6 +18,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,39 @@ class RolledBackShardTest {
     world.runFor(Duration.ofSeconds(30));
 
     assertThatThrownBy(this::granted).hasMessageContainingAll("LOST", "give-up");
+  }
+
+  /** The runbook's way out, where one voter's snapshot is later than those of the members. */
+  @Test
+  void snapshotsOfSeveralMomentsOpenWithoutTheirReceipts() {
+    group.addCluster("a", 3, 3);
+    group.init(1);
+    group.found(List.of("a"), List.of(new ClassSpec("inventory", 2, false, List.of())));
+    group.skipComparingMaps();
+    save("old");
+    world.runFor(Duration.ofSeconds(3));
+    var state = Objects.requireNonNull(group.node("a").shards().map().state(new ShardId(1, 0)));
+    List<Machine<Node>> hosts = group.hosts();
+    var snapshots = new ArrayList<>(disks(hosts));
+    save("new");
+    world.runFor(Duration.ofSeconds(3));
+    hosts.stream()
+        .filter(host -> !Terms.hosts(state.getOpen()).contains(host.name()))
+        .forEach(host -> snapshots.set(hosts.indexOf(host), host.disk().snapshot()));
+    restart(hosts, snapshots);
+    assertThat(group.node("a").shards().unavailable()).anyMatch(Outage::lost);
+
+    for (Machine<Node> host : hosts) {
+      host.kill();
+      host.disk().restore(snapshots.get(hosts.indexOf(host)));
+      host.disk().wipe("controller.receipts"::equals);
+    }
+    hosts.forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(10));
+    world.await(group.node("a").controller().recover(List.of(), false, RecoveryOption.GATHER));
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(granted()).isEqualTo("old");
   }
 
   @Test
