@@ -27,7 +27,18 @@ At first the request carried the end of the controller's log, and the other lead
 | The other leader's restart or loss erased it, and a restore leaves plenty of time for one | It goes into that cluster's log, in the same entry as its own milestone. Such an entry does not count as work, or idle clusters would answer each other for ever | `theOtherClusterRemembers…`, `MilestoneCostTest` |
 | Only grants need standing. Before its first answer, a put-back cluster sent the older state to any cluster that claimed it. One that had heard of its retirement never asked at all, and handed every older state to its heir (6 of 6 runs) | A host that knows of no standing serves no record until half of the joined clusters have answered its report. A retired cluster's leader reports too. Refusing only the requests that come in, which we tried first, left 3 of 6: a retired cluster sends its records unasked | `PutBackAmongOthersTest` |
 
+Trying to break that on real hosts found three more.
+
+| Hole | Fix | Test |
+|---|---|---|
+| A retired cluster reported only at a cold start, but its owners have a minute to save. One was put back 8 s after such a save, and its heir granted the older state | Its leader reports at every renewal, and logs milestones while any other cluster is joined. At first those reports counted as requests for standing, which held up a rebuild of the retired cluster (`MinuteToSaveTest`), so they name no version | `PutBackAmongOthersTest.anOwnersLastSave…` |
+| Half of three clusters is one other. That one, 4 ms away, had been down during the save. The older state was shown until the one 300 ms away had answered | After a cold start, standing waits until every report has been answered or has failed, and none may object. That adds about 2 s to a cold start while a cluster is dark. Demanding both answers would stop such a cluster altogether | `aNearCluster…`, `aDarkCluster…` |
+| Of a lone cluster's four snapshots, a voter's was 3 s later. Its receipts made 2 of 8 shards lost, through `--gather` and `--keep-older`. The runbook ended in giving up 8 of 32 objects that had not changed since before any snapshot | The runbook deletes the receipts, as only the operator knows that older states are wanted. Having a rebuild doubt everything once a receipt has shown a disk up would close a large cluster for one shard. It would be better if `--keep-older` waived receipts, which is not built | `RolledBackShardTest.snapshotsOfSeveralMoments…` |
+
 ## What is left
+
+If every cluster that had heard is out of reach at the cold start, one that missed the work gives standing. On real hosts the older state was then granted, and the witness's return did not show it up,
+as new milestones had passed the one that it remembered. Clusters could narrow that by passing on each other's milestones.
 
 In one run a cluster is idle, loses power and restarts. In another it takes a write, and every host restarts from a copy made
 just before. All disks are the same in both. So it goes unnoticed if no other cluster had heard: in a lone cluster, in one that was cut off from the snapshot to the end, and for the last 3 s.
