@@ -151,9 +151,15 @@ public final class PeerTimer {
     return Math.max(timings.longest(1), quietNanos());
   }
 
-  /** How long it is taking, or took over a batch that it has synced since then; 0 if neither. */
+  /**
+   * How long it has taken over a batch since then; 0 if it has had none. One that has yet to sync
+   * any is charged with all of that time, since a wait that has just begun shows no quick disk.
+   */
   long latestNanos(long sinceNanos) {
-    return Math.max(quietNanos(), syncedAtNanos - sinceNanos >= 0 ? syncTookNanos : 0);
+    if (syncTookNanos > 0 && syncedAtNanos - sinceNanos >= 0) {
+      return Math.max(quietNanos(), syncTookNanos);
+    }
+    return quietNanos() > 0 ? scheduler.nowNanos() - sinceNanos : 0;
   }
 
   long lastTimedNanos() {

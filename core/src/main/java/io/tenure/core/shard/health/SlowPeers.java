@@ -73,7 +73,7 @@ final class SlowPeers {
     double severity = (double) tookNanos / limit;
     timer.suspicion.late(severity);
     boolean slow = timer.suspicion.enough();
-    if ((!slow && severity < Suspicion.GROSS) || manyOthersAreLate(timer)) {
+    if (manyOthersAreLate(timer) || (!slow && severity < Suspicion.GROSS)) {
       return null;
     }
     PeerComplaint.Builder complaint =
