@@ -94,20 +94,22 @@ class TripsTest {
 
   @Test
   void aLateScoutDisturbsNoOwnerAndLosesNoFreeObject() {
-    NAMES.forEach(name -> stage.put("a", "inventory", name, name));
+    // Enough that, on any seed, a scout is sent for some of the free ones.
+    List<String> names = names(48);
+    names.forEach(name -> stage.put("a", "inventory", name, name));
     SimNetwork.Fault jam =
         stage
             .world
             .network()
             .hold(flight -> isScout(flight) && flight.from().cluster().equals("b"));
-    for (String name : NAMES) {
+    for (String name : names) {
       Holding taken = stage.await(stage.client("b").activate("inventory", name, Claim.TAKE));
       stage.await(stage.client("b").release(taken));
       stage.get("c", "inventory", name);
     }
-    List<String> free = NAMES.subList(0, NAMES.size() / 2);
+    List<String> free = names.subList(0, names.size() / 2);
     List<Holding> owned =
-        NAMES.stream().skip(free.size()).map(name -> stage.hold("c", "inventory", name)).toList();
+        names.stream().skip(free.size()).map(name -> stage.hold("c", "inventory", name)).toList();
     jam.heal();
     stage.run(20);
 
