@@ -49,7 +49,7 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
-    store = new LogStore(ports, work);
+    store = new LogStore(ports, work, controller::noteLostReplicas);
     shards = new ShardService(ports, messenger, work, controller, roster, store);
     shards.receipts().onHeard(group::noteShardCommit);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();

@@ -187,6 +187,7 @@ final class Census {
     }
     if (withContacts) {
       report.addAllUnsureTables(unsureTables.get());
+      report.setForgotBefore(identity.forgotBefore());
       contacts.all().forEach(address -> report.addContacts(address.text()));
     }
     return report.build();

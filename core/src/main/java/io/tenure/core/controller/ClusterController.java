@@ -166,6 +166,12 @@ public final class ClusterController implements Controller {
     machines.onApplied(rebuild::announce);
     machines.onApplied(roster::announce);
     machines.onApplied(floor::announce);
+    roster.onChange(
+        () -> {
+          if (roster.admitted()) {
+            identity.dateLostReplicas(machines.applied());
+          }
+        });
     link.onBeat(
         () -> {
           if (leading() && !floor.get().atLeast(roster.oldestRelease())) {
@@ -226,6 +232,11 @@ public final class ClusterController implements Controller {
   @Override
   public void servesAloneIf(Predicate<String> host) {
     hostWatch.servesAloneIf(host);
+  }
+
+  /** Completes once a rebuild is sure to hear that damage has cost this host replicas. */
+  public Async<Done> noteLostReplicas() {
+    return identity.noteLostReplicas();
   }
 
   @Override

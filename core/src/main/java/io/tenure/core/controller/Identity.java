@@ -2,6 +2,7 @@ package io.tenure.core.controller;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Formats;
+import io.tenure.core.controller.raft.Marks;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -9,6 +10,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.HostIdentity;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -23,6 +25,9 @@ final class Identity {
   private static final String COPY = FILE + ".copy";
 
   private static final int LEADERS_KEPT = 5;
+
+  /** Later than every entry of the controller's log. */
+  private static final ControlMark UNDATED = Marks.of(Long.MAX_VALUE, 0, 0);
 
   private final Ports ports;
   private final Messenger messenger;
@@ -111,6 +116,22 @@ final class Identity {
     if (!stored.getLeadersList().contains(leader.text())) {
       var latest = Stream.concat(Stream.of(leader.text()), stored.getLeadersList().stream());
       save(stored.toBuilder().clearLeaders().addAllLeaders(latest.limit(LEADERS_KEPT).toList()));
+    }
+  }
+
+  /** A controller's log that ends earlier may lack a term whose replica this host has lost. */
+  ControlMark forgotBefore() {
+    return stored.getForgotBefore();
+  }
+
+  Async<Done> noteLostReplicas() {
+    return save(stored.toBuilder().setForgotBefore(UNDATED));
+  }
+
+  /** Given an entry no earlier than this process's admission, which followed all those terms. */
+  void dateLostReplicas(ControlMark admitted) {
+    if (forgotBefore().equals(UNDATED)) {
+      save(stored.toBuilder().setForgotBefore(admitted));
     }
   }
 

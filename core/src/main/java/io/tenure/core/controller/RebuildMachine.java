@@ -29,7 +29,11 @@ public final class RebuildMachine
   RebuildMachine() {}
 
   static ControlCommand begin(
-      long era, ClusterRecoverRequest words, List<RosterHost> lost, List<HostReport> survivors) {
+      long era,
+      ClusterRecoverRequest words,
+      List<RosterHost> lost,
+      List<RosterHost> forgetful,
+      List<HostReport> survivors) {
     List<Integer> unsure =
         survivors.stream().flatMap(host -> host.getUnsureTablesList().stream()).distinct().toList();
     return ControlCommand.newBuilder()
@@ -38,6 +42,7 @@ public final class RebuildMachine
             PendingRebuild.newBuilder()
                 .setEra(era)
                 .addAllLost(lost)
+                .addAllForgetful(forgetful)
                 .setUnchanged(words.getUnchanged() || lost.isEmpty())
                 .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
                 .addAllUnsureTables(unsure)
@@ -89,6 +94,7 @@ public final class RebuildMachine
               .addEarlierEras(state.getEra())
               .setEra(command.getEra())
               .addAllLost(command.getLostList())
+              .addAllForgetful(command.getForgetfulList())
               .addAllUnsureTables(command.getUnsureTablesList())
               .setRestarted(state.getRestarted() || command.getRestarted())
               .setUnchanged(state.getUnchanged() && command.getUnchanged())

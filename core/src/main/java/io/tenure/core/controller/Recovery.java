@@ -269,7 +269,11 @@ final class Recovery {
                           .addCommands(ReleaseFloor.command(Release.V0_4))
                           .addCommands(
                               RebuildMachine.begin(
-                                  era, request, withoutDisks(plan, fenced), fenced.hosts()))
+                                  era,
+                                  request,
+                                  withoutDisks(plan, fenced),
+                                  forgetful(fenced),
+                                  fenced.hosts()))
                           .addCommands(lose(plan.getLostList())),
                       fenced)
                   .map(done -> plan);
@@ -294,6 +298,21 @@ final class Recovery {
             .filter(host -> !roster.hasDisk(host.getName(), host.getDisk()))
             .map(HostReport::getName);
     return Stream.concat(plan.getLostList().stream(), replaced).map(roster::stored).toList();
+  }
+
+  /**
+   * The survivors whose lost replicas may have been the only trace of a term. A sole survivor is
+   * left out, since no other has an older copy that could be taken for the latest.
+   */
+  private List<RosterHost> forgetful(Census.Result found) {
+    if (found.hosts().size() == 1) {
+      return List.of();
+    }
+    return found.hosts().stream()
+        .filter(host -> Marks.before(consensus.knows(), host.getForgotBefore()))
+        .map(HostReport::getName)
+        .map(roster()::stored)
+        .toList();
   }
 
   private static ControlCommand lose(List<String> names) {

@@ -41,6 +41,11 @@ final class OlderTables {
       Witnesses.Testimony others) {
     var lost = new TreeMap<String, RosterHost>();
     rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
+    var traceless = new TreeMap<>(lost);
+    // With no disk lost, some voter's log has every term.
+    if (!lost.isEmpty()) {
+      rebuild.getForgetfulList().forEach(host -> traceless.putIfAbsent(host.getName(), host));
+    }
     List<Integer> doubted =
         Stream.concat(rebuild.getKnownClassesList().stream(), classes.stream())
             .filter(
@@ -48,7 +53,8 @@ final class OlderTables {
                     rebuild.getRolledBack()
                         || rebuild.getUnsureTablesList().contains(type.getTable())
                         || others.latestSavingTerm(type.getTable()) > knownTerm
-                        || couldCommitAlone(cluster, lost.values(), Tables.Table.of(type).policy()))
+                        || couldCommitAlone(
+                            cluster, traceless.values(), Tables.Table.of(type).policy()))
             .map(ObjectClass::getTable)
             .distinct()
             .sorted()

@@ -87,13 +87,14 @@ final class Log {
   /**
    * Goes on after recovery, in a new segment: the old one may hold parts of a torn write. Its
    * header or a mark would vouch for all that was recovered, so they wait until the device has
-   * that.
+   * that, and until {@code ready} completes.
    */
-  void resumeAfter(long recoveredEnd) {
+  void resumeAfter(long recoveredEnd, Async<Done> ready) {
     end = recoveredEnd;
     writtenEnd = recoveredEnd;
     syncedEnd = recoveredEnd;
-    Async.all(segments.all().stream().map(Segment::settle).toList())
+    Async.all(
+            Stream.concat(segments.all().stream().map(Segment::settle), Stream.of(ready)).toList())
         .always(
             () -> {
               settled = true;

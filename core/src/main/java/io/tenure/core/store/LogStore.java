@@ -1,6 +1,8 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.store.MarkFiles.Mark;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Memory;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +52,13 @@ public final class LogStore implements Store {
   private final boolean mayLackLastWrite;
   private boolean inDoubt;
 
-  /** Recovers what the disk holds. */
-  public LogStore(Ports ports, WorkScheduler work) {
+  /**
+   * Recovers what the disk holds.
+   *
+   * @param noteLoss called if damage may have cost a replica. No frame is written until it
+   *     completes, since the log then forgets that
+   */
+  public LogStore(Ports ports, WorkScheduler work, Supplier<Async<Done>> noteLoss) {
     this.ports = ports;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
     var markFiles = new MarkFiles(ports.disk(), "mark-");
@@ -68,7 +76,7 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    Recovery recovery = recover(mark, mark == null && markFiles.areBothDamaged());
+    Recovery recovery = recover(mark, mark == null && markFiles.areBothDamaged(), noteLoss);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);
@@ -166,9 +174,10 @@ public final class LogStore implements Store {
     lookahead.forCommits(some);
   }
 
-  private Recovery recover(@Nullable Mark mark, boolean marksLost) {
+  private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
     var recovery = new Recovery(ports.probe(), rollCall.ledger, log.echoes, this::newState);
-    log.resumeAfter(recovery.replay(segments, log.replayFrom(), mark, marksLost));
+    long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
+    log.resumeAfter(end, recovery.mayHaveLostReplicas() ? noteLoss.get() : Async.DONE);
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
     replicas.values().stream()

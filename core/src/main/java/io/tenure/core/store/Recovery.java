@@ -45,9 +45,16 @@ final class Recovery implements SegmentReader.Visitor {
   /** Replicas with a ruined entry, which can stand only as a committed record. */
   private final LongLinkedOpenHashSet withRuins = new LongLinkedOpenHashSet();
 
+  /** Replicas that a roll call names after a gap, and whose beginning has not been read. */
+  private final LongLinkedOpenHashSet unseen = new LongLinkedOpenHashSet();
+
+  /** The gaps that no roll call has spoken for. All of a replica may have been in one. */
+  private final List<Long> openGaps = new ArrayList<>();
+
   private final Set<Long> givenUp = new TreeSet<>();
   private final List<Logged> staged = new ArrayList<>();
   private boolean metDamage;
+  private boolean lacksFirstSegment;
   private boolean torn;
   private boolean hadMarks;
   private boolean endIsProven;
@@ -68,6 +75,9 @@ final class Recovery implements SegmentReader.Visitor {
     mark = commitMark;
     long markedEnd = commitMark == null ? 0 : commitMark.end();
     var reader = new SegmentReader(segments, echoes, this, commitMark, marksLost);
+    lacksFirstSegment =
+        (markedEnd > 0 || marksLost) && segments.numbered(Math.max(1, firstSegment)) == null;
+    metDamage = lacksFirstSegment;
     long end = 0;
     for (Segment segment : segments.all()) {
       long number = segment.number();
@@ -101,6 +111,7 @@ final class Recovery implements SegmentReader.Visitor {
     }
     reach(end);
     List.copyOf(partial).forEach(this::giveUp);
+    List.copyOf(unseen).forEach(this::giveUp);
     List.copyOf(doubted.keySet()).forEach(this::giveUp);
     List.copyOf(withoutMeta).forEach(this::giveUp);
     List.copyOf(withRuins).stream()
@@ -115,6 +126,11 @@ final class Recovery implements SegmentReader.Visitor {
 
   Set<Long> givenUp() {
     return givenUp;
+  }
+
+  /** One that was given up, or one of which nothing at all is left. */
+  boolean mayHaveLostReplicas() {
+    return !givenUp.isEmpty() || !openGaps.isEmpty() || lacksFirstSegment;
   }
 
   boolean metDamage() {
@@ -185,6 +201,7 @@ final class Recovery implements SegmentReader.Visitor {
     probe.count("store_log_gap");
     metDamage = true;
     staged.clear();
+    openGaps.add(address);
     states.keySet().forEach((long id) -> doubted.putIfAbsent(id, address));
   }
 
@@ -238,6 +255,7 @@ final class Recovery implements SegmentReader.Visitor {
       state = newState.apply(id, KeyHash.withSecret(frame.entry().getKey()));
       states.put(id, state);
       givenUp.remove(id);
+      unseen.remove(id);
       if (snapshot) {
         partial.add(id);
       }
@@ -264,18 +282,21 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   private void rollCall(ShardEntry call) {
-    if (doubted.isEmpty()) {
+    if (openGaps.isEmpty()) {
       return;
     }
     RollCall.read(call)
         .forEach(
             (id, lastFrame) -> {
               ReplicaState state = states.get(id.longValue());
-              if (state != null && state.lastFrame() != lastFrame) {
+              if (state == null) {
+                unseen.add(id.longValue());
+              } else if (state.lastFrame() != lastFrame) {
                 giveUp(id);
               }
             });
     doubted.values().removeIf((long gap) -> gap >= RollCall.since(call));
+    openGaps.removeIf(gap -> gap >= RollCall.since(call));
   }
 
   private void giveUp(long id) {
@@ -289,6 +310,7 @@ final class Recovery implements SegmentReader.Visitor {
       state.clear();
     }
     partial.remove(id);
+    unseen.remove(id);
     doubted.remove(id);
     withoutMeta.remove(id);
     withRuins.remove(id);

@@ -36,7 +36,7 @@ final class ShardHost implements HostPolicy {
     controller =
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
-    store = new LogStore(ports, work);
+    store = new LogStore(ports, work, controller::noteLostReplicas);
     shards = new ShardService(ports, messenger, work, controller, controller.roster(), store);
     shards.setPolicy(this);
     ports.scheduler().every(Duration.ofSeconds(1).toNanos(), this::endRebuild);

@@ -11,12 +11,14 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.Random;
+import java.util.function.Supplier;
 
 /** One store on a simulated disk. A small disk makes small segments, and so many compactions. */
 final class Rig {
   final World world;
   final Machine<Store> machine;
   final Random random;
+  Supplier<Async<Done>> noteLoss = () -> Async.DONE;
 
   Rig(long seed, long diskBytes) {
     world = new World(seed);
@@ -27,7 +29,9 @@ final class Rig {
             "h1",
             ports ->
                 new LogStore(
-                    ports, new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes())));
+                    ports,
+                    new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes()),
+                    () -> noteLoss.get()));
     machine.disk().capacity(diskBytes);
     machine.start();
   }
