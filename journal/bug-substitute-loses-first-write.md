@@ -26,6 +26,6 @@ But a term's start carries the primary's word along with its tail, so a new memb
 **Cost.** One more message and sync for each backup, where a term starts with entries that are already vouched for. It runs beside the controller's commit that opens the term. No field is new.
 A primary or substitute that runs 0.3.1 keeps the bug.
 
-**What is left.** If the substitute's whole copy is gone as well, and neither a survivor nor another cluster has heard of its term, nothing shows that the term opened. That is from reading.
+**Beside it** lay [another bug](bug-substitute-loses-its-copy.md), where the substitute's whole copy is gone.
 
 **Test.** `SubstitutesLastWriteTest`.

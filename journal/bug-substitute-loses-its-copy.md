@@ -1,0 +1,28 @@
+# One bad sector on a substitute let a rebuild serve older states
+
+**Found by** reading, beside [a substitute's lost first write](bug-substitute-loses-first-write.md), and then shown on real hosts.
+
+**How it showed.** A lone cluster had racks r1, r2, r3 and r3. The voter in r3 was killed, and 32 objects were saved on its rack-mate. The other two racks were then destroyed, and the first sector of the rack-mate's oldest segment overwritten.
+The rebuild was told `--switched-off` and `--unchanged`, both true. It served 16 objects as they were before the save, and `cluster recover` said that nothing was needed. The other 16 were in the rack-mate's own shards, and were refused.
+
+**Cause.** Only voters keep the controller's log, so the substitute's replicas were the only trace of its terms. Replay dropped them, and it then looked like a host that had never stood in.
+A rebuild already counted a survivor with an empty folder as lost, but this one still had its identity.
+
+A first try in the simulator showed nothing. The voter had been off for 20 s, and the shards were refused even after `--keep-older`, most likely as the substitute had become a voter. With 3 s, four of six objects were older.
+
+**Fix.** A store that may have lost a replica has that noted in the host's identity before it writes again, since a compaction erases the evidence. Once the host is back on the roster, the note takes that entry of the controller's log.
+A log that reaches the entry has every term that the lost replicas were in, and the usual check of terms holds. A rebuild from a shorter log counts the host among those that could have saved alone, so the class may be older.
+
+Replay must also notice a replica of which nothing is left: one that a roll call names after a gap, a gap that no roll call covers, and a missing first segment. The last was not counted as damage, so no compaction followed, and the first fix noted the loss anew at every start.
+
+| Not taken | Why |
+|---|---|
+| Ask only the running process | One more restart forgets the loss |
+| Give the folder a new identity | The host would lose its vote for a fault in another file |
+| Doubt after any damage | Most damage costs no replica, and the way out is `--keep-older` |
+| Note which shards were lost | With a whole segment gone, replay cannot know |
+
+**Cost.** One small write after such damage. If the damage is found only at a disaster, and the host has a surviving rack-mate, every class that it could hold is doubted, even if nobody was away.
+A sole survivor is exempt. A loss that release 0.3.1 found and compacted away is not noted.
+
+**Tests.** `ForgetfulSubstituteTest` and `LostReplicasTest`.
