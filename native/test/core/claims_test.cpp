@@ -179,4 +179,15 @@ TEST(Claims, AreShedWhenTheRetryBudgetIsSpent) {
   EXPECT_NEAR(shed, 1000, 20);
 }
 
+TEST(Claims, AnUnansweredInquiryIsWithdrawnWhenTheWaitEnds) {
+  Rig rig;
+  rig.ignore(Request::kActivate);
+  const Result& waiter = rig.activate("ada", WAIT);
+  rig.activate("ada");
+  Rig::answer(rig.sent(Request::kActivate).front(), failed(OWNED, "it has an owner"));
+  rig.run();
+  EXPECT_EQ(waiter.code(), "OWNED");
+  EXPECT_TRUE(last_claim(rig).withdraw());
+}
+
 }  // namespace tenure::test

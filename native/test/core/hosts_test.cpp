@@ -15,6 +15,14 @@ void route_to(Rig& rig, int primary) {
   rig.cluster.routes = routes;
 }
 
+void announce_primary(Rig& rig, int primary) {
+  route_to(rig, primary);
+  Response notice;
+  *notice.mutable_routes() = rig.cluster.routes;
+  Rig::push(rig.sent(Request::kRoutes).front(), notice);
+  rig.run(3ms);
+}
+
 }  // namespace
 
 TEST(Hosts, AShardIsChosenByTheCrcOfZlib) {
@@ -28,11 +36,7 @@ TEST(Hosts, AnOpenCallMovesToANewPrimaryAtOnce) {
   EXPECT_EQ(rig.sent(Request::kActivate).back().host, "d:1");
   rig.silent = {"d:1"};
   const Result& write = rig.write(bag, "sword");
-  route_to(rig, 1);
-  Response notice;
-  *notice.mutable_routes() = rig.cluster.routes;
-  Rig::push(rig.sent(Request::kRoutes).front(), notice);
-  rig.run(3ms);
+  announce_primary(rig, 1);
   EXPECT_EQ(write.code(), "OK");
   EXPECT_EQ(rig.sent(Request::kWrite).back().host, "b:1");
 }
@@ -129,6 +133,29 @@ TEST(Hosts, AGroupThatIsFoundedAnewIsAStranger) {
   const Result& bag = rig.activate("ada");
   rig.run(20s);
   EXPECT_EQ(bag.code(), "UNAVAILABLE");
+}
+
+TEST(Hosts, AWriteThatWasSentToTheLastPrimaryMayHaveBeenSaved) {
+  Rig rig;
+  route_to(rig, 3);
+  rig.lose_answers(Request::kWrite);
+  const Result& write = rig.write(rig.activate("ada"), "sword");
+  rig.always_answer(Request::kWrite, failed(RULES_UNMET, "full"));
+  announce_primary(rig, 1);
+  EXPECT_EQ(write.code(), "UNKNOWN");
+}
+
+TEST(Hosts, OneThatIsNotYetVettedCannotAnswerACall) {
+  Rig rig;
+  rig.options.seeds = {"a:1"};
+  rig.ignore(Request::CALL_NOT_SET);
+  const Result& opened =
+      rig.call([&](const core::Reply& reply) { rig.client().await_session(reply); });
+  Request guessed;
+  guessed.set_id(2);
+  guessed.mutable_open_session();
+  Rig::push(rig.sent(Request::CALL_NOT_SET).back(), rig.cluster.answer(guessed));
+  EXPECT_EQ(opened.code(), "PENDING");
 }
 
 }  // namespace tenure::test

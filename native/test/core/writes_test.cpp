@@ -193,4 +193,17 @@ TEST_F(Writes, ButWaitsForNoMoreThanOneTimeout) {
   EXPECT_EQ(closed.code(), "OK");
 }
 
+TEST_F(Writes, ALostGrantIsNotReleasedAheadOfItsWrite) {
+  rig.ignore(Request::kWrite);
+  const Result& write = rig.write(bag, "sword");
+  const Result& taker = rig.activate("ada", TAKE);
+  rig.run(3s);
+  EXPECT_EQ(bag.told_loss, Loss::kTakenHere);
+  rig.serve(rig.sent(Request::kWrite).front());
+  rig.run();
+  EXPECT_EQ(write.code(), "OK");
+  ASSERT_TRUE(taker.is_owned());
+  EXPECT_EQ(*taker.holding->ownership().saved().state, "sword");
+}
+
 }  // namespace tenure::test
