@@ -7,6 +7,8 @@ namespace tenure::api {
 namespace {
 
 constexpr size_t kMaxOpenCalls = 200'000;
+/// Between turns the calls are sent and renewals are made, so a burst holds neither up.
+constexpr size_t kCallsInATurn = 64;
 
 }  // namespace
 
@@ -32,9 +34,11 @@ bool Mailbox::pass_on(const EventPtr& call) {
   return begun_.size() == 1;
 }
 
-void Mailbox::collect(std::vector<EventPtr>& calls) {
+bool Mailbox::collect(std::vector<EventPtr>& calls) {
   const std::lock_guard lock(mutex_);
-  calls.swap(begun_);
+  for (; !begun_.empty() && calls.size() < kCallsInATurn; begun_.pop_front())
+    calls.push_back(std::move(begun_.front()));
+  return !begun_.empty();
 }
 
 bool Mailbox::end(const EventPtr& call, Event::Outcome outcome) {

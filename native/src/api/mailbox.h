@@ -24,8 +24,8 @@ class Mailbox {
   bool begin(const EventPtr& call);
   /// The same for work that has no event of its own, and must keep its place among the calls.
   bool pass_on(const EventPtr& call);
-  /// Fills an empty vector with the calls that have begun since the last time.
-  void collect(std::vector<EventPtr>& calls);
+  /// Fills an empty vector with the next few calls that have begun. True if there are more.
+  bool collect(std::vector<EventPtr>& calls);
 
   /// The next two wake nobody, so that one `wake` can serve many events.
   void wake() { changed_.notify_all(); }
@@ -49,7 +49,7 @@ class Mailbox {
   std::condition_variable changed_;
   /// The calls whose events have not been taken, by tag and number.
   std::map<std::pair<uint64_t, uint64_t>, EventPtr> calls_;
-  std::vector<EventPtr> begun_;
+  std::deque<EventPtr> begun_;
   std::deque<EventPtr> ready_;
   EventPtr close_;
   uint64_t last_number_ = 0;

@@ -42,13 +42,14 @@ void RunningClient::run() noexcept {
 }
 
 void RunningClient::begin(const EventPtr& call) {
-  if (mailbox_.begin(call)) loop_->post([this] { start_all(); });
+  if (mailbox_.begin(call)) loop_->post([this] { start_some(); });
 }
 
-void RunningClient::start_all() {
-  mailbox_.collect(starting_);
+void RunningClient::start_some() {
+  const bool more = mailbox_.collect(starting_);
   for (const EventPtr& call : starting_) start(call);
   starting_.clear();
+  if (more) loop_->post([this] { start_some(); });
 }
 
 void RunningClient::start(const EventPtr& call) {
@@ -155,7 +156,7 @@ void RunningClient::discard(const std::shared_ptr<core::Holding>& holding, bool 
 }
 
 void RunningClient::pass_on(const EventPtr& call) {
-  if (mailbox_.pass_on(call)) loop_->post([this] { start_all(); });
+  if (mailbox_.pass_on(call)) loop_->post([this] { start_some(); });
 }
 
 void RunningClient::destroy(core::Duration wait) {

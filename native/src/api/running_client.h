@@ -49,7 +49,7 @@ class RunningClient : public std::enable_shared_from_this<RunningClient> {
  private:
   void run() noexcept;
   void pass_on(const EventPtr& call);
-  void start_all();
+  void start_some();
   void start(const EventPtr& call);
   void start_claim(const EventPtr& call);
   core::Reply ending(const EventPtr& call);
