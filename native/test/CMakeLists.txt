@@ -14,11 +14,15 @@ add_executable(core_test ${core_tests})
 target_link_libraries(core_test tenure_rig GTest::gtest_main)
 gtest_discover_tests(core_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS one_thread)
 
-# Through the C interface, with real threads and sockets.
+# Through the C interface and the C++ layer, with real threads and sockets.
 file(GLOB api_tests CONFIGURE_DEPENDS api/*.cpp)
 add_executable(api_test ${api_tests})
-target_link_libraries(api_test tenure tenure_stub GTest::gtest_main)
+target_link_libraries(api_test tenure_cpp tenure_stub GTest::gtest_main)
 gtest_discover_tests(api_test DISCOVERY_MODE PRE_TEST)
+
+add_executable(adapter ../tools/adapter.cpp)
+target_include_directories(adapter PRIVATE .)
+target_link_libraries(adapter tenure_cpp)
 
 foreach(tool bench players)
   add_executable(${tool} ../tools/${tool}.cpp)

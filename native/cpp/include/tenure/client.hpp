@@ -1,0 +1,138 @@
+#pragma once
+
+#include <memory>
+
+#include "tenure/dispatcher.hpp"
+#include "tenure/owned.hpp"
+#include "tenure/values.hpp"
+
+namespace tenure {
+
+/// A link to one cluster. One is enough for a game server.
+class Client {
+ public:
+  /// Fails at once if the options are bad. Otherwise `connected` hears when the first session is
+  /// open, or that none was within the timeout. Other calls need not wait for that.
+  static Result<Client> connect(const Options& options, Callback<> connected = {}) {
+    const auto or_null = [](const std::string& text) {
+      return text.empty() ? nullptr : text.c_str();
+    };
+    auto raw = detail::blank<tenure_options>();
+    raw.timeout_ms = detail::ms_of(options.timeout, 1);
+    raw.hosts = options.hosts.c_str();
+    raw.group = or_null(options.group);
+    raw.label = or_null(options.label);
+    raw.tls_file = or_null(options.tls_file);
+
+    Client client(raw.timeout_ms + kGoodbyeMs);
+    tenure_code code = TENURE_OK;
+    client.dispatcher_->start(std::move(connected), [&](uint64_t tag) {
+      code = tenure_connect(&raw, tag, &client.handle_);
+      return code;
+    });
+    if (code != TENURE_OK) return detail::Dispatcher::refusal(code);
+    return {std::move(client)};
+  }
+
+  // What is moved from keeps the dispatcher, so that a call on it fails with TENURE_BAD_HANDLE.
+  Client(Client&& other) noexcept
+      : Client(other.closing_ms_, other.dispatcher_, std::exchange(other.handle_, 0)) {}
+
+  Client& operator=(Client&& other) noexcept {
+    Client old(std::move(other));
+    std::swap(closing_ms_, old.closing_ms_);
+    std::swap(dispatcher_, old.dispatcher_);
+    std::swap(handle_, old.handle_);
+    return *this;
+  }
+
+  /// Blocks until the writes under way have ended and the session is closed: for the timeout and
+  /// 2 s at most. It runs no callback. To hear how those writes went, close and poll first.
+  ~Client() {
+    if (handle_ == 0) return;
+    tenure_destroy(handle_, closing_ms_);
+    dispatcher_->end();
+  }
+
+  /// Runs the callbacks that are due, waiting up to `wait` for the first; a game loop does not
+  /// wait. False once the client is closed and all have run. What a callback throws passes through,
+  /// and the rest run at the next poll.
+  bool poll(std::chrono::milliseconds wait = {}) {
+    // A callback may destroy this client.
+    const auto dispatcher = dispatcher_;
+    return dispatcher->poll(handle_, detail::ms_of(wait, 0));
+  }
+
+  /// Becomes the owner of an object. Move the Owned out of the result, or it is released.
+  Ticket activate(std::string_view class_name, std::string_view id, const Claim& claim,
+                  Callback<Owned> done) {
+    return start_claim(std::move(done), [&](uint64_t tag) {
+      return tenure_activate(handle_, detail::bytes_of(class_name), detail::bytes_of(id),
+                             &claim.raw_, tag);
+    });
+  }
+
+  /// Creates and owns an object under an id that Tenure chooses.
+  Ticket mint(std::string_view class_name, Callback<Owned> done) {
+    return start_mint(class_name, nullptr, std::move(done));
+  }
+
+  /// The same, with a state that is saved as version 1 in the same commit.
+  Ticket mint(std::string_view class_name, std::string_view state, Callback<Owned> done) {
+    const tenure_bytes first = detail::bytes_of(state);
+    return start_mint(class_name, &first, std::move(done));
+  }
+
+  /// Gives up a claim, whose callback then gets TENURE_CANCELLED. False if it is too late.
+  bool cancel(Ticket claim) {
+    return tenure_cancel(handle_, static_cast<uint64_t>(claim)) == TENURE_OK;
+  }
+
+  /// Says that this server will soon make this claim, so that the object is brought to its cluster.
+  void prefetch(std::string_view class_name, std::string_view id, const Claim& claim,
+                Callback<Prefetched> done = {}) {
+    dispatcher_->start(
+        std::move(done),
+        [&](uint64_t tag) {
+          return tenure_prefetch(handle_, detail::bytes_of(class_name), detail::bytes_of(id),
+                                 claim.raw_.flags & TENURE_CREATE, tag);
+        },
+        [](const tenure_event& event) { return Prefetched{(event.flags & TENURE_ACCEPTED) != 0}; });
+  }
+
+  /// Ends all ownership at once, and the session after the writes under way. Go on polling until
+  /// that gives false.
+  void close(Callback<> done = {}) {
+    dispatcher_->start(std::move(done), [&](uint64_t tag) { return tenure_close(handle_, tag); });
+  }
+
+ private:
+  /// The time for one attempt to close the session.
+  static constexpr uint32_t kGoodbyeMs = 2000;
+
+  explicit Client(
+      uint32_t closing_ms,
+      std::shared_ptr<detail::Dispatcher> dispatcher = std::make_shared<detail::Dispatcher>(),
+      tenure_client handle = 0) noexcept
+      : closing_ms_(closing_ms), dispatcher_(std::move(dispatcher)), handle_(handle) {}
+
+  template <typename Begin>
+  Ticket start_claim(Callback<Owned> done, Begin begin) {
+    const auto own = [dispatcher = dispatcher_](const tenure_event& event) {
+      return Owned(dispatcher, event.object);
+    };
+    return Ticket{dispatcher_->start(std::move(done), begin, own)};
+  }
+
+  Ticket start_mint(std::string_view class_name, const tenure_bytes* state, Callback<Owned> done) {
+    return start_claim(std::move(done), [&](uint64_t tag) {
+      return tenure_mint(handle_, detail::bytes_of(class_name), state, tag);
+    });
+  }
+
+  uint32_t closing_ms_;
+  std::shared_ptr<detail::Dispatcher> dispatcher_;
+  tenure_client handle_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <memory>
+
+#include "tenure/dispatcher.hpp"
+#include "tenure/values.hpp"
+
+namespace tenure {
+
+/// One grant of one object. Its calls run in the order made. Destroying it releases the object
+/// after them, and does not block. It may outlive its client, and then owns nothing.
+class Owned {
+ public:
+  // What is moved from keeps the dispatcher, so that a call on it fails with TENURE_BAD_HANDLE.
+  Owned(Owned&& other) noexcept : Owned(other.dispatcher_, std::exchange(other.handle_, 0)) {}
+
+  Owned& operator=(Owned&& other) noexcept {
+    Owned old(std::move(other));
+    std::swap(dispatcher_, old.dispatcher_);
+    std::swap(handle_, old.handle_);
+    return *this;
+  }
+
+  ~Owned() {
+    if (handle_ != 0) dispatcher_->drop(handle_);
+  }
+
+  /// Turns false, for good, before anyone else can be granted the object, whether or not the game
+  /// polls. Ask before each act on the object.
+  bool is_owned() const { return tenure_is_owned(handle_) != 0; }
+
+  std::string class_name() const { return detail::copy_of(describe().class_name); }
+  std::string id() const { return detail::copy_of(describe().id); }
+  /// Higher for every later grant: a fencing token for other systems.
+  uint64_t epoch() const { return describe().epoch; }
+  bool created() const { return (describe().flags & TENURE_CREATED) != 0; }
+  /// Whether someone has waited for the object since it was granted.
+  bool is_wanted() const { return (describe().flags & TENURE_WANTED) != 0; }
+
+  /// As granted or last acknowledged, which may be by a write whose callback has yet to run.
+  Snapshot snapshot() const {
+    const tenure_object_info info = describe();
+    return {info.version, detail::copy_of(info.state)};
+  }
+
+  /// After TENURE_UNKNOWN the state may have been saved: see tenure_write.
+  void write(std::string_view state, Callback<Saved> done) {
+    save(tenure_write, state, std::move(done));
+  }
+
+  /// Saves a last state and lets go, in one commit. Ownership ends at once, however it fails.
+  void write_and_release(std::string_view state, Callback<Saved> done) {
+    save(tenure_write_and_release, state, std::move(done));
+  }
+
+  /// Asks the cluster, which also proves that the grant stands.
+  void read(Callback<Snapshot> done) {
+    dispatcher_->start(
+        std::move(done), [&](uint64_t tag) { return tenure_read(handle_, tag); },
+        [](const tenure_event& event) {
+          return Snapshot{event.version, detail::copy_of(event.state)};
+        });
+  }
+
+  void release(Callback<> done = {}) {
+    dispatcher_->start(std::move(done), [&](uint64_t tag) { return tenure_release(handle_, tag); });
+  }
+
+  /// Deletes the object. Ownership ends at once, however it fails.
+  void erase(Callback<> done) {
+    dispatcher_->start(std::move(done), [&](uint64_t tag) { return tenure_delete(handle_, tag); });
+  }
+
+  /// Runs once if someone waits for the object, or already does. Save and release, within 2 s.
+  void on_wanted(std::function<void()> listener) {
+    dispatcher_->listen(handle_, TENURE_EVENT_WANTED, [listener = std::move(listener)](int32_t) {
+      if (listener) listener();
+    });
+  }
+
+  /// Runs once if ownership ends unasked, or already has. It is given a TENURE_LOSS_ constant.
+  void on_lost(std::function<void(int32_t loss)> listener) {
+    dispatcher_->listen(handle_, TENURE_EVENT_LOST, std::move(listener));
+  }
+
+ private:
+  friend class Client;
+
+  Owned(std::shared_ptr<detail::Dispatcher> dispatcher, tenure_object handle) noexcept
+      : dispatcher_(std::move(dispatcher)), handle_(handle) {}
+
+  /// All zeros once the handle has ended.
+  tenure_object_info describe() const {
+    auto info = detail::blank<tenure_object_info>();
+    tenure_describe(handle_, &info);
+    return info;
+  }
+
+  void save(decltype(tenure_write)& function, std::string_view state, Callback<Saved> done) {
+    dispatcher_->start(
+        std::move(done),
+        [&](uint64_t tag) { return function(handle_, detail::bytes_of(state), tag); },
+        [](const tenure_event& event) {
+          return Saved{event.version, (event.flags & TENURE_RELAXED) != 0};
+        });
+  }
+
+  std::shared_ptr<detail::Dispatcher> dispatcher_;
+  tenure_object handle_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,132 @@
+// Puts the C++ layer under the conformance suite, by the line protocol of docs/wire.md.
+#include <cstdlib>
+#include <iostream>
+#include <iterator>
+#include <map>
+#include <set>
+#include <sstream>
+#include <stdexcept>
+#include <vector>
+
+#include "kit/await.h"
+#include "tenure.hpp"
+
+namespace {
+
+using namespace tenure;
+using test::await;
+using Words = std::vector<std::string>;
+
+class Adapter {
+ public:
+  explicit Adapter(Client& client) : client_(client) {}
+
+  std::string answer(const Words& words) {
+    const std::string& verb = words.at(0);
+    if (verb == "activate") return activate(words);
+    if (verb == "mint") return mint(words);
+    if (verb == "prefetch") return prefetch(words);
+
+    Owned& object = held_.at(words.at(1));
+    const auto version = [](Saved saved) { return std::to_string(saved.version); };
+    const auto nothing = [](std::monostate) { return ""; };
+    if (verb == "write") {
+      return call<Saved>([&](auto done) { object.write(words.at(2), done); }, version);
+    }
+    if (verb == "write-and-release") {
+      return call<Saved>([&](auto done) { object.write_and_release(words.at(2), done); }, version);
+    }
+    if (verb == "read") {
+      return call<Snapshot>([&](auto done) { object.read(done); },
+                            [](const Snapshot& read) { return read.state; });
+    }
+    if (verb == "release") return call([&](auto done) { object.release(done); }, nothing);
+    if (verb == "delete") return call([&](auto done) { object.erase(done); }, nothing);
+    if (verb == "status") return status(object);
+    throw std::invalid_argument("no such command: " + verb);
+  }
+
+ private:
+  template <typename Value = std::monostate, typename Start, typename Show>
+  std::string call(Start start, Show show) {
+    Result<Value> result = await<Value>(client_, start);
+    if (!result) return std::string("error ") + result.error().name();
+    const std::string shown = show(std::move(*result));
+    return shown.empty() ? "ok" : "ok " + shown;
+  }
+
+  std::string activate(const Words& words) {
+    const std::map<std::string, Claim> claims{
+        {"fail", Claim::fail()}, {"wait", Claim::wait()}, {"take", Claim::take()}};
+    Claim claim = claims.at(words.at(3));
+    if (words.size() > 4) claim = claim.or_create();
+    const auto start = [&](auto done) { client_.activate(words[1], words[2], claim, done); };
+    return call<Owned>(start, [&](Owned granted) {
+      const auto [version, state] = keep(std::move(granted)).snapshot();
+      return std::to_string(version) + (state.empty() ? "" : " " + state);
+    });
+  }
+
+  std::string mint(const Words& words) {
+    const auto start = [&](auto done) {
+      if (words.size() > 2) {
+        client_.mint(words[1], words[2], done);
+      } else {
+        client_.mint(words.at(1), done);
+      }
+    };
+    return call<Owned>(start, [&](Owned granted) { return keep(std::move(granted)).id(); });
+  }
+
+  std::string prefetch(const Words& words) {
+    const auto start = [&](auto done) {
+      client_.prefetch(words.at(1), words.at(2), Claim::fail().or_create(), done);
+    };
+    return call<Prefetched>(start,
+                            [](Prefetched hint) { return hint.accepted ? "true" : "false"; });
+  }
+
+  std::string status(const Owned& object) {
+    client_.poll();
+    if (!object.is_owned()) return "ok gone";
+    return wanted_.count(object.id()) != 0 ? "ok wanted" : "ok owned";
+  }
+
+  Owned& keep(Owned granted) {
+    const std::string id = granted.id();
+    wanted_.erase(id);
+    granted.on_wanted([this, id] { wanted_.insert(id); });
+    return held_.insert_or_assign(id, std::move(granted)).first->second;
+  }
+
+  Client& client_;
+  std::map<std::string, Owned> held_;
+  std::set<std::string> wanted_;
+};
+
+int give_up(const Error& why) {
+  std::cerr << why.name() << ": " << why.message << '\n';
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const Words args(argv + 1, argv + argc);
+  Options options(args.at(1));
+  for (size_t i = 2; i < args.size(); i++) options.hosts += "," + args[i];
+  options.timeout = std::chrono::seconds(std::stoi(args[0]));
+  if (const char* group = std::getenv("ADAPTER_GROUP")) options.group = group;
+
+  Callback<> connected;
+  auto client = Client::connect(options, [&](Result<> outcome) { connected(std::move(outcome)); });
+  if (!client) return give_up(client.error());
+  const Result<> session = await(*client, [&](auto done) { connected = done; });
+  if (!session) return give_up(session.error());
+
+  Adapter adapter(*client);
+  for (std::string line; std::getline(std::cin, line);) {
+    std::istringstream words(line);
+    std::cout << adapter.answer(Words(std::istream_iterator<std::string>(words), {})) << std::endl;
+  }
+}
