@@ -2,7 +2,7 @@
 
 A scripted test runs on one seed, and any change to the code shifts its timing as a new seed would. Several tests failed after changes
 that had nothing to do with them. So every scripted simulator test of 91c5c197 was run on other seeds, as `-Dsim.shift=N` does.
-The counts are of the first 18 shifts. All figures are from the simulator.
+The counts are of the first 18 of 20 shifts; the last two failed no other test. All figures are from the simulator.
 
 | Test | Shifts that failed | Cause | Outcome |
 |---|---|---|---|
