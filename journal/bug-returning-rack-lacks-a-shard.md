@@ -34,6 +34,11 @@ is left out of its shards, and one that a rule excludes is never filled. Three c
 
 **Cost.** A needless copy stays on its disk until the shard is whole again. A drain waits while a class's fixed rules cannot be met.
 
+**Three copies in one rack.** Keeping the other racks' copies was not enough there. Such a term took no saves, but it could acknowledge a delete, so after one grant no
+absent copy could be shown to lack nothing. If that rack was then destroyed, the shard was lost though two racks had every write. Placing only two copies in the rack would have
+mended that, but halves the margin if it is the other racks that never return. So the term keeps its three, and is marked `in_one_rack`: it acts as a short-handed one, and refuses deletes too.
+The mark waits for 0.4.0 on every host, since the shard map reads it. A class of two replicas is not marked, as its members do not vouch; it can still be lost this way.
+
 **What is left.** A host that still runs 0.3.1 drops as before. A class that only prefers to be spread has a full set in two racks, and a cluster of two racks has one in a single rack: their saves go there too.
 
 **Tests.** `ReturningRackTest`, on three seeds. On real hosts the scenario kept all 32 objects in five runs of five.

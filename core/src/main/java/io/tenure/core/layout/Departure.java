@@ -68,7 +68,7 @@ final class Departure {
           tooFewCopies(table, shards, needed).ifPresent(reasons::add);
           String unmet = unmetWithout(this::takesNoWrites, table, shards);
           if (unmet == null && leavesOneRack(table)) {
-            unmet = TwoRacks.REFUSAL;
+            unmet = Terms.NEEDS_TWO_RACKS;
           }
           if (unmet != null) {
             reasons.add(table.name() + ": writes would be refused, as " + unmet);
@@ -138,7 +138,7 @@ final class Departure {
       return "without drained hosts, " + unmet + ". Add a host, change the rules, or undrain it";
     }
     if (keptForASecondRack(table, shards)) {
-      return "without drained hosts, " + TwoRacks.REFUSAL;
+      return "without drained hosts, " + Terms.NEEDS_TWO_RACKS;
     }
     if (shards.stream().allMatch(shard -> shard.getRuinedCount() > 0)) {
       return shards.size()

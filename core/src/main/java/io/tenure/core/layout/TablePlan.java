@@ -401,7 +401,7 @@ final class TablePlan {
     if (!met) {
       next.setUnmet(unmet(now));
     } else if (racks.refuses(hosts)) {
-      next.setUnmet(table.name() + ": " + TwoRacks.REFUSAL);
+      next.setUnmet(table.name() + ": " + Terms.NEEDS_TWO_RACKS);
     } else if (vacant) {
       next.setUnmet(
           table.name() + ": its shards are moving to the first hosts that meet its rules");

@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Rule;
@@ -77,6 +78,6 @@ final class TermJudge {
         return exclusion.refusal();
       }
     }
-    return term.getUnmet().contains(TwoRacks.REFUSAL) ? term.getUnmet() : "";
+    return term.getUnmet().contains(Terms.NEEDS_TWO_RACKS) ? term.getUnmet() : "";
   }
 }

@@ -32,9 +32,6 @@ final class TwoRacks {
 
   private static final int WITH_ONE_TO_SPARE = 3;
 
-  static final String REFUSAL =
-      "a save must be in two racks, and only one is available; bring another rack's hosts back, or drain them to go on in one";
-
   private final Terrain terrain;
   private final Table table;
   // The same for every shard, and seldom needed.

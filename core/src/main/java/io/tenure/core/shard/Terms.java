@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Small questions about terms and their members. */
 public final class Terms {
+  /** Why a placement in one rack is unmet. Other hosts know it by its words. */
+  public static final String NEEDS_TWO_RACKS =
+      "a save must be in two racks, and only one is available; bring another rack's hosts back, or drain them to go on in one";
+
   private Terms() {}
 
   /** The last term issued, open or not. */
@@ -76,9 +80,12 @@ public final class Terms {
     return (int) term.getMembersList().stream().filter(member -> !member.getLeaving()).count();
   }
 
-  /** Whether it may acknowledge a whole record. One with no state needs no rule to be met. */
+  /**
+   * Whether it may acknowledge a whole record. One with no state needs no rule of its class to be
+   * met.
+   */
   public static boolean canSave(ShardTerm term) {
-    return counted(term) >= term.getReplicas();
+    return counted(term) >= term.getReplicas() && !term.getInOneRack();
   }
 
   /** A term since which no whole record has been acknowledged but in that term itself. */

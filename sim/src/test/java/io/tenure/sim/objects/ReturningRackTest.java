@@ -23,6 +23,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -88,7 +89,7 @@ class ReturningRackTest {
 
   @Test
   void threeCopiesInOneRackReplaceNoOther() {
-    retreatToOneRack();
+    retreatToOneRack(3);
 
     returnAndOutliveTheRest("h1");
     group.change("a", new Change.KeepOlder("a", group.node("a").controller().clusterId()));
@@ -97,10 +98,28 @@ class ReturningRackTest {
     assertThat(shown()).containsOnly("sword");
   }
 
+  @Test
+  void norDoTheyCommitAnythingThatPutsTheOthersInDoubt() {
+    retreatToOneRack(3);
+    SimClient game = group.client("a");
+    IDS.forEach(id -> world.await(game.activate("inventory", id, Claim.FAIL).then(game::release)));
+    var deletion = game.activate("inventory", "p0", Claim.FAIL).then(game::delete);
+    var acknowledged = new ArrayList<Object>();
+    deletion.whenDone(acknowledged::add, _ -> {});
+    world.runFor(ofSeconds(20));
+
+    returnAndOutliveTheRest("h1");
+    group.change("a", new Change.KeepOlder("a", group.node("a").controller().clusterId()));
+    world.runFor(ofMinutes(2));
+
+    assertThat(shown()).containsOnly("sword");
+    assertThat(acknowledged).isEmpty();
+  }
+
   /** If the horizon passed these grants, h1 would have to give up all that it has. */
   @Test
   void norDoesTheirHorizonPassIt() {
-    retreatToOneRack();
+    long held = retreatToOneRack(2);
     SimClient game = group.client("a");
     IDS.forEach(id -> world.await(game.activate("inventory", id, Claim.FAIL).then(game::release)));
     world.runFor(ofMinutes(25));
@@ -110,12 +129,7 @@ class ReturningRackTest {
     world.runFor(ofSeconds(10));
 
     assertThat(shards()).allMatch(shard -> Terms.hosts(shard.getOpen()).contains("h1"));
-    assertThat(
-            host("h1").get().store().replicas().stream()
-                .filter(copy -> ShardId.unpack(copy.id()).table() != ShardId.DIRECTORY)
-                .mapToLong(Store.Replica::records)
-                .sum())
-        .isGreaterThanOrEqualTo(IDS.size());
+    assertThat(recordsOnTheFirstHost()).isPositive().isGreaterThanOrEqualTo(held);
   }
 
   @Test
@@ -134,13 +148,22 @@ class ReturningRackTest {
     assertThat(host("h3").get().shards().replicasHeld()).isZero();
   }
 
-  /** With no rule, three copies may be in one rack. They take no saves there. */
-  private void retreatToOneRack() {
+  /** With no rule, all copies may be in one rack, where they take no saves. Gives h1's records. */
+  private long retreatToOneRack(int replicas) {
     group.addHost("a", Map.of("rack", "r3"));
-    saveAll(new ClassSpec("inventory", 3, false, List.of()));
+    saveAll(new ClassSpec("inventory", replicas, false, List.of()));
+    long held = recordsOnTheFirstHost();
     List.of("h1", "h2").forEach(name -> host(name).powerOff());
     world.runFor(ofMinutes(2));
-    assertThat(shards()).allMatch(shard -> shard.getCompleteCount() == 3);
+    assertThat(shards()).allMatch(shard -> shard.getCompleteCount() == replicas);
+    return held;
+  }
+
+  private long recordsOnTheFirstHost() {
+    return host("h1").get().store().replicas().stream()
+        .filter(copy -> ShardId.unpack(copy.id()).table() != ShardId.DIRECTORY)
+        .mapToLong(Store.Replica::records)
+        .sum();
   }
 
   private void apply(ClassSpec form) {

@@ -76,7 +76,7 @@ final class Primary {
 
   private ShardTerm term = ShardTerm.getDefaultInstance();
   private long termStartsAfter;
-  private int counted;
+  private boolean canSave;
   private boolean open;
   private boolean resigned;
   private long syncedTerm;
@@ -145,7 +145,7 @@ final class Primary {
     tail.extendTo(replica.disk().last());
     term = next;
     open = false;
-    counted = Terms.counted(next);
+    canSave = Terms.canSave(next);
     if (isShortHanded()) {
       replica.shortRecords().addTail(next.getNumber(), replica.disk());
     }
@@ -234,7 +234,7 @@ final class Primary {
   }
 
   private boolean isShortHanded() {
-    return counted < term.getReplicas();
+    return !canSave;
   }
 
   /** Why a change that committed now would not count; null if it would. */
@@ -252,7 +252,7 @@ final class Primary {
       return new Refusal(
           ErrorCode.UNAVAILABLE,
           "shard %s has %d of its %d replicas, and no substitute yet"
-              .formatted(replica.id, counted, term.getReplicas()),
+              .formatted(replica.id, Terms.counted(term), term.getReplicas()),
           200);
     }
     Refusal misplaced = whyMisplaced();

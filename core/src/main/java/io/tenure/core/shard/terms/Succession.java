@@ -267,8 +267,13 @@ final class Succession {
         : primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
   }
 
-  /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
-  static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
+  /**
+   * The term that the shard should have, unnumbered; null if too few hosts are usable.
+   *
+   * @param marksOneRack whether every host knows what a term in one rack may not do
+   */
+  static @Nullable ShardTerm term(
+      ShardState state, String primary, Hosts hosts, boolean marksOneRack) {
     Set<String> backups = backups(state, primary, hosts);
     if (backups == null) {
       return null;
@@ -278,10 +283,19 @@ final class Succession {
         ShardTerm.newBuilder()
             .setRelaxed(placement.getRelaxed())
             .setUnmet(placement.getUnmet())
+            .setInOneRack(marksOneRack && isConfinedToOneRack(placement))
             .setReplicas(placement.getReplicas());
     addMember(term, primary, placement, hosts);
     backups.forEach(host -> addMember(term, host, placement, hosts));
     return term.build();
+  }
+
+  /**
+   * One delete that only this rack had would put every copy in the others in doubt. A shard of two
+   * is left out, as its members do not vouch for what is committed, which a short term relies on.
+   */
+  private static boolean isConfinedToOneRack(ShardPlacement placement) {
+    return placement.getReplicas() > 2 && placement.getUnmet().contains(Terms.NEEDS_TWO_RACKS);
   }
 
   private static @Nullable Set<String> backups(ShardState state, String primary, Hosts hosts) {

@@ -4,6 +4,7 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -181,7 +182,10 @@ public final class TermIssuer implements Succession.Hosts {
     } else if (!Terms.lacksCompleteMember(state)) {
       canvass.forget(shard);
     }
-    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
+    ShardTerm term =
+        primary == null
+            ? null
+            : Succession.term(state, primary, hosts, controller.clusterRuns(Release.V0_4));
     if (term != null && !Succession.isCurrent(state, term)) {
       issue.setTerm(term);
     } else if (state.getLost() || !isLost(shard, state, primary)) {
