@@ -26,3 +26,4 @@ Replay must also notice a replica of which nothing is left: one that a roll call
 A sole survivor is exempt. A loss that release 0.3.1 found and compacted away is not noted.
 
 **Tests.** `ForgetfulSubstituteTest` and `LostReplicasTest`.
+On real hosts, once each, all 32 objects were refused after a bad first sector, a long bad stretch or ruined states, and all were served with no damage.

@@ -13,6 +13,7 @@ import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every member restarts, and some find one frame ruined that the ledger cannot stand in for. */
@@ -50,6 +51,26 @@ class RuinedOnEveryReplicaTest extends OnSpareHosts {
   void aRuinedChangeThatHasNotCommittedCostsNoOtherRecord() {
     assertASoundRecordIsServedAfter(Hit.UNCOMMITTED_CHANGE, List.of(a, b, c));
     assertThat(cluster.read("other")).isEqualTo("never acknowledged");
+  }
+
+  /** Both copies of an older segment's header, or frames together with their echoes. */
+  @ParameterizedTest
+  @CsvSource({"0, 512", "64, 32000"})
+  void damagePastMendingOnEveryDiskIsReportedAsALoss(int from, int length) {
+    List<String> members = List.of(a, b, c);
+    cluster.save("early", "x".repeat(30_000));
+    members.forEach(name -> cluster.machine(name).restart());
+    cluster.save("sound", "kept");
+    members.forEach(name -> cluster.machine(name).powerOff());
+    for (String name : members) {
+      cluster.machine(name).disk().spoil("log-1", from, length, SimDisk.Spoiling.GARBLED);
+      cluster.machine(name).start();
+    }
+
+    assertThat(cluster.world.runWithin(ofSeconds(30), () -> cluster.primary(SHARD) != null))
+        .isFalse();
+    assertThat(cluster.leader().shards.unavailable())
+        .anyMatch(outage -> outage.shard().equals(SHARD) && outage.lost());
   }
 
   private void assertASoundRecordIsServedAfter(Hit hit, List<String> unlucky) {

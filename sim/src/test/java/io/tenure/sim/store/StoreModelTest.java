@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,14 +111,7 @@ class StoreModelTest {
         rig.rest();
       }
       rig.machine.kill();
-      SimDisk disk = rig.machine.disk();
-      List<String> files =
-          disk.list().stream()
-              .filter(name -> name.startsWith("log-") && disk.contents(name).size() > PAGE)
-              .toList();
-      String file = files.get(rig.random.nextInt(files.size()));
-      long page = rig.random.nextInt(1, disk.contents(file).size() / PAGE);
-      disk.spoil(file, page * PAGE, PAGE, SimDisk.Spoiling.GARBLED);
+      spoilAPage(rig);
       for (int life = 0; life < 2; life++) {
         rig.machine.restart();
         assertThat(rig.world.probe("store_replica_lost")).as("seed %d", seed).isZero();
@@ -129,6 +123,40 @@ class StoreModelTest {
       restored += rig.world.probe("store_frames_restored");
     }
     assertThat(restored).isGreaterThan(SEEDS / 2);
+  }
+
+  /** The last write's frames may have no echo yet. */
+  @Test
+  void aBadPageRightAfterASyncLeavesAReplicaAbsentOrRight() {
+    int kept = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      var rig = new Rig(seed, 16L << 20);
+      var traffic = new Traffic(rig);
+      run(rig, traffic, List.of(), 40 + rig.random.nextInt(40));
+      rig.put(Traffic.REPLICAS, 1, 20_000);
+      rig.sync();
+      rig.machine.kill();
+      spoilAPage(rig);
+      rig.machine.start();
+      for (Store.Replica replica : rig.store().replicas()) {
+        if (traffic.models.containsKey(replica.id())) {
+          assertNothingWrong(replica, traffic.models.get(replica.id()), seed);
+          kept++;
+        }
+      }
+    }
+    assertThat(kept).isGreaterThan(4 * SEEDS);
+  }
+
+  private static void spoilAPage(Rig rig) {
+    SimDisk disk = rig.machine.disk();
+    List<String> files =
+        disk.list().stream()
+            .filter(name -> name.startsWith("log-") && disk.contents(name).size() > PAGE)
+            .toList();
+    String file = files.get(rig.random.nextInt(files.size()));
+    long page = rig.random.nextInt(1, disk.contents(file).size() / PAGE);
+    disk.spoil(file, page * PAGE, PAGE, SimDisk.Spoiling.GARBLED);
   }
 
   /**
