@@ -35,6 +35,9 @@ Trying to break that on real hosts found three more.
 | Half of three clusters is one other. That one, 4 ms away, had been down during the save. The older state was shown until the one 300 ms away had answered | After a cold start, standing waits until every report has been answered or has failed, and none may object. That adds about 2 s to a cold start while a cluster is dark. Demanding both answers would stop such a cluster altogether | `aNearCluster…`, `aDarkCluster…` |
 | Of a lone cluster's four snapshots, a voter's was 3 s later. Its receipts made 2 of 8 shards lost, through `--gather` and `--keep-older`. The runbook ended in giving up 8 of 32 objects that had not changed since before any snapshot | The runbook deletes the receipts, as only the operator knows that older states are wanted. Having a rebuild doubt everything once a receipt has shown a disk up would close a large cluster for one shard. It would be better if `--keep-older` waived receipts, which is not built | `RolledBackShardTest.snapshotsOfSeveralMoments…` |
 
+The check itself left no way out for the last cluster of a group of three or more. After a restart it could never be exported, which 0.3.1 allowed, and `--current` was refused.
+That word now ends the check in a group of any size, though it gives no standing there (`theLastClusterLeft…`). Letting exports pass unchecked would have shown older states with no word from anyone.
+
 ## What is left
 
 If every cluster that had heard is out of reach at the cold start, one that missed the work gives standing. On real hosts the older state was then granted, and the witness's return did not show it up,

@@ -123,7 +123,11 @@ final class RecoverCommand implements Runnable {
     ClusterRoutes.Current taken =
         host.client()
             .post("/v1/cluster/current", new ClusterRoutes.Consent(), ClusterRoutes.Current.class);
-    out.print(taken, () -> "The cluster grants again, at version %d.".formatted(taken.version()));
+    out.print(
+        taken,
+        () ->
+            "The cluster's objects can be read, at version %d. It grants again if it reaches half of the joined clusters, counting itself."
+                .formatted(taken.version()));
   }
 
   private void answerLate() {

@@ -83,7 +83,9 @@ public final class ColdStart {
           Seats.joined(held).stream()
               .map(seat -> rollbacks.report(seat, held.getVersion()))
               .toList();
-      check = vouched(held, answers).map(_ -> Done.DONE);
+      check =
+          Async.first(1, List.of(vouched(held, answers).map(_ -> Done.DONE), callLeader(true)))
+              .map(_ -> Done.DONE);
     }
     return check;
   }
@@ -129,20 +131,23 @@ public final class ColdStart {
             workedMs == 0 ? "not recorded" : time(workedMs));
   }
 
-  /** An operator's word that no disk was put back. Completes once the cluster has standing. */
+  /**
+   * An operator's word that no disk was put back. One of two clusters has standing when this
+   * completes. Any other only gives out its records, so that the last one left can be exported.
+   */
   public Async<Done> declareCurrent() {
     if (!waits()) {
+      if (lease.isHeld() && parts.everJoined() && !disksChecked().succeeded()) {
+        return callLeader(false);
+      }
       return Async.refused(
           new Refusal(
               ErrorCode.CONFLICT,
               "nothing was changed, as %s does not wait for word of its disks; see `tenure status`"
                   .formatted(parts.ports().self())));
     }
-    var word = DisksAreCurrent.newBuilder().setTo(parts.clusterId()).build();
     long patience = parts.renewalNanos() + parts.settings().hostLease().toNanos();
-    return parts
-        .calls()
-        .call(parts.clusterId(), word, DisksAreCurrent.class)
+    return callLeader(false)
         .then(_ -> Delays.until(parts.scheduler(), patience, lease::active))
         .map(
             active -> {
@@ -160,7 +165,17 @@ public final class ColdStart {
     return needsBoth(parts.held().get()) && lease.isHeld();
   }
 
+  private Async<Done> callLeader(boolean asking) {
+    var word = DisksAreCurrent.newBuilder().setTo(parts.clusterId()).setAsking(asking).build();
+    return parts.calls().call(parts.clusterId(), word, DisksAreCurrent.class).map(_ -> Done.DONE);
+  }
+
   private Async<DisksAreCurrent> accept(DisksAreCurrent word) {
+    if (word.getAsking()) {
+      return declaredCurrent
+          ? Async.of(word)
+          : Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "no operator has said so"));
+    }
     LOG.warn("{} takes its cluster's disks to be current, for an operator", parts.ports().self());
     parts.count("disks_declared_current");
     declaredCurrent = true;

@@ -92,7 +92,7 @@ public final class ServedShards {
     }
     if (!group.disksChecked().succeeded()) {
       throw Refusals.unavailable(
-          "%s has restarted, and waits for other clusters to confirm that its cluster's disks were not put back; see `tenure status` there"
+          "%s has restarted, and waits for other clusters to confirm that its cluster's disks were not put back. If they stay dark, and its hosts run on the very disks that they last ran on, run `tenure cluster recover --current` there"
               .formatted(ports.self()));
     }
     if (served.leastVersion() > group.configuration().getVersion()) {

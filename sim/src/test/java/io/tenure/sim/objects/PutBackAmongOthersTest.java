@@ -95,6 +95,23 @@ class PutBackAmongOthersTest {
     assertThat(granted(stage)).isEqualTo("old");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theLastClusterLeftGivesOutItsRecordsOnAnOperatorsWord(long seed) {
+    Stage stage = stage(seed);
+    stage.group.hosts().forEach(Machine::powerOff);
+    stage.group.hosts("c").forEach(Machine::start);
+    stage.run(30);
+    var members = stage.group.hosts("c").stream().map(host -> host.get().group()).toList();
+    members.forEach(member -> stage.refusal(member.disksChecked()));
+
+    stage.await(members.getLast().coldStart().declareCurrent());
+    stage.run(3);
+
+    members.forEach(member -> stage.await(member.disksChecked()));
+    assertThat(members).noneMatch(member -> member.active());
+  }
+
   private static Stage stage(long seed) {
     var stage = new Stage(new World(seed), 3, List.of("a", "b", "c"));
     stage.group.skipComparingMaps();
