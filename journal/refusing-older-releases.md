@@ -25,6 +25,7 @@ A new host that an earlier release leads beside older hosts stops. It judges onl
 
 The `Gate`, since a group on 0.3.1 may not have opened it. Everything that reads old data, and one check in the shard map, which runs as an old log is replayed.
 Voters still count a session's silence only from when the floor rose: a cluster's last old host may go straight to 0.4.0, under a leader that renewed alone until then.
+Chains are still [spelled out](bug-refused-host-folds.md) in a cluster whose floor is 0.2.0.
 `Release.refuses` is false of releases before 0.4.0, which lets simulated hosts make a low floor and old lists.
 
 ## Wrong guesses
@@ -33,6 +34,8 @@ Voters still count a session's silence only from when the floor rose: a cluster'
   wait for each other, whatever the release. `status` then points to `cluster recover`, and a test takes the way out by a rebuild.
 - The check on real hosts chose its non-voter too early. Restarting a voter had moved the vote there.
 - That check found that a lab wrote a new key into its host files even when it had no value, so that no host could be rolled back.
+- The host that stopped logged "Restarting it is safe", as after any bug, with the reason in a stack trace. `WrongRelease` is logged alone. Its exit status still has systemd restart it:
+  if all hosts are restarted at about the same time, one may meet the old leader, and must come back by itself.
 
 ## Cost
 

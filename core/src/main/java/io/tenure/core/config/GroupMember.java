@@ -66,7 +66,7 @@ public final class GroupMember implements Group {
       Controller controller,
       Roster roster,
       List<Address> seedAddresses) {
-    knowledge = new Knowledge(ports, messenger);
+    knowledge = new Knowledge(ports, messenger, controller::leastRelease);
     release = new GroupRelease(knowledge);
     messenger.route(new Bypasses(ports, messenger, roster));
     headway = new Headway(ports.scheduler(), knowledge);

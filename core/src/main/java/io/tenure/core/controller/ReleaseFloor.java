@@ -1,10 +1,8 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Release;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.LeastRelease;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -75,7 +73,7 @@ final class ReleaseFloor implements StateMachine<LeastRelease, LeastRelease, Lea
   public void restore(LeastRelease snapshot) {
     floor = new Release(Math.max(floor.number(), snapshot.getNumber()));
     if (!own.atLeast(floor)) {
-      throw new Refusal(ErrorCode.INVALID, "this host cannot go on: " + tooOld(own));
+      throw new WrongRelease(tooOld(own));
     }
   }
 

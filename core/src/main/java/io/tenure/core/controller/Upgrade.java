@@ -3,9 +3,7 @@ package io.tenure.core.controller;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlCommand;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +57,9 @@ final class Upgrade {
         && roster.has(leader)
         && !roster.release(leader.name()).refuses(floor.get())
         && !olderHosts().isEmpty()) {
-      throw new Refusal(
-          ErrorCode.INVALID,
-          "this host cannot go on: " + ports.release().refusalOf(String.join(", ", olderHosts())));
+      throw new WrongRelease(
+          ports.release().refusalOf(String.join(", ", olderHosts()))
+              + ". Until then, start this one with the release that it had");
     }
   }
 

@@ -214,7 +214,8 @@ public final class Gossip {
 
   private void queue(GossipNews fresh) {
     if (fresh.hasConfiguration()) {
-      unsent.setConfiguration(fresh.getConfiguration());
+      unsent.setConfiguration(
+          Folding.spelledFor(controller.leastRelease(), fresh.getConfiguration()));
     }
     unsent.setSettled(Math.max(unsent.getSettled(), fresh.getSettled()));
     unsent.addAllFacts(fresh.getFactsList()).addAllCards(fresh.getCardsList());

@@ -3,6 +3,7 @@ package io.tenure.sim.controller;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -10,12 +11,19 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Change;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.controller.WrongRelease;
+import io.tenure.core.gossip.Folding;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.GossipFile;
+import io.tenure.core.wire.GossipNews;
+import io.tenure.core.wire.HostBeat;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,7 +66,8 @@ class OlderReleasesTest {
 
     assertThatThrownBy(() -> world.runFor(ofSeconds(10)))
         .rootCause()
-        .hasMessageContaining(UPGRADE_STEP);
+        .isInstanceOf(WrongRelease.class)
+        .hasMessageContainingAll(UPGRADE_STEP, "the release that it had");
   }
 
   @Test
@@ -73,6 +82,54 @@ class OlderReleasesTest {
     assertThatThrownBy(() -> world.runFor(ofSeconds(10)))
         .rootCause()
         .hasMessageContainingAll(behind.name() + " last ran", UPGRADE_STEP);
+  }
+
+  @Test
+  void untilItStopsItLeavesNoFoldedChainsForRelease02ToOverlook() throws IOException {
+    group.hosts("spare").forEach(host -> host.install(Release.V0_2));
+    JOINED.forEach(name -> group.hosts(name).forEach(host -> host.install(Release.V0_3_1)));
+    foundOnTheOlderRelease();
+    group.change("a", new Change.Retire(List.of("c"), false, "a"));
+    world.runFor(ofSeconds(30));
+    List<String> voters = group.node("spare").roster().voters();
+    Machine<Node> early = group.host("spare/" + voters.getFirst());
+    early.kill();
+    var passedOn = new ArrayList<Configuration>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              // Any sender will do, since all run this code.
+              if (flight.from().cluster().equals("spare")
+                  && flight.to().cluster().equals("spare")
+                  && flight.body() instanceof GossipNews news) {
+                passedOn.add(news.getConfiguration());
+              }
+            });
+    // It would stop on being admitted.
+    world.network().drop(flight -> flight.from() == early && flight.body() instanceof HostBeat);
+
+    early.install(Release.CURRENT);
+    early.start();
+    world.runFor(ofSeconds(3));
+    group.change("a", new Change.ApplyClasses(List.of(SimGroup.INVENTORY, SimGroup.ESCROW)));
+    world.runFor(ofSeconds(20));
+
+    Configuration latest = group.configurations().latest();
+    Configuration stored =
+        GossipFile.parseFrom(early.disk().contents("configuration"))
+            .getContents()
+            .getConfiguration();
+    assertThat(latest.getFoldedList()).isNotEmpty();
+    assertThat(Folding.fold(stored)).isEqualTo(latest);
+    assertSoftly(
+        softly -> {
+          softly.assertThat(stored.getFoldedCount()).as("on its disk").isZero();
+          softly
+              .assertThat(passedOn.stream().anyMatch(sent -> sent.getFoldedCount() > 0))
+              .as("sent on")
+              .isFalse();
+        });
   }
 
   @Test
