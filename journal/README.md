@@ -11,7 +11,7 @@ models are not in this repository.
 ## Bugs
 
 Each file named `bug-*.md` tells of one bug: who found it, how it showed, its cause, the fix or the attempts that failed, the cost, and its test.
-[Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
+[Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.3.1 together, as [cost-of-closing-the-losses](cost-of-closing-the-losses.md) does the first of 0.4.0.
 
 ## Across clusters
 
@@ -29,6 +29,9 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
 | [mixed-releases](mixed-releases.md) | A cluster moves on to a release by itself, for good, once every host has it |
+| [refusing-older-releases](refusing-older-releases.md) | A cluster on older data waits for its own hosts, and an older cluster is a partition |
+| [rebuild-questions](rebuild-questions.md) | A rebuild asks the operator the two facts that no host can know |
+| [missing-record-verdict](missing-record-verdict.md) | What a missing record proves is decided for its id, in one place |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |
@@ -112,6 +115,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | Entry | Decision |
 |---|---|
 | [simulator](simulator.md) | Faults come as ambushes, and planted bugs show what a sweep can find |
+| [tests-on-other-seeds](tests-on-other-seeds.md) | Scripted tests are run on other seeds, to show which pass by luck |
 | [checker](checker.md) | Epochs and versions state the order, so a history needs no search |
 | [lab-faults](lab-faults.md) | A lab delays and cuts inside each host's network port |
 | [library-assumptions](library-assumptions.md) | What the code assumes of libraries and the system, and what did not hold |
