@@ -256,7 +256,8 @@ TENURE_API tenure_code tenure_describe(tenure_object object, tenure_object_info*
  *
  * After TENURE_UNKNOWN the object is still owned. Writing the same bytes repeats that write, and
  * success then means that it was saved, once. Any other write, or a read, settles it first. With no
- * further call, the object is given up as soon as someone else claims it.
+ * further call, the object is given up as soon as someone else claims it. A later call that is
+ * refused, even with the same bytes, says nothing of whether the unknown write was saved.
  */
 TENURE_API tenure_code tenure_write(tenure_object object, tenure_bytes state, uint64_t tag);
 
