@@ -3,7 +3,6 @@ package io.tenure.sim.controller;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
@@ -122,14 +121,8 @@ class OlderReleasesTest {
             .getConfiguration();
     assertThat(latest.getFoldedList()).isNotEmpty();
     assertThat(Folding.fold(stored)).isEqualTo(latest);
-    assertSoftly(
-        softly -> {
-          softly.assertThat(stored.getFoldedCount()).as("on its disk").isZero();
-          softly
-              .assertThat(passedOn.stream().anyMatch(sent -> sent.getFoldedCount() > 0))
-              .as("sent on")
-              .isFalse();
-        });
+    assertThat(stored.getFoldedCount()).isZero();
+    assertThat(passedOn).map(Configuration::getFoldedCount).containsOnly(0);
   }
 
   @Test
