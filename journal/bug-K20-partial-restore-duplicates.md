@@ -14,4 +14,4 @@ other, a bad deploy ruined Ann's inventory and Bob bought a sword. Restoring Ann
 
 It is refused without `--force`, and the refusal says why.
 
-**Test.** `RestoreLimitsTest.aPartialOneDuplicatesNoItem`, expected to fail.
+**Test.** `BadDeployTest` holds the refusal, and `RestoreLimitsTest.aPartialOnePutsBack…` what `--force` does.

@@ -6,4 +6,4 @@
 
 **Two runs.** In the other the answer arrives, and the owner saves before the heir is destroyed. Every cluster that is left has seen the same. To serve the sender's copy in the first is to undo that save in the second.
 
-**Test.** `LostHeirTest.andOneThatItsHeirAskedForAndNeverGot`, which is expected to fail.
+**Test.** `LostHeirTest.oneThatItsHeirAskedForIsLost…`.

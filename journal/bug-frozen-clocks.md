@@ -13,4 +13,4 @@ Neither owner can read or save. A host off Linux takes a suspension in the same 
 
 **Cost.** None, as nothing was changed.
 
-**Tests.** `FrozenClocksTest.soDoesOneWhoseClocksStoodStill` and `LostShardsTest.andSoDoThoseWhoseClocksStoodStill` are expected to fail. Each has a twin that passes with clocks that run on.
+**Tests.** In `FrozenClocksTest` such an owner can neither read nor save. In `LostShardsTest` such hosts save nothing.

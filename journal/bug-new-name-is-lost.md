@@ -7,4 +7,4 @@
 **Why it cannot be fixed.** Take two runs, in one of which the name was created and saved before the loss. Its entry and its record were its only traces, so all that is
 left is the same. Calling it new would hand that player an empty inventory with no word. A third record of names would only move the case to the loss of all three.
 
-**Test.** `OpenLossesTest.aNameThatNeverExistedIsNotLost`, expected to fail. The other run is `GoneKeepersTest.aNameWhoseEntryAndHomeAreBothGoneIsLostAndNotNew`.
+**Test.** `OpenLossesTest.aNewNameNeedsAcceptLoss…`. The other run is `GoneKeepersTest.aNameWhoseEntryAndHomeAreBothGoneIsLostAndNotNew`.

@@ -1,7 +1,7 @@
 # A refused host that was put back said that objects do not exist
 
 **Problem.** A group runs 0.3.1, and a retired cluster is still on 0.2.0. One of its hosts misses a change of configuration, starts with 0.4.0, is [refused](refusing-older-releases.md),
-and is put back, as the manual says. `object show` there was then `NOT_FOUND` for 5 of 5 objects that were at the heir, in both runs on real hosts.
+and is put back, as the manual says. `object show` there was then `NOT_FOUND` for 5 of 5 objects that were at the heir, in both runs on real hosts. It found all five in a run without that start, and in one after the fix.
 
 **Cause.** 0.2.0 overlooks folded chains, so 0.3.1 spells them out for it. That code went with the rest of the allowances for older hosts, on the wrong guess that a refused host does nothing.
 But it gossips until it is admitted, and stores the configuration that it hears. The old test of this went too, and with it the only check that a spelled-out file is folded back to the same bytes.

@@ -9,4 +9,4 @@ until its lease ends. Granting the second take at 14 s gives two owners there. S
 
 Release 0.3.0 served the later take first, and the earlier one waited as long. Refusing the earlier one brings the starvation back. Shortening the first taker's lease beforehand would put all its other objects at risk, and it is still owed 2 s to save.
 
-**Tests.** `RivalTakesTest.butIsPromisedItInThirteenSeconds` is expected to fail. `aTakeBehindOneWhoseHolderIsDeafTooWaitsForBothLeases` holds the wait to that much, and no less.
+**Tests.** `RivalTakesTest.aTakeBehindOneWhoseHolderIsDeafTooWaitsForBothLeases` holds the wait to that much, and no less.

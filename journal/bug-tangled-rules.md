@@ -12,4 +12,4 @@
 
 **Cost.** An eighth more steps before giving up.
 
-**Tests.** `PlacerTest.aPuzzleThatHasALayoutIsSolved`; and `soIsOneThatIsHiddenAmongRandomTags`, which is expected to fail.
+**Tests.** `PlacerTest.aPuzzleThatHasALayoutIsSolved`; and `thePlacerSaysThatItGaveUp…`.

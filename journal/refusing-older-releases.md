@@ -40,7 +40,10 @@ Chains are still [spelled out](bug-refused-host-folds.md) in a cluster whose flo
 ## Cost
 
 A group on 0.3.0 needs a full stop, or two rolling upgrades. A host that is down keeps its cluster idle until it returns or is declared lost.
-A host that is upgraded alone and wins an election stops its cluster's grants until it is taken away; that case was not run. The `tenure` command must be upgraded everywhere.
+A host that is upgraded alone and wins an election stops its cluster's grants until it is taken away. The `tenure` command must be upgraded everywhere.
 Game servers are told only that no session can be opened, and `status` has the reason.
 
 **Tests.** `OlderReleasesTest`, on four seeds, with six planted bugs. `bin/test-refusal` uses the released builds.
+
+Three more runs held nine real hosts of 0.2.0 or 0.3.0, under load, to a model of each object. A voter was upgraded alone and put back; in two runs an upgraded one also led.
+Then all were killed during a handover and started with 0.4.0; in two runs the retired cluster followed later. No answer was wrong, and each handover finished.
