@@ -1,0 +1,5 @@
+clusters: {eu: {hosts: 4}}
+joined: [eu]
+shards: 8
+classes:
+  inventory: {survive: rack}
