@@ -20,6 +20,28 @@ using std::chrono::milliseconds;
 /// Of a fixed size, so that a full heap can be reported too.
 thread_local std::array<char, 1024> last_error;
 
+/// What a thread was last shown. It keeps that, so that no other can free it by ending a handle.
+struct Shown {
+  api::EventPtr event;
+  std::string class_name;
+  std::string id;
+  core::Saved saved;
+};
+
+// A thread's variables are destroyed before the game's statics, whose destructors may still save
+// and poll. So this is a plain pointer, and a Shown that is made that late is never freed.
+Shown& shown_to_this_thread() {
+  thread_local Shown* shown = nullptr;
+  thread_local bool first_use = true;
+  if (std::exchange(first_use, false)) {
+    thread_local const struct Reaper {
+      ~Reaper() { delete std::exchange(shown, nullptr); }
+    } reaper;
+  }
+  if (shown == nullptr) shown = new Shown();
+  return *shown;
+}
+
 tenure_code refuse(tenure_code code, const std::exception& why) {
   std::snprintf(last_error.data(), last_error.size(), "%s", why.what());
   return code;
@@ -163,23 +185,20 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
     api::require_struct(info);
     const auto found = live(Objects::all().find(object));
     const core::Ownership& ownership = found->holding->ownership();
-    // The thread keeps what it is shown, so that no other can free that by ending the handle.
-    thread_local std::string class_name;
-    thread_local std::string id;
-    thread_local core::Saved saved;
-    class_name = ownership.name.class_name();
-    id = ownership.name.id();
-    saved = ownership.saved();
+    Shown& shown = shown_to_this_thread();
+    shown.class_name = ownership.name.class_name();
+    shown.id = ownership.name.id();
+    shown.saved = ownership.saved();
 
     tenure_object_info filled{};
     filled.flags =
         (ownership.created ? TENURE_CREATED : 0) | (ownership.wanted ? TENURE_WANTED : 0);
-    filled.class_name = api::view_of(class_name);
-    filled.id = api::view_of(id);
+    filled.class_name = api::view_of(shown.class_name);
+    filled.id = api::view_of(shown.id);
     filled.epoch = ownership.epoch;
     filled.session = ownership.session;
-    filled.version = saved.version;
-    filled.state = api::view_of(*saved.state);
+    filled.version = shown.saved.version;
+    filled.state = api::view_of(*shown.saved.state);
     filled.loss = static_cast<int32_t>(ownership.loss.load());
     api::copy_out(filled, info);
   });
@@ -216,7 +235,7 @@ tenure_code tenure_poll(tenure_client client, uint32_t wait_ms, tenure_event* ev
   return guarded([&] {
     api::require_struct(event);
     api::copy_out(api::Event().view(), event);
-    thread_local api::EventPtr shown;
+    api::EventPtr& shown = shown_to_this_thread().event;
     shown = live(Clients::all().find(client))->poll(milliseconds(wait_ms));
     if (shown) api::copy_out(shown->view(), event);
   });

@@ -14,6 +14,10 @@ namespace {
 
 constexpr uintmax_t kMaxFileBytes = uintmax_t{1} << 20;
 
+// OpenSSL would free its state at exit, before a global client has made its last saves. Only its
+// first use in a process can forbid that, so this runs when the library is loaded.
+[[maybe_unused]] const int kKeptAtExit = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
 std::string read_file(const std::filesystem::path& path) {
   std::error_code error;
   const uintmax_t size = std::filesystem::file_size(path, error);

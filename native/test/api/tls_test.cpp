@@ -87,6 +87,26 @@ TEST_F(Tls, AReplacedFileIsUsedForTheNextConnection) {
   EXPECT_TRUE(tenure_is_owned(game.own("ada")));
 }
 
+using TlsDeathTest = Tls;
+
+TEST_F(TlsDeathTest, AHostIsDialledWhileTheProcessExits) {
+  const auto run = [this] {
+    // It comes before OpenSSL's first use, and so runs as late as a global's destructor.
+    static std::function<void()> at_exit;
+    std::atexit([] { at_exit(); });
+    const auto host = std::make_shared<StubHost>(issue("ours", "serverAuth"));
+    install(issue("ours", "clientAuth"));
+    at_exit = [this, host] {
+      const tenure_code connected = Game(host->address(), 0, file.c_str()).connected;
+      std::filesystem::remove_all(folder);
+      std::_Exit(connected);
+    };
+    std::exit(EXIT_FAILURE);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run(), testing::ExitedWithCode(TENURE_OK), "");
+}
+
 TEST_F(Tls, AnUnfitFileIsRefusedAtOnce) {
   const StubHost host;
   for (const std::string& unfit :
