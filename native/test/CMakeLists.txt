@@ -24,6 +24,11 @@ add_executable(adapter ../tools/adapter.cpp)
 target_include_directories(adapter PRIVATE .)
 target_link_libraries(adapter tenure_cpp)
 
+# As many engines would build it.
+add_executable(example ../../examples/cpp/game_server.cpp)
+target_compile_options(example PRIVATE "$<$<CXX_COMPILER_ID:Clang,GNU>:-fno-exceptions;-fno-rtti>")
+target_link_libraries(example tenure_cpp)
+
 foreach(tool bench players)
   add_executable(${tool} ../tools/${tool}.cpp)
   target_link_libraries(${tool} tenure tenure_stub)
