@@ -50,7 +50,7 @@ public final class Verification implements Doubt.Judge {
                 doubt ->
                     mustStayBlank(table, seat, id, doubt, others)
                         ? Head.getDefaultInstance()
-                        : verdict(table, id, doubt, others));
+                        : verdict(table, seat, id, doubt, others));
   }
 
   /**
@@ -76,8 +76,8 @@ public final class Verification implements Doubt.Judge {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
-  private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
-    Head candidate = doubt.candidate();
+  private Head verdict(int table, int seat, String id, Doubt doubt, Survey.Sightings others) {
+    Head candidate = asPointedTo(seat, doubt, others);
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
     if (later == null || later.head().getKind() == Head.Kind.MOVED) {
@@ -115,6 +115,27 @@ public final class Verification implements Doubt.Judge {
     // An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();
     return candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build();
+  }
+
+  /**
+   * The candidate, at the generation that other seats expect here. They may have seen an earlier
+   * heir's copy of it that was never committed, and that this reading has missed. Had the object
+   * left and come back, its sender would still carry it, or the survivors would have it.
+   */
+  static Head asPointedTo(int seat, Doubt doubt, Survey.Sightings others) {
+    Head candidate = doubt.candidate();
+    List<Head> later =
+        others.all().stream()
+            .map(Survey.Sighting::head)
+            .filter(head -> head.getGeneration() > candidate.getGeneration())
+            .sorted(Survey.LATEST)
+            .toList();
+    boolean allExpectIt =
+        later.stream()
+            .allMatch(head -> leadsTo(seat, head) && head.getCarrying() == Head.Kind.NONE);
+    return holds(candidate) && !doubt.isTrusted() && !later.isEmpty() && allExpectIt
+        ? candidate.toBuilder().setGeneration(later.getLast().getGeneration()).build()
+        : candidate;
   }
 
   /** The record that shows the candidate to be outdated. */
