@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -117,9 +118,10 @@ class ReturningRackTest {
   }
 
   /** If the horizon passed these grants, h1 would have to give up all that it has. */
-  @Test
-  void norDoesTheirHorizonPassIt() {
-    long held = retreatToOneRack(2);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void norDoesTheirHorizonPassIt(int replicas) {
+    long held = retreatToOneRack(replicas);
     SimClient game = group.client("a");
     IDS.forEach(id -> world.await(game.activate("inventory", id, Claim.FAIL).then(game::release)));
     world.runFor(ofMinutes(25));
