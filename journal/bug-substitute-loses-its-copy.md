@@ -22,6 +22,10 @@ Replay must also notice a replica of which nothing is left: one that a roll call
 | Doubt after any damage | Most damage costs no replica, and the way out is `--keep-older` |
 | Note which shards were lost | With a whole segment gone, replay cannot know |
 
+**A deleted log.** With `log-*` and `mark-*` deleted and the identity kept, replay found nothing to doubt, and real hosts again served 16 of 32 objects older.
+So within a second of its first mark a store makes an empty file, `store.begun`. Beside that file, having no mark is damage. Doubting every host that has an identity and no log would need no file,
+but a spare that never held a replica would then put a sound rebuild in doubt. A substitute whose whole folder is put back to before it stood in is not noticed by this.
+
 **Cost.** One small write after such damage. If the damage is found only at a disaster, and the host has a surviving rack-mate, every class that it could hold is doubted, even if nobody was away.
 A sole survivor is exempt. A loss that release 0.3.1 found and compacted away is not noted.
 

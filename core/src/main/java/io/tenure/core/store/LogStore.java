@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /** The store: one log for all of a host's replicas, in which each entry is written once. */
 public final class LogStore implements Store {
+  /** An empty file, made once a mark has synced. It tells a deleted log from one never begun. */
+  public static final String BEGUN_FILE = "store.begun";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -42,6 +45,7 @@ public final class LogStore implements Store {
   private final RowLookahead lookahead = new RowLookahead();
   private final Compactor compactor;
   private final RollCall rollCall;
+  private final MarkFiles markFiles;
   private final CommitMarks marks;
   private final Scrub scrub;
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
@@ -61,7 +65,7 @@ public final class LogStore implements Store {
   public LogStore(Ports ports, WorkScheduler work, Supplier<Async<Done>> noteLoss) {
     this.ports = ports;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
-    var markFiles = new MarkFiles(ports.disk(), "mark-");
+    markFiles = new MarkFiles(ports.disk(), "mark-");
     Mark mark = markFiles.recover(CommitMarks.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     log = new Log(ports, segments, new Echoes(this::committed));
@@ -76,7 +80,9 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    Recovery recovery = recover(mark, mark == null && markFiles.areBothDamaged(), noteLoss);
+    boolean marksLost =
+        mark == null && (markFiles.areBothDamaged() || ports.disk().list().contains(BEGUN_FILE));
+    Recovery recovery = recover(mark, marksLost, noteLoss);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
     ports.scheduler().soon(compactor::consider);
     ports.scheduler().every(TICK_NANOS, this::tick);
@@ -234,6 +240,9 @@ public final class LogStore implements Store {
   }
 
   private void tick() {
+    if (markFiles.hasMark()) {
+      ports.disk().open(BEGUN_FILE);
+    }
     if (rollCall.isDue()) {
       rollCall.write();
       // So that either mark can be lost once the log has rested.

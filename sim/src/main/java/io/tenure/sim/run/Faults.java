@@ -235,8 +235,8 @@ final class Faults {
     return switch (kind) {
       case CLONE -> group.cloneOf(host).start()::kill;
       case CORRUPTION -> {
-        if (!disk.list().isEmpty()) {
-          disk.corrupt(dice.pick(disk.list()));
+        if (!disk.corruptible().isEmpty()) {
+          disk.corrupt(dice.pick(disk.corruptible()));
         }
         yield dice.oneIn(2) ? host::restart : () -> {};
       }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
+import io.tenure.core.store.LogStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -194,6 +195,11 @@ public final class SimDisk {
     var names = new TreeSet<>(files.small.keySet());
     names.addAll(files.large.keySet());
     return List.copyOf(names);
+  }
+
+  /** Leaves out the file that never has a byte to damage. */
+  public List<String> corruptible() {
+    return list().stream().filter(name -> !name.equals(LogStore.BEGUN_FILE)).toList();
   }
 
   /** What has synced of a file; empty if it is absent. */

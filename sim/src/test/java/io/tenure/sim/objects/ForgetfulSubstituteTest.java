@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ForgetfulSubstituteTest {
   enum Damage {
     FIRST_SECTOR,
-    LONG_STRETCH
+    LONG_STRETCH,
+    LOG_AND_MARKS_DELETED
   }
 
   private static final int SEGMENT_BYTES = 256 << 10;
@@ -90,6 +91,7 @@ class ForgetfulSubstituteTest {
     SimDisk disk = substitute.disk();
     switch (damage) {
       case FIRST_SECTOR -> disk.spoil("log-1", 0, 512, SimDisk.Spoiling.GARBLED);
+      case LOG_AND_MARKS_DELETED -> disk.wipe(name -> name.matches("(log|mark)-.*"));
       case LONG_STRETCH ->
           disk.spoil("log-1", 64, disk.contents("log-1").size() - 64, SimDisk.Spoiling.GARBLED);
     }

@@ -75,7 +75,7 @@ class StoreModelTest {
       var traffic = new Traffic(rig);
       run(rig, traffic, List.of(), 200 + rig.random.nextInt(600));
       rig.rest();
-      List<String> files = rig.machine.disk().list();
+      List<String> files = rig.machine.disk().corruptible();
       for (int flips = 1 + rig.random.nextInt(4); flips > 0; flips--) {
         rig.machine.disk().corrupt(files.get(rig.random.nextInt(files.size())), onlyBits);
       }

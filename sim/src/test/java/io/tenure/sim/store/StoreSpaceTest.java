@@ -3,6 +3,7 @@ package io.tenure.sim.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.tenure.core.store.LogStore;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.Limits;
@@ -116,7 +117,8 @@ class StoreSpaceTest {
     var before = rig.machine.disk().contents("log-1");
     rig.machine.disk().onNextWrite(() -> fail("It wrote"));
     rig.world.runFor(Duration.ofHours(1));
-    assertThat(rig.machine.disk().list()).containsExactly("log-1", "mark-0", "mark-1");
+    assertThat(rig.machine.disk().list())
+        .containsExactly("log-1", "mark-0", "mark-1", LogStore.BEGUN_FILE);
     assertThat(before.size()).isLessThanOrEqualTo(4096);
   }
 
