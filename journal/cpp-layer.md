@@ -21,3 +21,4 @@ The checks were that `is_owned` was never true after a later grant was seen, tha
 and that the final states held each acknowledged token once, each unknown one at most once, and no refused one.
 
 Two runs of 170 s broke none of them: 7,956 grants, 6,904 cancelled claims, 64,616 acknowledged writes, and 96 that were at first unknown. Of 431 saves made just before a close, 428 succeeded and 3 ended unknown.
+With 6 s added to the lease on purpose, the same checks reported 40 violations; those that were read were all two owners.
