@@ -43,6 +43,16 @@ class StrangerTest {
   }
 
   @Test
+  void anotherGroupsLeaseIsRefusedWhateverItsHostSaidAtFirst() {
+    Rig rig = start(OURS);
+    Holding held = rig.hold("p", 1);
+    rig.lease.setMintPrefix("~test-1-");
+    rig.pass(30_000);
+    assertThat(held.isOwned()).isFalse();
+    assertThat(rig.client.hasSession()).isFalse();
+  }
+
+  @Test
   void mostOfTheSeedsSayWhichClusterIsMeant() {
     Rig rig = start(OTHER_GROUP, OURS, OURS);
     rig.pass(1_000);
