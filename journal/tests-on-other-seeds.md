@@ -21,7 +21,7 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `SplitOverARackTest.andIf…Torn` | 4 | None of eight power cuts tore a write | It goes on until one does |
 | `SickAndDrainedTest` | 3 | Writes came once a second, in step with a stutter of 50 ms, so there was no verdict | They come every 1,007 ms |
 | `StarvedHostsTest.aStarvedClusterKeeps…` | 2 | No peer was late within its minute | It goes on until one is |
-| `RepairTest.lastCopiesAreRepaired…` | 1 | It read the status as shards dropped a leaving member. The two that were printed had four complete copies | It polls up to the same deadline |
+| `RepairTest.lastCopiesAreRepaired…` | 1 | It read the status as shards dropped a leaving member. The two that were printed had four complete copies | It polls through the last second before the same deadline, so shards that open and then close again still fail it |
 | `TripsTest.aLateScout…` | 1 | None of six free names was collected late | It has 24 |
 | `UnknownToTheSurvivorTest.aChangeDuring…NotKnowOf` | 1 | It was expected to fail, and passed | Its bug was fixed apart from this |
 

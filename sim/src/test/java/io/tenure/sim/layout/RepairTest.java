@@ -134,8 +134,9 @@ class RepairTest {
         .as("each member of a lost shard has tried once more")
         .isLessThanOrEqualTo(3L * status.unavailableShards());
     lost.forEach(Machine::start);
+    rig.world.runFor(ofSeconds(7));
     // A look at one fixed moment could meet a move's change of terms, which counts as unavailable.
-    assertThat(rig.world.pollWithin(ofSeconds(8), () -> rig.status().unavailableShards() == 0))
+    assertThat(rig.world.pollWithin(ofSeconds(1), () -> rig.status().unavailableShards() == 0))
         .isTrue();
     rig.assertNothingLost();
   }

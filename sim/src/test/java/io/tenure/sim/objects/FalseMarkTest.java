@@ -126,6 +126,11 @@ class FalseMarkTest {
     changeStandbyAndLeave(FALSE_MARK);
 
     retireDarkHolder();
+    if (arrived) {
+      assertThat(stage.get(staying, "escrow", id)).isEqualTo("coins");
+    } else {
+      assertThat(shown(id)).isEqualTo("UNAVAILABLE");
+    }
     stage.abandon(staying, "a");
 
     assertThat(shown(id)).isEqualTo(arrived ? "coins" : "LOST");
