@@ -54,6 +54,11 @@ class AbandonTest {
     stage.group.hosts("a").forEach(Machine::start);
     stage.run(4);
     assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).hasFailure()).isTrue();
+    // The disks are current, so the word is true. It must not bring the isolation limit back.
+    stage.world.await(stage.group.host("a/h1").get().group().coldStart().declareCurrent());
+    stage.run(2);
+    assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).getFailure().getMessage())
+        .contains("reads and saves nothing");
     cut.heal();
     stage.group.change("b", new Change.Add(List.of("a")));
     stage.run(1);

@@ -24,10 +24,22 @@ class FullDiskTest {
 
   private final Rig rig = new Rig(1, 1L << 30);
   private final SimDisk disk = rig.machine.disk();
+  private ByteString headPadding = ByteString.EMPTY;
 
+  /** Grants of small heads would fit in what is reserved for a compaction. Large ones do not. */
   @ParameterizedTest
-  @CsvSource({"true,1000", "false,1000", "true,10", "false,10", "false,20000"})
-  void everyRecordCanBeGrantedAndDeletedAndThenThereIsRoom(boolean quota, int bodyBytes) {
+  @CsvSource({
+    "true,1000,0",
+    "false,1000,0",
+    "true,10,0",
+    "false,10,0",
+    "false,20000,0",
+    "true,1000,1000",
+    "false,1000,1000"
+  })
+  void everyRecordCanBeGrantedAndDeletedAndThenThereIsRoom(
+      boolean quota, int bodyBytes, int moreHeadBytes) {
+    headPadding = ByteString.copyFrom(new byte[moreHeadBytes]);
     if (quota) {
       disk.quota(BYTES);
     } else {
@@ -121,6 +133,9 @@ class FullDiskTest {
   private void change(Kind kind, int n, int bodyBytes) {
     Store.Replica replica = rig.replica(n % 4);
     ShardEntry entry = rig.entry(kind, replica.last() + 1, Rig.key(n).concat(LONG_ID), bodyBytes);
+    if (kind != Kind.TOMBSTONE) {
+      entry = entry.toBuilder().setHead(entry.getHead().concat(headPadding)).build();
+    }
     replica.append(entry);
     replica.commit(replica.last());
     if (n % 4 == 0) {

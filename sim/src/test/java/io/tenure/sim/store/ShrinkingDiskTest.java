@@ -134,6 +134,28 @@ class ShrinkingDiskTest {
     assertThat(free.getMin()).isGreaterThan(bound);
   }
 
+  /** Room that was lent can be taken by something else before the saves arrive. */
+  @Test
+  void savesUnderWayFitOnceTheDiskIsAtItsBound() {
+    var half = new Rig(1, 64L << 20);
+    long bound = 10L << 20;
+    SimDisk disk = half.machine.disk();
+    half.store().keepFree(reachable -> bound * 110 / 100);
+    IntConsumer save =
+        n -> {
+          half.put(n % 8, n, 20_000);
+          half.sync();
+        };
+    IntStream.range(0, 900).forEach(save);
+    half.rest();
+    disk.fillUntilFree(bound * 110 / 100);
+    var free = new LongSummaryStatistics();
+    free.accept(disk.freeBytes());
+    disk.watch(_ -> free.accept(disk.freeBytes()));
+    IntStream.range(900, 1200).forEach(save);
+    assertThat(free.getMin()).isGreaterThan(bound);
+  }
+
   private void overwriteSome() {
     for (int i = 0; i < 500; i++) {
       rig.put(1, rig.random.nextInt(RECORDS), BODY_BYTES);
