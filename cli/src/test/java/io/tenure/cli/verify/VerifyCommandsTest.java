@@ -8,8 +8,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 class VerifyCommandsTest {
   private static final String WRITTEN =
@@ -36,6 +38,12 @@ class VerifyCommandsTest {
 
   private String history(String text) throws IOException {
     return Files.writeString(folder.resolve("history.jsonl"), text).toString();
+  }
+
+  /** Otherwise {@code simulate} may choose the log for this JVM, and silence later tests' hosts. */
+  @BeforeAll
+  static void bindTheUsualLog() {
+    LoggerFactory.getILoggerFactory();
   }
 
   @Test
