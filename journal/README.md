@@ -107,6 +107,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 |---|---|
 | [client](client.md) | One state machine; an owner keeps its object through an unknown write; hosts remember ended activations |
 | [write-and-release](write-and-release.md) | A hold's last write releases it, and a lease says when every host knows that |
+| [native-client](native-client.md) | One C++ library behind a C interface, polled from the game's loop |
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
 
