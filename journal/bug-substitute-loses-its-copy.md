@@ -24,7 +24,8 @@ Replay must also notice a replica of which nothing is left: one that a roll call
 
 **A deleted log.** With `log-*` and `mark-*` deleted and the identity kept, replay found nothing to doubt, and real hosts again served 16 of 32 objects older.
 So within a second of its first mark a store makes an empty file, `store.begun`. Beside that file, having no mark is damage. Doubting every host that has an identity and no log would need no file,
-but a spare that never held a replica would then put a sound rebuild in doubt. A substitute whose whole folder is put back to before it stood in is not noticed by this.
+but a spare that never held a replica would then put a sound rebuild in doubt. A substitute whose whole folder is put back to before it stood in is not noticed: in a lone cluster on real hosts, all 32 objects were served older.
+Its disk is then that of a host which never stood in, so only doubting every rebuild with two survivors in a rack would catch it.
 
 **Cost.** One small write after such damage. If the damage is found only at a disaster, and the host has a surviving rack-mate, every class that it could hold is doubted, even if nobody was away.
 A sole survivor is exempt. A loss that release 0.3.1 found and compacted away is not noted.
