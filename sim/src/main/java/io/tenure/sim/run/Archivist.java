@@ -29,9 +29,6 @@ final class Archivist {
   /** Waiting longer for a step would only draw the faults out. */
   private static final Duration AMID_FAULTS = Duration.ofSeconds(10);
 
-  /** About how long primaries go on moving once they have begun. */
-  private static final Duration MOVES = Duration.ofSeconds(20);
-
   private final SimGroup group;
   private final World world;
   private final Dice dice;
@@ -94,7 +91,7 @@ final class Archivist {
   private void restoreAmidLatecomers(Keeper keeper, List<String> serving) {
     String home = dice.pick(serving);
     var latecomers = new Latecomers(group, dice, serving, home);
-    Keeper.Backup backup = backUp(keeper);
+    Keeper.Backup backup = keeper.backup();
     latecomers.setOut();
     Map<String, Long> epochs = restore(keeper, backup);
     world.runFor(dice.millis(1, 5_000));
@@ -112,24 +109,6 @@ final class Archivist {
       epochs.keySet().removeIf(object -> !object.startsWith(SimGroup.ESCROW.name() + "/"));
     }
     visitAll(serving, backup, epochs);
-  }
-
-  /**
-   * A primary can move with no fault, as off a host that seems slow, and that breaks a cut. The
-   * refusal says to run it again. Once must be enough.
-   */
-  private Keeper.Backup backUp(Keeper keeper) {
-    try {
-      return keeper.backup();
-    } catch (Refusal refusal) {
-      if (!refusal.reason().startsWith("the cut was not made; run this again")) {
-        throw refusal;
-      }
-      world.trace().note("backup_run_again: " + refusal.reason());
-      world.count("backup_run_again");
-      world.runFor(MOVES);
-      return keeper.backup();
-    }
   }
 
   /** Gives every object that there has been, with its last epoch before the restore. */
