@@ -66,3 +66,6 @@ Like any entry, a milestone is pushed to every host. A busy host sends each vote
 A choice by disk waits for the slowest member that is up. A cluster request that reaches a host before its first standing waits for a round trip between regions, once.
 
 **Other tests.** `RolledBackShardTest`, `RolledBackTest.soDoCommits…` and `SuccessionTest.aThirdDiskThatIsUp…`.
+
+**Still open: a snapshot from a cluster's first seconds.** On real hosts, a cluster was put back to a snapshot from its first 3 s or so, and its heir granted the older state in four runs of five.
+With a cluster that was 8 s old, neither of two did. The likely cause, from reading: before the first milestone, `Rollbacks.position` falls back on the log's end, which a restart moves.

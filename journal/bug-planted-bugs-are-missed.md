@@ -41,3 +41,8 @@ The lead, a model, ran all 235 [planted bugs](../experiments/planted-bugs/README
 | `reserve-leaves-out-grants` | Grants of small heads fitted in the room for a compaction, which echoes have made larger (from reading) | Cases with heads of 1 kB. With the bug the log takes 10.7 MB of a quota of 8.4 |
 | `no-room-for-saves-under-way` | The case with a host on 0.3.0 went with the support for that release. Echoes were the first guess | A test of the store alone, whose disk something else fills to the bound. With the bug 5.9 MB stay free, of a bound of 10.5 |
 | `reads-outlast-the-isolation-limit` | A cluster that has restarted serves nothing until its disks are confirmed | The operator says, truly, that they are current, and the read must still be refused |
+
+## At 92300ecd
+
+A run of all 315 missed seven. Three tests had been blunted by other fixes, and two were not yet aimed at their bugs; those five are caught again.
+`leader-counts-its-own-pause` and `rebuilt-holder-ends-the-minute` are still missed.
