@@ -2,7 +2,7 @@ package io.tenure.core.backup;
 
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -132,7 +132,7 @@ public final class Restores {
     if (goesOn(begin)) {
       return Async.of(present.getEra());
     }
-    var closing = new Change.BeginRestore(describe(begin), begin.era());
+    var closing = new ConfigChange.BeginRestore(describe(begin), begin.era());
     return requireReady(begin)
         .then(ready -> change(closing, present.getVersion(), author))
         .map(Configuration::getEra);
@@ -372,10 +372,11 @@ public final class Restores {
       return Async.DONE;
     }
     if (present.getRestore().getSince() == restore && present.getRestore().getLoaded()) {
-      return change(new Change.EndRestore(), present.getVersion(), author).map(open -> Done.DONE);
+      return change(new ConfigChange.EndRestore(), present.getVersion(), author)
+          .map(open -> Done.DONE);
     }
     rewriter.requireLoading(restore);
-    return change(new Change.EndRestore(), restore, author)
+    return change(new ConfigChange.EndRestore(), restore, author)
         .then(loaded -> group.catchUp(restore + 1))
         .then(caughtUp -> finish(restore, era, author));
   }
@@ -406,7 +407,7 @@ public final class Restores {
         ErrorCode.CHANGE_PENDING, "waiting for this host to learn of a later configuration");
   }
 
-  private Async<Configuration> change(Change change, long after, String author) {
+  private Async<Configuration> change(ConfigChange change, long after, String author) {
     return group
         .operator()
         .change(new ChangeRequest(change, after, "", author, false))

@@ -1,6 +1,6 @@
 package io.tenure.core.config;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.NamedGroup;
@@ -26,12 +26,12 @@ final class Belonging {
   private static final int DOUBTS_UNTIL_WARNING = 5;
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final SeedPoll seeds;
   private boolean polling;
   private long doubts;
 
-  Belonging(Parts parts, Acceptor acceptor, SeedPoll seeds) {
+  Belonging(Parts parts, VersionAcceptor acceptor, SeedPoll seeds) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.seeds = seeds;
@@ -90,12 +90,13 @@ final class Belonging {
   }
 
   /** A blank host that has met a group may never follow it, so "try again" is not enough to say. */
-  void requireNoneAhead(ChangeRequest request, Survey survey) {
+  void requireNoneAhead(ChangeRequest request, GroupSurvey survey) {
     if (survey.replies().values().stream().allMatch(reply -> reply.getVersion() == 0)) {
       return;
     }
     boolean founding =
-        (request.change() instanceof Change.Found || request.change() instanceof Change.Inject)
+        (request.change() instanceof ConfigChange.Found
+                || request.change() instanceof ConfigChange.Inject)
             && Objects.requireNonNullElse(request.after(), 0L) == 0;
     throw founding
         ? alreadyFounded("some clusters that answer")

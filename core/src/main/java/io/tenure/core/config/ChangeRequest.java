@@ -1,6 +1,6 @@
 package io.tenure.core.config;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param dryRun check it and say what it would do, but change nothing
  */
 public record ChangeRequest(
-    Change change, @Nullable Long after, String comment, String author, boolean dryRun) {}
+    ConfigChange change, @Nullable Long after, String comment, String author, boolean dryRun) {}

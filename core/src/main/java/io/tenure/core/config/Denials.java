@@ -24,13 +24,13 @@ final class Denials {
   private final Parts parts;
   private final Contacts contacts;
   private final HostLease lease;
-  private final Surveyor surveyor;
+  private final GroupSurveyor surveyor;
   private boolean asking;
 
   /** Shared by the questions that came while the leader was being asked about earlier ones. */
   private @Nullable Async<Long> next;
 
-  Denials(Parts parts, Contacts contacts, HostLease lease, Surveyor surveyor) {
+  Denials(Parts parts, Contacts contacts, HostLease lease, GroupSurveyor surveyor) {
     this.surveyor = surveyor;
     this.parts = parts;
     this.contacts = contacts;

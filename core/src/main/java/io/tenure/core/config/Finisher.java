@@ -17,13 +17,13 @@ final class Finisher {
   private static final Logger LOG = LoggerFactory.getLogger(Finisher.class);
 
   private final Parts parts;
-  private final Acceptor acceptor;
-  private final Proposer proposer;
+  private final VersionAcceptor acceptor;
+  private final VersionProposer proposer;
   private Configuration heard = Configuration.getDefaultInstance();
   private boolean finishing;
   private boolean lapsing;
 
-  Finisher(Parts parts, Acceptor acceptor, Proposer proposer) {
+  Finisher(Parts parts, VersionAcceptor acceptor, VersionProposer proposer) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.proposer = proposer;

@@ -17,7 +17,7 @@ import java.util.Map;
 /** A survey with its own copy of what gossip goes on changing, for another thread to read. */
 final class FrozenSurvey implements Surroundings {
   /** Only for its replies, which never change. */
-  private final Survey survey;
+  private final GroupSurvey survey;
 
   private final Cards cards;
   private final DrainedFacts facts;
@@ -27,7 +27,7 @@ final class FrozenSurvey implements Surroundings {
   private final Map<Long, Long> heldForNanos = new HashMap<>();
 
   /** {@code named} are the clusters that the change names. */
-  FrozenSurvey(Survey survey, List<String> named) {
+  FrozenSurvey(GroupSurvey survey, List<String> named) {
     this.survey = survey;
     cards = survey.knowledge().cards().copy();
     facts = survey.knowledge().facts().copy();

@@ -42,10 +42,10 @@ public final class GroupMember implements Group {
   private final Envoy envoy;
   private final Headway headway;
   private final Seeds seeds;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final Relearning relearning;
   private final OtherEras otherEras;
-  private final Witnesses witnesses;
+  private final TermWitnesses witnesses;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
   private final Standing standing;
@@ -55,7 +55,7 @@ public final class GroupMember implements Group {
   private final PartingLeases partings;
   private final Settlement settlement;
   private final Denials denials;
-  private final Surveyor surveyor;
+  private final GroupSurveyor surveyor;
   private final Operator operator;
 
   /** The seeds are addresses of hosts in any cluster. */
@@ -79,12 +79,12 @@ public final class GroupMember implements Group {
     controller.vouchFor(seed -> knowledge.cards().groupOnceAt(seed, controller.clusterId()));
 
     parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
-    acceptor = new Acceptor(parts);
+    acceptor = new VersionAcceptor(parts);
     protections = new Protections(parts, acceptor);
     otherEras = new OtherEras(parts);
     relearning = new Relearning(parts, acceptor, otherEras);
-    witnesses = new Witnesses(parts);
-    var proposer = new Proposer(parts, acceptor);
+    witnesses = new TermWitnesses(parts);
+    var proposer = new VersionProposer(parts, acceptor);
     rollbacks = new Rollbacks(parts, acceptor);
     lease = new HostLease(parts, roster, acceptor, contacts, rollbacks);
     coldStart = new ColdStart(parts, lease, rollbacks);
@@ -94,7 +94,7 @@ public final class GroupMember implements Group {
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, envoy);
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor =
-        new Surveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
+        new GroupSurveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
     denials = new Denials(parts, contacts, lease, surveyor);
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
@@ -142,7 +142,7 @@ public final class GroupMember implements Group {
     return otherEras;
   }
 
-  public Witnesses witnesses() {
+  public TermWitnesses witnesses() {
     return witnesses;
   }
 

@@ -41,7 +41,7 @@ final class GroupRelease {
   }
 
   /** A dark cluster may have been upgraded since its last card, so only those that answer count. */
-  static void requireNoneOlder(Configuration base, Configuration next, Survey survey) {
+  static void requireNoneOlder(Configuration base, Configuration next, GroupSurvey survey) {
     Release reached =
         leastOf(
             Seats.joined(base).stream().filter(seat -> survey.answers(seat.getClusterId())),
@@ -61,7 +61,7 @@ final class GroupRelease {
    * A cluster that is too old to be asked looks dark. While it is running, no change may rest on
    * that.
    */
-  static void requireNoneRefused(Configuration base, List<String> named, Survey survey) {
+  static void requireNoneRefused(Configuration base, List<String> named, GroupSurvey survey) {
     Set<Long> needed = Handovers.needed(base, survey::finished);
     for (ClusterCard card : survey.knowledge().cards().all()) {
       String why = survey.knowledge().cards().whyRefused(card.getId());

@@ -33,7 +33,7 @@ final class HostLease {
   private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(100);
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final Contacts contacts;
   private final long leaseNanos;
   private final SeatLease standing = new SeatLease();
@@ -53,7 +53,12 @@ final class HostLease {
   private boolean wasActive;
   private long endNanos;
 
-  HostLease(Parts parts, Roster roster, Acceptor acceptor, Contacts contacts, Rollbacks rollbacks) {
+  HostLease(
+      Parts parts,
+      Roster roster,
+      VersionAcceptor acceptor,
+      Contacts contacts,
+      Rollbacks rollbacks) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;

@@ -28,7 +28,7 @@ final class LeaseGrantor {
 
   private final Parts parts;
   private final Roster roster;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final SeatLease standing;
   private final PartingLeases partings;
   private final Envoy envoy;
@@ -38,7 +38,7 @@ final class LeaseGrantor {
   LeaseGrantor(
       Parts parts,
       Roster roster,
-      Acceptor acceptor,
+      VersionAcceptor acceptor,
       SeatLease standing,
       PartingLeases partings,
       Envoy envoy) {

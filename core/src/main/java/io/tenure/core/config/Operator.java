@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Casualties;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Cards;
@@ -37,17 +37,17 @@ public final class Operator {
   private static final long SETTLING_NANOS = SECONDS.toNanos(1);
 
   private final Parts parts;
-  private final Surveyor surveyor;
+  private final GroupSurveyor surveyor;
   private final Settlement settlement;
-  private final Proposer proposer;
+  private final VersionProposer proposer;
   private final Belonging belonging;
   private final Founding founding;
 
   Operator(
       Parts parts,
-      Surveyor surveyor,
+      GroupSurveyor surveyor,
       Settlement settlement,
-      Proposer proposer,
+      VersionProposer proposer,
       Belonging belonging) {
     this.parts = parts;
     this.surveyor = surveyor;
@@ -59,7 +59,8 @@ public final class Operator {
 
   /** Makes the first configuration, classes and all. {@code CONFLICT} if there already is one. */
   public Async<ChangeOutcome> found(List<String> clusters, List<ClassSpec> classes, String author) {
-    return change(new ChangeRequest(new Change.Found(clusters, classes), 0L, "", author, false));
+    return change(
+        new ChangeRequest(new ConfigChange.Found(clusters, classes), 0L, "", author, false));
   }
 
   /** Completes once a majority of the new list has the version. */
@@ -101,7 +102,7 @@ public final class Operator {
           ErrorCode.INVALID, "a group has at most " + NextConfiguration.MAX_JOINED + " clusters");
     }
     if (parts.clusterId() == 0) {
-      throw Surveyor.unformed();
+      throw GroupSurveyor.unformed();
     }
     return Async.DONE;
   }
@@ -125,7 +126,7 @@ public final class Operator {
 
   private Async<ChangeOutcome> plan(
       ChangeRequest request,
-      Survey survey,
+      GroupSurvey survey,
       BiFunction<Configuration, Configuration, Async<Done>> review) {
     Configuration current = parts.held().get();
     if (current.getVersion() == 0) {
@@ -171,7 +172,7 @@ public final class Operator {
       ChangeRequest request,
       Configuration base,
       Configuration next,
-      Survey survey,
+      GroupSurvey survey,
       Supplier<Async<Done>> review) {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
@@ -196,7 +197,8 @@ public final class Operator {
         .then(_ -> decide(blank, first, () -> founding.confirm(blank, clusters)));
   }
 
-  private static void requireLatest(@Nullable Long after, Configuration current, Survey survey) {
+  private static void requireLatest(
+      @Nullable Long after, Configuration current, GroupSurvey survey) {
     long version = current.getVersion();
     if (survey.replies().values().stream().anyMatch(reply -> reply.getVersion() > version)) {
       throw new Refusal(
@@ -210,7 +212,7 @@ public final class Operator {
     }
   }
 
-  private static void requireLiveMajority(String which, List<Seat> seats, Survey survey) {
+  private static void requireLiveMajority(String which, List<Seat> seats, GroupSurvey survey) {
     List<Seat> dark = seats.stream().filter(seat -> !survey.answers(seat.getClusterId())).toList();
     if (!seats.isEmpty() && dark.size() * 2 >= seats.size()) {
       throw new Refusal(
@@ -221,7 +223,7 @@ public final class Operator {
     }
   }
 
-  private static void requireSameTerms(Configuration next, Survey survey) {
+  private static void requireSameTerms(Configuration next, GroupSurvey survey) {
     for (Seat seat : Seats.joined(next)) {
       SurveyReply reply = survey.replies().get(seat.getClusterId());
       if (seat.getJoinedVersion() == next.getVersion()
@@ -234,7 +236,8 @@ public final class Operator {
     }
   }
 
-  private static void requireAbleToSkip(Configuration base, Configuration next, Survey survey) {
+  private static void requireAbleToSkip(
+      Configuration base, Configuration next, GroupSurvey survey) {
     List<Seat> older =
         Seats.joined(base).stream()
             .filter(seat -> survey.answers(seat.getClusterId()))
@@ -262,7 +265,7 @@ public final class Operator {
   }
 
   /** A change that follows on the heels of another usually needs only a moment. */
-  private Async<Done> settled(Configuration base, Survey survey) {
+  private Async<Done> settled(Configuration base, GroupSurvey survey) {
     long version = base.getVersion();
     BooleanSupplier ready = () -> settlement.settled() || parts.held().version() > version;
     List<String> lagging = survey.lagging();

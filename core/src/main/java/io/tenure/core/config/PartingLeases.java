@@ -25,14 +25,14 @@ import java.util.stream.Collectors;
  */
 final class PartingLeases {
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final HostLease hostLease;
   private final SeatLeases won = new SeatLeases();
   private final Map<Integer, Long> grantedAtNanos = new HashMap<>();
   private final Set<Integer> parted = new TreeSet<>();
   private long leadingSinceNanos;
 
-  PartingLeases(Parts parts, Acceptor acceptor, HostLease hostLease) {
+  PartingLeases(Parts parts, VersionAcceptor acceptor, HostLease hostLease) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.hostLease = hostLease;

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
  */
 final class Protections {
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
 
   /** By table, when this process first saw it protected in the controller's log. */
   private final Map<Integer, Long> loggedAtNanos = new HashMap<>();
 
-  Protections(Parts parts, Acceptor acceptor) {
+  Protections(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
     this.acceptor = acceptor;
     acceptor.onChange(

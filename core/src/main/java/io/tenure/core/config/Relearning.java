@@ -37,13 +37,13 @@ final class Relearning {
   private static final long SKIPPED_ROUNDS = 1_000_000;
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final OtherEras otherEras;
   private List<String> hearOtherEra = List.of();
   private boolean running;
   private final Set<String> silent = new TreeSet<>();
 
-  Relearning(Parts parts, Acceptor acceptor, OtherEras otherEras) {
+  Relearning(Parts parts, VersionAcceptor acceptor, OtherEras otherEras) {
     this.otherEras = otherEras;
     this.parts = parts;
     this.acceptor = acceptor;

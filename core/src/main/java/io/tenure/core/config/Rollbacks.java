@@ -22,7 +22,7 @@ import java.util.function.Function;
  */
 final class Rollbacks {
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final MilestoneMachine logged = new MilestoneMachine();
   private final Milestones heard = new Milestones();
 
@@ -33,7 +33,7 @@ final class Rollbacks {
   private Async<?> committing = Async.DONE;
   private boolean shardsCommitted;
 
-  Rollbacks(Parts parts, Acceptor acceptor) {
+  Rollbacks(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
     this.acceptor = acceptor;
     commit =

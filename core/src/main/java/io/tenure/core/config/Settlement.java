@@ -22,12 +22,12 @@ final class Settlement {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(25);
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final LeaseGrantor grantor;
   private final Map<Long, Long> reachedByCluster = new HashMap<>();
   private boolean polling;
 
-  Settlement(Parts parts, Acceptor acceptor, LeaseGrantor grantor) {
+  Settlement(Parts parts, VersionAcceptor acceptor, LeaseGrantor grantor) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.grantor = grantor;

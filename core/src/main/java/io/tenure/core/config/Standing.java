@@ -24,7 +24,7 @@ final class Standing {
   private static final long NO_STANDING = 0;
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final Finisher finisher;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
@@ -33,7 +33,7 @@ final class Standing {
 
   Standing(
       Parts parts,
-      Acceptor acceptor,
+      VersionAcceptor acceptor,
       Finisher finisher,
       OtherEras otherEras,
       Rollbacks rollbacks,

@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** Turns a survey into a {@link GroupStatus}. */
 final class StatusReport {
-  private final Survey survey;
+  private final GroupSurvey survey;
   private final long asker;
   private final Configuration configuration;
   private final Handovers handovers;
@@ -30,7 +30,7 @@ final class StatusReport {
   /** The clusters that would be needed if no list were known to be finished. */
   private final Set<Long> listed;
 
-  StatusReport(Survey survey, long asker) {
+  StatusReport(GroupSurvey survey, long asker) {
     this.survey = survey;
     this.asker = asker;
     configuration = survey.knowledge().held().get();

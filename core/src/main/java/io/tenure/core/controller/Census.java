@@ -54,7 +54,7 @@ final class Census {
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
-  private final Contacts contacts;
+  private final KnownAddresses contacts;
   private final Consensus consensus;
   private final RosterMachine roster;
   private final LeaderLink link;
@@ -67,7 +67,7 @@ final class Census {
       Ports ports,
       Messenger messenger,
       Identity identity,
-      Contacts contacts,
+      KnownAddresses contacts,
       Consensus consensus,
       RosterMachine roster,
       LeaderLink link) {

@@ -103,16 +103,16 @@ public final class ClusterController implements Controller {
   private final Upgrade upgrade;
   private final Strain strain;
   private final Graces graces;
-  private final Contacts contacts;
+  private final KnownAddresses contacts;
   private final Consensus consensus;
-  private final Proposer proposer;
+  private final Proposals proposer;
   private final Electorate electorate;
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
   private final HostWatch hostWatch;
   private final Formation formation;
-  private final Recovery recovery;
+  private final ClusterRecovery recovery;
   private final RebuildMachine rebuild = new RebuildMachine();
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
   private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
@@ -137,10 +137,10 @@ public final class ClusterController implements Controller {
     strain = new Strain(ports.scheduler());
     messenger.allowGrace(strain::graceNanos);
     graces = new Graces(ports.scheduler(), strain, roster);
-    contacts = new Contacts(ports, seeds, identity, roster);
+    contacts = new KnownAddresses(ports, seeds, identity, roster);
     consensus = new Consensus(ports, messenger, identity.disk(), machines, new Surroundings());
     proposer =
-        new Proposer(ports.scheduler(), messenger, identity, consensus, machines, roster, upgrade);
+        new Proposals(ports.scheduler(), messenger, identity, consensus, machines, roster, upgrade);
     var follower = new LogFollower(ports, messenger, identity, machines);
     link =
         new LeaderLink(
@@ -197,7 +197,7 @@ public final class ClusterController implements Controller {
     var founder = new Founder(ports, identity, consensus, roster, census);
     formation = new Formation(ports, messenger, identity, contacts, roster, census, founder);
     recovery =
-        new Recovery(
+        new ClusterRecovery(
             ports,
             messenger,
             identity,

@@ -34,7 +34,7 @@ final class Formation {
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
-  private final Contacts contacts;
+  private final KnownAddresses contacts;
   private final RosterMachine roster;
   private final Census census;
   private final Founder founder;
@@ -43,7 +43,7 @@ final class Formation {
       Ports ports,
       Messenger messenger,
       Identity identity,
-      Contacts contacts,
+      KnownAddresses contacts,
       RosterMachine roster,
       Census census,
       Founder founder) {

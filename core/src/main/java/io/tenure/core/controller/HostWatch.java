@@ -51,7 +51,7 @@ final class HostWatch {
   private final Settings settings;
   private final Messenger messenger;
   private final Identity identity;
-  private final Contacts contacts;
+  private final KnownAddresses contacts;
   private final Consensus consensus;
   private final LogPublisher publisher;
   private final RosterMachine roster;
@@ -71,7 +71,7 @@ final class HostWatch {
       Settings settings,
       Messenger messenger,
       Identity identity,
-      Contacts contacts,
+      KnownAddresses contacts,
       Consensus consensus,
       LogPublisher publisher,
       RosterMachine roster,

@@ -30,7 +30,7 @@ final class LeaderLink {
   private final Ports ports;
   private final Messenger messenger;
   private final Identity identity;
-  private final Contacts contacts;
+  private final KnownAddresses contacts;
   private final Consensus consensus;
   private final RosterMachine roster;
   private final LogFollower follower;
@@ -55,7 +55,7 @@ final class LeaderLink {
       Messenger messenger,
       Map<String, String> tags,
       Identity identity,
-      Contacts contacts,
+      KnownAddresses contacts,
       Consensus consensus,
       RosterMachine roster,
       LogFollower follower,

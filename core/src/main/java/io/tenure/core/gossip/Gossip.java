@@ -45,7 +45,7 @@ public final class Gossip {
   private final Knowledge knowledge;
   private final HeldConfiguration held;
   private final Contacts contacts;
-  private final Neighbours neighbours;
+  private final GossipPeers neighbours;
   private final HostLists hostLists;
   private final Coalesced forwardNow;
   private final Coalesced forwardCards;
@@ -72,7 +72,7 @@ public final class Gossip {
     this.knowledge = knowledge;
     this.contacts = contacts;
     held = knowledge.held();
-    neighbours = new Neighbours(roster, ports.self());
+    neighbours = new GossipPeers(roster, ports.self());
     hostLists = new HostLists(roster);
     forwardNow = new Coalesced(ports.scheduler(), 0, this::forward);
     forwardCards = new Coalesced(ports.scheduler(), CARD_BATCH_NANOS, this::forward);

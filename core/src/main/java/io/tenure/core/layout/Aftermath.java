@@ -2,8 +2,8 @@ package io.tenure.core.layout;
 
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.Witnesses;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.TermWitnesses;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
@@ -50,7 +50,7 @@ public final class Aftermath {
   private final ShardMap map;
   private final Sessions sessions;
   private final RebuildQuestions questions;
-  private final Salvage salvage;
+  private final GiveUpGuard salvage;
   private final Coalesced review;
   private Async<?> step = Async.DONE;
   private String obstacle = "";
@@ -64,7 +64,7 @@ public final class Aftermath {
     this.map = map;
     this.sessions = sessions;
     questions = new RebuildQuestions(cluster, controller, group, map);
-    salvage = new Salvage(cluster, group, map, questions, () -> !kept().isEmpty());
+    salvage = new GiveUpGuard(cluster, group, map, questions, () -> !kept().isEmpty());
     controller.reportRebuildFacts(questions::facts);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     controller.rebuild().onChange(this::wake);
@@ -77,7 +77,7 @@ public final class Aftermath {
     return questions;
   }
 
-  public Salvage salvage() {
+  public GiveUpGuard salvage() {
     return salvage;
   }
 
@@ -186,7 +186,8 @@ public final class Aftermath {
         .anyMatch(version -> version > pending.getKnownVersion() && !ownVersions.contains(version));
   }
 
-  private Async<?> record(PendingRebuild pending, Configuration base, Witnesses.Testimony others) {
+  private Async<?> record(
+      PendingRebuild pending, Configuration base, TermWitnesses.Testimony others) {
     unansweredHearings = others.awaitsMore() ? unansweredHearings + 1 : 0;
     if (others.awaitsMore() && unansweredHearings < HEARINGS) {
       throw new Refusal(ErrorCode.UNAVAILABLE, "it asks the other clusters what it last saved");
@@ -204,7 +205,7 @@ public final class Aftermath {
         .setKnownVersion(Math.max(0, pending.getKnownVersion() - 1))
         .addAllPartialTables(partialTables(pending));
     var change =
-        new Change.Rebuilt(cluster, controller.shardCount(), facts.build(), stillDoubted());
+        new ConfigChange.Rebuilt(cluster, controller.shardCount(), facts.build(), stillDoubted());
     return group
         .operator()
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));

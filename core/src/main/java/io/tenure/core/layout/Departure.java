@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** What it takes for some hosts to leave the cluster, for good or for a while. */
 final class Departure {
   private final Terrain terrain;
-  private final Target target;
-  private final Votes votes;
+  private final HostSelector target;
+  private final VoterMargin votes;
   private final Set<String> hosts = new LinkedHashSet<>();
   // Only tables with a replica on those hosts.
   private final Map<Table, List<ShardState>> affected = new LinkedHashMap<>();
@@ -28,7 +28,7 @@ final class Departure {
   private final Map<Table, List<ShardState>> vacant = new LinkedHashMap<>();
   private int replicas;
 
-  Departure(Terrain terrain, List<Table> tables, Target target, Votes votes) {
+  Departure(Terrain terrain, List<Table> tables, HostSelector target, VoterMargin votes) {
     this.terrain = terrain;
     this.target = target;
     this.votes = votes;

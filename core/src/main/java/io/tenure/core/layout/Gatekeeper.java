@@ -53,7 +53,7 @@ final class Gatekeeper implements HostPolicy {
   private final Ports ports;
   private final Messenger messenger;
   private final Controller controller;
-  private final OwnDisk disk;
+  private final OwnRules disk;
   private final Tables tables;
   private final Orders orders;
   private final Memory memory;
@@ -92,7 +92,7 @@ final class Gatekeeper implements HostPolicy {
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;
-    disk = new OwnDisk(ports, store, roster, tables);
+    disk = new OwnRules(ports, store, roster, tables);
     this.tables = tables;
     this.orders = orders;
     this.memory = memory;

@@ -96,7 +96,7 @@ public final class Layout {
     return terrain()
         .map(
             now ->
-                new Census(
+                new ShardTally(
                         now,
                         tables.all(),
                         shards.unavailable(),
@@ -150,7 +150,7 @@ public final class Layout {
     return rollCall()
         .then(
             now -> {
-              Target target = resolve(now, text);
+              HostSelector target = resolve(now, text);
               if (!orders.drained().contains(target)) {
                 refuseIfDrainedOtherwise(now, target);
               }
@@ -192,9 +192,9 @@ public final class Layout {
             });
   }
 
-  private void refuseIfDrainedOtherwise(Terrain now, Target target) {
+  private void refuseIfDrainedOtherwise(Terrain now, HostSelector target) {
     for (Site site : now.sites()) {
-      for (Target other : orders.drained()) {
+      for (HostSelector other : orders.drained()) {
         if (target.covers(site) && other.covers(site)) {
           throw new Refusal(
               ErrorCode.CONFLICT,
@@ -204,20 +204,20 @@ public final class Layout {
     }
   }
 
-  private DrainProgress progress(Terrain now, Target target) {
+  private DrainProgress progress(Terrain now, HostSelector target) {
     return departure(now, target).progress(orders.drained().contains(target), orders.paused());
   }
 
-  private Departure departure(Terrain now, Target target) {
-    return new Departure(now, tables.all(), target, Votes.of(now, roster.voters()));
+  private Departure departure(Terrain now, HostSelector target) {
+    return new Departure(now, tables.all(), target, VoterMargin.of(now, roster.voters()));
   }
 
   private boolean shedsVote(Roster.Host host) {
     return orders.drained().stream().anyMatch(target -> target.covers(Terrain.site(host)));
   }
 
-  private Target resolve(Terrain now, String target) {
-    return Target.resolve(target, cluster, now.sites(), orders.drained());
+  private HostSelector resolve(Terrain now, String target) {
+    return HostSelector.resolve(target, cluster, now.sites(), orders.drained());
   }
 
   private RepairPace pace() {

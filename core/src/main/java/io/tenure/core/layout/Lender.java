@@ -41,7 +41,7 @@ final class Lender {
   private final Ports ports;
   private final Messenger messenger;
   private final Roster roster;
-  private final OwnDisk disk;
+  private final OwnRules disk;
   private final LongSupplier reservedBytes;
   private final Map<Borrower, Lent> loans = new LinkedHashMap<>();
   private final Runnable onShortage;
@@ -55,7 +55,7 @@ final class Lender {
       Ports ports,
       Messenger messenger,
       Roster roster,
-      OwnDisk disk,
+      OwnRules disk,
       LongSupplier reservedBytes,
       Runnable onShortage) {
     this.ports = ports;

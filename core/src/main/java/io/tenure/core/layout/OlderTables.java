@@ -1,6 +1,6 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.config.Witnesses;
+import io.tenure.core.config.TermWitnesses;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -38,7 +38,7 @@ final class OlderTables {
       PendingRebuild rebuild,
       List<ObjectClass> classes,
       long knownTerm,
-      Witnesses.Testimony others) {
+      TermWitnesses.Testimony others) {
     var lost = new TreeMap<String, RosterHost>();
     rebuild.getLostList().forEach(host -> lost.putIfAbsent(host.getName(), host));
     var traceless = new TreeMap<>(lost);

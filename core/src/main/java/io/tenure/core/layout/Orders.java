@@ -30,8 +30,8 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
     listeners.add(listener);
   }
 
-  List<Target> drained() {
-    return state.getDrainedList().stream().map(Target::decode).toList();
+  List<HostSelector> drained() {
+    return state.getDrainedList().stream().map(HostSelector::decode).toList();
   }
 
   long bytesPerSecond() {

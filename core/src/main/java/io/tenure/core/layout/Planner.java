@@ -379,7 +379,7 @@ final class Planner {
   /** Off this thread, which has clients to serve and heartbeats to answer. */
   private Async<List<Turn.Outcome>> work(Turn turn, HostSurvey survey) {
     List<Roster.Host> hosts = roster.hosts();
-    List<Target> drained = List.copyOf(orders.drained());
+    List<HostSelector> drained = List.copyOf(orders.drained());
     List<ShardState> states = List.copyOf(map.states());
     boolean paused = orders.paused();
     mendingWaits.removeIf(table -> tables.find(table) == null);

@@ -3,7 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
@@ -65,7 +65,7 @@ public final class RebuildQuestions {
 
   /** An operator's word that nothing was changed while the last rebuild's survivors were away. */
   public Async<ChangeOutcome> unchanged(String author) {
-    var change = new Change.Unchanged(cluster, controller.clusterId(), controller.era());
+    var change = new ConfigChange.Unchanged(cluster, controller.clusterId(), controller.era());
     return group.operator().change(new ChangeRequest(change, null, "", author, false));
   }
 

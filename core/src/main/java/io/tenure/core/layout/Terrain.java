@@ -51,7 +51,7 @@ public final class Terrain {
   Terrain(
       HostSurvey survey,
       List<Roster.Host> roster,
-      List<Target> drained,
+      List<HostSelector> drained,
       Collection<ShardState> states) {
     this.survey = survey;
     var byName = new HashMap<String, Roster.Host>();

@@ -47,7 +47,7 @@ final class Index {
   }
 
   /** Makes an entry its record's latest change. A head for no record leaves the body lost. */
-  void apply(Change change) {
+  void apply(IndexUpdate change) {
     var key = new Digest(change.high, change.low);
     int number = rows.find(key);
     long address = change.address;

@@ -25,8 +25,8 @@ final class ReplicaState {
   private boolean read;
 
   // The tail is linked through its changes, as a collection would be two more places to wait for.
-  private @Nullable Change first;
-  private @Nullable Change last;
+  private @Nullable IndexUpdate first;
+  private @Nullable IndexUpdate last;
   private int tailSize;
 
   ReplicaState(KeyHash hash, Segments segments, RecentHeads recent, Runnable onDamage) {
@@ -69,7 +69,7 @@ final class ReplicaState {
 
   List<Logged> tail() {
     var tail = new ArrayList<Logged>(tailSize);
-    for (Change change = first; change != null; change = change.next) {
+    for (IndexUpdate change = first; change != null; change = change.next) {
       tail.add(change.logged());
     }
     return tail;
@@ -82,7 +82,7 @@ final class ReplicaState {
   }
 
   /** The change that commits next. */
-  @Nullable Change oldest() {
+  @Nullable IndexUpdate oldest() {
     return first;
   }
 
@@ -123,7 +123,7 @@ final class ReplicaState {
       ShardEntry front =
           ShardEntry.newBuilder().setKind(frame.kind()).setPosition(frame.position()).build();
       var change =
-          new Change(new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true), frame.key());
+          new IndexUpdate(new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true), frame.key());
       if (frame.what() == Listed.What.APPEND) {
         addToTail(change);
       } else {
@@ -172,7 +172,7 @@ final class ReplicaState {
     meta = newMeta;
   }
 
-  private void addToTail(Change change) {
+  private void addToTail(IndexUpdate change) {
     segments.chargeTail(change.bytes);
     if (last == null) {
       first = change;
@@ -183,7 +183,7 @@ final class ReplicaState {
     tailSize++;
   }
 
-  private Change takeFromTail(Change oldest) {
+  private IndexUpdate takeFromTail(IndexUpdate oldest) {
     segments.chargeTail(-oldest.bytes);
     first = oldest.next;
     oldest.next = null;
@@ -193,12 +193,12 @@ final class ReplicaState {
     return oldest;
   }
 
-  private Change change(Logged logged) {
+  private IndexUpdate change(Logged logged) {
     KeyHash.Digest key = hash.of(logged.front().getKey());
     lastKey = key;
     if (read) {
       recent.update(key, logged.address(), logged.front().getHead());
     }
-    return new Change(logged, key);
+    return new IndexUpdate(logged, key);
   }
 }

@@ -14,7 +14,7 @@ final class RowLookahead {
     ReplicaState[] states = states(replicas);
     var hashes = new long[states.length];
     for (int i = 0; i < states.length; i++) {
-      Change oldest = states[i].oldest();
+      IndexUpdate oldest = states[i].oldest();
       if (oldest != null) {
         hashes[i] = oldest.low;
         fetch.read(oldest.next == null ? oldest.bytes : 0);

@@ -14,9 +14,9 @@ final class TailReader implements Store.Tail {
   private final Log log;
 
   /** Of the entries passed, the last that gave each record a body or removed it. */
-  private final Map<Digest, Change> bodies = new HashMap<>();
+  private final Map<Digest, IndexUpdate> bodies = new HashMap<>();
 
-  private @Nullable Change next;
+  private @Nullable IndexUpdate next;
 
   TailReader(ReplicaState state, Records records, Log log) {
     index = state.index;
@@ -27,13 +27,13 @@ final class TailReader implements Store.Tail {
 
   @Override
   public ShardEntry entry(long position) {
-    Change change = moveTo(position);
+    IndexUpdate change = moveTo(position);
     return change.kind == ShardEntry.Kind.PUT ? whole(change) : change.front;
   }
 
   @Override
   public ShardEntry whole(long position) {
-    Change change = moveTo(position);
+    IndexUpdate change = moveTo(position);
     return change.kind == ShardEntry.Kind.TOMBSTONE ? change.front : whole(change);
   }
 
@@ -44,16 +44,16 @@ final class TailReader implements Store.Tail {
 
   @Override
   public int wholeBytes(long position) {
-    Change change = moveTo(position);
+    IndexUpdate change = moveTo(position);
     if (change.kind == ShardEntry.Kind.TOMBSTONE) {
       return change.bytes;
     }
-    Change saved = saved(change);
+    IndexUpdate saved = saved(change);
     return saved != null ? saved.bytes : committed(change).bodyBytes();
   }
 
-  private ShardEntry whole(Change change) {
-    Change saved = saved(change);
+  private ShardEntry whole(IndexUpdate change) {
+    IndexUpdate saved = saved(change);
     ByteString body = saved != null ? read(saved) : records.body(change.front.getKey());
     if (body == null) {
       throw Store.damage();
@@ -61,22 +61,22 @@ final class TailReader implements Store.Tail {
     return Records.withBody(change.front, body);
   }
 
-  private @Nullable ByteString read(Change saved) {
+  private @Nullable ByteString read(IndexUpdate saved) {
     ByteString body = log.body(saved.logged());
     saved.bodyLost = body == null;
     return body;
   }
 
   /** The entry that has a change's body; null if that is the committed record's. */
-  private @Nullable Change saved(Change change) {
-    Change saved = bodies.get(change.key());
+  private @Nullable IndexUpdate saved(IndexUpdate change) {
+    IndexUpdate saved = bodies.get(change.key());
     if (saved != null && (saved.bodyLost || saved.kind == ShardEntry.Kind.TOMBSTONE)) {
       throw Store.damage();
     }
     return saved;
   }
 
-  private Row committed(Change change) {
+  private Row committed(IndexUpdate change) {
     Row row = index.find(change.key());
     if (row == null || row.isTombstone() || row.bodyAt() == Row.LOST) {
       throw Store.damage();
@@ -84,8 +84,8 @@ final class TailReader implements Store.Tail {
     return row;
   }
 
-  private Change moveTo(long position) {
-    for (Change change = next; change != null; change = change.next) {
+  private IndexUpdate moveTo(long position) {
+    for (IndexUpdate change = next; change != null; change = change.next) {
       if (change.kind != ShardEntry.Kind.HEAD) {
         bodies.put(change.key(), change);
       }

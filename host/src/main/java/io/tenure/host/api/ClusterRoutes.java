@@ -7,7 +7,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.ColdStart;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.layout.RebuildQuestions;
@@ -123,7 +123,8 @@ public final class ClusterRoutes implements RouteSet {
   }
 
   private static Async<Kept> keepOlder(Node node, String author) {
-    var change = new Change.KeepOlder(node.ports().self().cluster(), node.controller().clusterId());
+    var change =
+        new ConfigChange.KeepOlder(node.ports().self().cluster(), node.controller().clusterId());
     return node.group()
         .operator()
         .change(new ChangeRequest(change, null, "", author, false))

@@ -9,8 +9,8 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -148,7 +148,7 @@ public final class SimGroup {
   }
 
   /** Asks once, at the given host. */
-  public Async<ChangeOutcome> inject(Machine<Node> host, Change change) {
+  public Async<ChangeOutcome> inject(Machine<Node> host, ConfigChange change) {
     var outcome = new Async<ChangeOutcome>();
     var request = new ChangeRequest(change, null, "", "test", false);
     host.submit(
@@ -158,7 +158,7 @@ public final class SimGroup {
   }
 
   /** Makes a change from a host of the cluster, waiting out an earlier one. Throws a refusal. */
-  public ChangeOutcome change(String cluster, Change change) {
+  public ChangeOutcome change(String cluster, ConfigChange change) {
     return world.await(persist(() -> inject(anyHost(cluster), change)));
   }
 

@@ -5,7 +5,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.SavedObject;
@@ -104,7 +104,7 @@ final class Archivist {
       serving.remove(home);
       group.site(home).forEach(Machine::powerOff);
       world.runFor(Duration.ofSeconds(10));
-      group.change(serving.getFirst(), new Change.Retire(List.of(home), true, null));
+      group.change(serving.getFirst(), new ConfigChange.Retire(List.of(home), true, null));
       world.runFor(Duration.ofSeconds(30));
       epochs.keySet().removeIf(object -> !object.startsWith(SimGroup.ESCROW.name() + "/"));
     }

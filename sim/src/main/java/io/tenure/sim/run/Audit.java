@@ -1,8 +1,8 @@
 package io.tenure.sim.run;
 
 import io.tenure.client.Claim;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -58,7 +58,7 @@ final class Audit {
     }
     classes.add(new ClassSpec("added", 3, false, List.of()));
     var host = load.dice().pick(group.hosts(load.dice().pick(joined)));
-    demand("CONFIGURATION_NOT_STUCK", group.inject(host, new Change.ApplyClasses(classes)));
+    demand("CONFIGURATION_NOT_STUCK", group.inject(host, new ConfigChange.ApplyClasses(classes)));
   }
 
   /** Retired clusters too, since handover reads from them. */

@@ -4,7 +4,7 @@ import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RebuildMachine;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
@@ -128,7 +128,7 @@ final class Disaster {
     boolean amidFaults = !calm && plan.disturbsHosts();
     if ((!unchanged || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
       world.count("operator_keep_older");
-      var keep = new Change.KeepOlder(cluster, controller.clusterId());
+      var keep = new ConfigChange.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
       giveUpWhatHasStandbys(survivor);
     }

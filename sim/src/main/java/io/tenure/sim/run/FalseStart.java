@@ -1,6 +1,6 @@
 package io.tenure.sim.run;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.sim.group.SimGroup;
@@ -27,7 +27,8 @@ final class FalseStart {
                 flight ->
                     flight.body() instanceof VoteCommand && flight.to().cluster().equals(deaf));
     Async<?> founding =
-        group.inject(dice.pick(group.hosts(all.getFirst())), new Change.Inject(all, false, null));
+        group.inject(
+            dice.pick(group.hosts(all.getFirst())), new ConfigChange.Inject(all, false, null));
     world.runUntil(founding::isDone);
     loss.heal();
     world.runFor(dice.millis(5000, 25_000));

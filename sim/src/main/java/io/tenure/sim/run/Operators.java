@@ -2,8 +2,8 @@ package io.tenure.sim.run;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
@@ -64,17 +64,18 @@ final class Operators {
 
   /** Retires the dark cluster; perhaps gives up its objects; and perhaps adds it again. */
   void respondToOutage(String dark) {
-    var story = new ArrayList<Change>(List.of(new Change.Retire(List.of(dark), true, null)));
+    var story =
+        new ArrayList<ConfigChange>(List.of(new ConfigChange.Retire(List.of(dark), true, null)));
     if (plan.allows(Trouble.ABANDON)) {
-      story.add(new Change.Abandon(dark));
+      story.add(new ConfigChange.Abandon(dark));
     }
     if (dice.oneIn(2)) {
-      story.add(new Change.Add(List.of(dark)));
+      story.add(new ConfigChange.Add(List.of(dark)));
     }
     pursue(story, dark, TRIES);
   }
 
-  private void pursue(List<Change> story, String dark, int tries) {
+  private void pursue(List<ConfigChange> story, String dark, int tries) {
     var elsewhere =
         group.hosts().stream()
             .filter(host -> host.running() && !host.cluster().equals(dark))
@@ -91,7 +92,7 @@ final class Operators {
   }
 
   private void act() {
-    List<Change> options = options();
+    List<ConfigChange> options = options();
     if (!options.isEmpty()) {
       ask(dice.pick(group.hosts()), dice.pick(options));
     }
@@ -103,7 +104,7 @@ final class Operators {
     }
   }
 
-  private Async<ChangeOutcome> ask(Machine<Node> host, Change change) {
+  private Async<ChangeOutcome> ask(Machine<Node> host, ConfigChange change) {
     if (stopped) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the operators have gone home"));
     }
@@ -133,33 +134,33 @@ final class Operators {
     }
   }
 
-  private List<Change> options() {
+  private List<ConfigChange> options() {
     Configuration latest = group.configurations().latest();
     List<String> joined = ConfigurationWatch.joined(latest);
     List<String> spare = group.clusters().stream().filter(name -> !joined.contains(name)).toList();
-    var options = new ArrayList<Change>();
+    var options = new ArrayList<ConfigChange>();
     if (plan.allows(Trouble.MEMBERSHIP)) {
       if (!spare.isEmpty()) {
-        options.add(new Change.Add(dice.oneIn(4) ? spare : List.of(dice.pick(spare))));
+        options.add(new ConfigChange.Add(dice.oneIn(4) ? spare : List.of(dice.pick(spare))));
       }
       if (joined.size() > 1) {
         options.add(
-            new Change.Retire(some(joined), true, dice.oneIn(3) ? dice.pick(joined) : null));
+            new ConfigChange.Retire(some(joined), true, dice.oneIn(3) ? dice.pick(joined) : null));
       }
       if (dice.oneIn(4)) {
         options.add(
-            new Change.Inject(
+            new ConfigChange.Inject(
                 group.clusters().stream().filter(name -> !dice.oneIn(3)).toList(), true, null));
       }
     }
     if (plan.allows(Trouble.CLASS_CHANGES)) {
-      options.add(new Change.ApplyClasses(List.of(reshaped(), SimGroup.ESCROW)));
+      options.add(new ConfigChange.ApplyClasses(List.of(reshaped(), SimGroup.ESCROW)));
     }
     if (plan.allows(Trouble.ABANDON)) {
       latest.getSeatsList().stream()
           .filter(seat -> spare.contains(seat.getCluster()) && seat.getAbandonedVersion() == 0)
           .map(Seat::getCluster)
-          .forEach(cluster -> options.add(new Change.Abandon(cluster)));
+          .forEach(cluster -> options.add(new ConfigChange.Abandon(cluster)));
     }
     return options;
   }

@@ -2,7 +2,7 @@ package io.tenure.sim.run;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
@@ -35,8 +35,8 @@ final class Rebuilder {
   }
 
   /** No cluster is wiped while a colleague may be adding it. */
-  void asked(Change change, Async<?> outcome) {
-    if (change instanceof Change.Add || change instanceof Change.Inject) {
+  void asked(ConfigChange change, Async<?> outcome) {
+    if (change instanceof ConfigChange.Add || change instanceof ConfigChange.Inject) {
       openAdditions++;
       outcome.whenDone(accepted -> {}, refusal -> doubtfulVersion = version() + 1);
       outcome.always(() -> openAdditions--);

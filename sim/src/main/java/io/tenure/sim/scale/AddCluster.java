@@ -2,7 +2,7 @@ package io.tenure.sim.scale;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -66,7 +66,7 @@ public final class AddCluster {
         group.persist(
             () ->
                 group.inject(
-                    group.hosts().getFirst(), new Change.Add(List.of(clusters.getLast()))));
+                    group.hosts().getFirst(), new ConfigChange.Add(List.of(clusters.getLast()))));
     answer.always(() -> answeredAt[0] = world.nowNanos());
     world.runUntil(() -> group.configurations().latest().getVersion() == 2 || answer.isDone());
     long accepted = world.nowNanos();

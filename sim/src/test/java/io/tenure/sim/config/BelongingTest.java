@@ -4,7 +4,7 @@ import static io.tenure.sim.config.Rig.add;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
@@ -76,11 +76,11 @@ class BelongingTest {
   @Test
   void seedsOfARetiredClusterKeepOutNeitherAReplacementHostNorANewCluster() {
     ours.build("old", 7);
-    ours.change("a", new Change.Add(List.of("old")));
+    ours.change("a", new ConfigChange.Add(List.of("old")));
     var seeds = ours.clusters.get("old").reversed().stream().map(Machine::address).toList();
     ours.build("c", 1, List.of(seeds.get(0), seeds.get(1), seed(ours, "a")));
     ours.converge();
-    ours.change("a", new Change.Retire(List.of("old"), false, null));
+    ours.change("a", new ConfigChange.Retire(List.of("old"), false, null));
     ours.converge();
     ours.clusters.get("old").forEach(Machine::powerOff);
     ours.hosts("abc").forEach(Machine::restart);
@@ -94,8 +94,8 @@ class BelongingTest {
     assertThat(ours.hosts("n")).noneMatch(BelongingTest::blank);
   }
 
-  private static Change found(String cluster) {
-    return new Change.Inject(List.of(cluster), false, null);
+  private static ConfigChange found(String cluster) {
+    return new ConfigChange.Inject(List.of(cluster), false, null);
   }
 
   private static Address seed(Rig rig, String cluster) {

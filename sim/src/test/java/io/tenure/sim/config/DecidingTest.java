@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.VoteAnswer;
@@ -147,7 +147,7 @@ class DecidingTest {
     rig.assertRefused("b", retire("c"), ErrorCode.CHANGE_PENDING, "c (does not answer)");
     assertThat(rig.timeUntil(rig.group("b")::settled)).isLessThan(ofSeconds(22));
     rig.assertRefused(
-        "b", new Change.Retire(names("c"), false, null), ErrorCode.STRANDED, "--strand");
+        "b", new ConfigChange.Retire(names("c"), false, null), ErrorCode.STRANDED, "--strand");
     rig.change("b", retire("c"));
     rig.converge();
     var status = rig.status("a");
@@ -171,7 +171,7 @@ class DecidingTest {
   @Test
   void anHeirThatGoesDarkMidHandoverCanBeRetiredInTurn() {
     Rig rig = Rig.of("abcde", "");
-    rig.change("c", new Change.Retire(names("a"), false, "b"));
+    rig.change("c", new ConfigChange.Retire(names("a"), false, "b"));
     rig.converge();
     rig.hosts("b").forEach(Machine::powerOff);
     rig.change("c", retire("b"));
@@ -241,7 +241,7 @@ class DecidingTest {
     Machine<Rig.Host> survivor = rig.follower("a");
     survivor.pause();
     var unheard = rig.isolate("cyz");
-    rig.change("b", new Change.Inject(names("abc"), false, null));
+    rig.change("b", new ConfigChange.Inject(names("abc"), false, null));
     rig.hosts("ab").forEach(Machine::powerOff);
     survivor.start();
     recoverFrom(rig, survivor);
@@ -269,8 +269,8 @@ class DecidingTest {
     rig.world.await(controller.recover(rig.world.await(controller.planRecovery()).lost(), true));
   }
 
-  private static Change found(String letters) {
-    return new Change.Found(names(letters), List.of());
+  private static ConfigChange found(String letters) {
+    return new ConfigChange.Found(names(letters), List.of());
   }
 
   private static boolean isAccept(SimNetwork.Flight flight) {

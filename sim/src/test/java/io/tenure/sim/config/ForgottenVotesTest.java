@@ -4,7 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.wire.PastChange;
 import io.tenure.protocol.wire.ErrorCode;
@@ -86,7 +86,7 @@ class ForgottenVotesTest {
     List<Machine<Rig.Host>> survivors = away(rig, voters);
     SimNetwork.Fault unheard = rig.isolate(unaware);
     rig.world.runFor(ofSeconds(5));
-    rig.change("a", new Change.Inject(joined, false, null));
+    rig.change("a", new ConfigChange.Inject(joined, false, null));
     rig.world.runUntil(() -> rig.group("z").configuration().getVersion() == 2);
     SimNetwork.Fault silence = rig.isolate("z");
     rig.hosts(voters).forEach(Machine::powerOff);
@@ -114,7 +114,7 @@ class ForgottenVotesTest {
     rig.world.runFor(ofSeconds(25));
   }
 
-  private static Change sameAgain(String joined) {
-    return new Change.Inject(Rig.names(joined), false, null);
+  private static ConfigChange sameAgain(String joined) {
+    return new ConfigChange.Inject(Rig.names(joined), false, null);
   }
 }

@@ -3,7 +3,7 @@ package io.tenure.sim.config;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
@@ -134,8 +134,8 @@ class FoundingTest {
     return founder;
   }
 
-  private static Change found(String clusters) {
-    return new Change.Found(Rig.names(clusters), List.of());
+  private static ConfigChange found(String clusters) {
+    return new ConfigChange.Found(Rig.names(clusters), List.of());
   }
 
   private static Address seed(Rig rig, String cluster) {

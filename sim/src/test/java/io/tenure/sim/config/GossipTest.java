@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
@@ -118,7 +118,7 @@ class GossipTest {
     rig.converge();
     assertThat(rig.status("b").safeToSwitchOff()).containsExactly("c");
 
-    Configuration next = rig.change("b", new Change.Inject(List.of("a", "b"), false, null));
+    Configuration next = rig.change("b", new ConfigChange.Inject(List.of("a", "b"), false, null));
     assertThat(next.getChainsList()).allMatch(chain -> chain.getListsCount() == 1);
     assertThat(rig.group("b").finished(slot, slot.getLists(0))).isTrue();
   }
@@ -128,7 +128,7 @@ class GossipTest {
     Rig rig = Rig.of("abc", "");
     rig.world.network().duplication(0.3);
     rig.world.network().reordering(0.05);
-    for (Change change : List.of(retire("c"), add("c"), retire("c"))) {
+    for (ConfigChange change : List.of(retire("c"), add("c"), retire("c"))) {
       rig.change("a", change);
       rig.converge();
     }
@@ -170,7 +170,7 @@ class GossipTest {
     gone.forEach(host -> host.moveTo(new Address("scrapped-" + host.name())));
     var other = new Rig(rig.world);
     other.build("c", 3);
-    rig.change("a", new Change.Inject(Rig.names("abc"), false, null));
+    rig.change("a", new ConfigChange.Inject(Rig.names("abc"), false, null));
     rig.world.runFor(ofSeconds(25));
     assertThat(other.group("c").configuration().getVersion()).isZero();
 

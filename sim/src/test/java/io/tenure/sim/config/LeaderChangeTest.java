@@ -2,7 +2,7 @@ package io.tenure.sim.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.SurveyRequest;
 import io.tenure.sim.group.SimGroup;
 import java.time.Duration;
@@ -26,7 +26,7 @@ class LeaderChangeTest {
                 flight.body() instanceof SurveyRequest
                     && flight.to().address().equals(leader.address()));
 
-    var change = group.inject(asker, new Change.Add(List.of("b")));
+    var change = group.inject(asker, new ConfigChange.Add(List.of("b")));
     leader.submit(() -> leader.get().shards().handOver());
     group.world().await(change);
 

@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.Settings;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.Operator;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
@@ -31,7 +31,7 @@ class LeasesTest {
     var rig = new Rig(new World(1));
     rig.settings = settings(Duration.ofHours(1), forwardOnReceipt);
     rig.found("abc", "d");
-    for (Change change : List.of(add("d"), retire("c"), add("c"))) {
+    for (ConfigChange change : List.of(add("d"), retire("c"), add("c"))) {
       var outcome = submit(rig.group("a"), change);
       assertThat(rig.world.runWithin(ofSeconds(30), () -> !rig.allActive("ab"))).isFalse();
       assertThat(outcome.now().summary()).isNotEmpty();
@@ -186,12 +186,12 @@ class LeasesTest {
         .isPositive()
         .isLessThan(ofSeconds(30).toNanos());
 
-    rig.change("a", new Change.Retire(List.of("c"), true, null));
+    rig.change("a", new ConfigChange.Retire(List.of("c"), true, null));
     rig.world.runFor(ofSeconds(48));
     assertThat(rig.hosts("c")).noneMatch(host -> host.get().group().maySave());
-    rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "abandoned in");
+    rig.assertRefused("a", new ConfigChange.Abandon("c"), ErrorCode.CHANGE_PENDING, "abandoned in");
     rig.world.runFor(ofSeconds(8));
-    rig.assertRefused("a", new Change.Abandon("c"), ErrorCode.CHANGE_PENDING, "within reach");
+    rig.assertRefused("a", new ConfigChange.Abandon("c"), ErrorCode.CHANGE_PENDING, "within reach");
   }
 
   @Test

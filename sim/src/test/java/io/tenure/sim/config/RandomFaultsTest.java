@@ -3,7 +3,7 @@ package io.tenure.sim.config;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
@@ -59,7 +59,7 @@ class RandomFaultsTest {
     rig.all().forEach(Machine::start);
     world.runFor(ofSeconds(30));
     rig.converge();
-    rig.change("e", new Change.Inject(rig.joined("e"), false, null));
+    rig.change("e", new ConfigChange.Inject(rig.joined("e"), false, null));
     rig.converge();
     return world.fingerprint();
   }

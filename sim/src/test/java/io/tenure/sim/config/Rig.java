@@ -8,8 +8,8 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.port.Address;
@@ -157,23 +157,23 @@ final class Rig {
     return world.network().cut(hosts(letters), others(hosts(letters)));
   }
 
-  static Change add(String letters) {
-    return new Change.Add(names(letters));
+  static ConfigChange add(String letters) {
+    return new ConfigChange.Add(names(letters));
   }
 
-  static Change retire(String letters) {
-    return new Change.Retire(names(letters), true, null);
+  static ConfigChange retire(String letters) {
+    return new ConfigChange.Retire(names(letters), true, null);
   }
 
-  static Async<ChangeOutcome> submit(GroupMember at, Change change) {
+  static Async<ChangeOutcome> submit(GroupMember at, ConfigChange change) {
     return at.operator().change(new ChangeRequest(change, null, "", "test", false));
   }
 
-  Configuration change(String at, Change change) {
+  Configuration change(String at, ConfigChange change) {
     return world.await(submit(group(at), change)).configuration();
   }
 
-  void assertRefused(String at, Change change, ErrorCode code, String words) {
+  void assertRefused(String at, ConfigChange change, ErrorCode code, String words) {
     assertThatThrownBy(() -> change(at, change))
         .hasMessageContaining(words)
         .isInstanceOfSatisfying(Refusal.class, why -> assertThat(why.code()).isEqualTo(code));

@@ -8,7 +8,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.controller.WrongRelease;
 import io.tenure.core.gossip.Folding;
@@ -88,7 +88,7 @@ class OlderReleasesTest {
     group.hosts("spare").forEach(host -> host.install(Release.V0_2));
     JOINED.forEach(name -> group.hosts(name).forEach(host -> host.install(Release.V0_3_1)));
     foundOnTheOlderRelease();
-    group.change("a", new Change.Retire(List.of("c"), false, "a"));
+    group.change("a", new ConfigChange.Retire(List.of("c"), false, "a"));
     world.runFor(ofSeconds(30));
     List<String> voters = group.node("spare").roster().voters();
     Machine<Node> early = group.host("spare/" + voters.getFirst());
@@ -111,7 +111,7 @@ class OlderReleasesTest {
     early.install(Release.CURRENT);
     early.start();
     world.runFor(ofSeconds(3));
-    group.change("a", new Change.ApplyClasses(List.of(SimGroup.INVENTORY, SimGroup.ESCROW)));
+    group.change("a", new ConfigChange.ApplyClasses(List.of(SimGroup.INVENTORY, SimGroup.ESCROW)));
     world.runFor(ofSeconds(20));
 
     Configuration latest = group.configurations().latest();
@@ -198,7 +198,7 @@ class OlderReleasesTest {
   @Test
   void itIsTakenForDarkOnlyOnceItIsOff() {
     upgradeAllButClusterC();
-    var retire = new Change.Retire(List.of("c"), true, "a");
+    var retire = new ConfigChange.Retire(List.of("c"), true, "a");
     assertThatThrownBy(() -> world.await(group.inject(group.host("a/h1"), retire)))
         .hasMessageContainingAll("cluster c", UPGRADE_STEP);
 
@@ -216,7 +216,7 @@ class OlderReleasesTest {
     JOINED.forEach(cluster -> restartOn(Release.CURRENT, group.hosts(cluster)));
     assertAllObjectsAreWhole();
 
-    var add = new Change.Add(List.of("spare"));
+    var add = new ConfigChange.Add(List.of("spare"));
     assertThatThrownBy(() -> world.await(group.inject(group.host("a/h1"), add)))
         .hasMessageContainingAll("cluster spare", UPGRADE_STEP);
   }

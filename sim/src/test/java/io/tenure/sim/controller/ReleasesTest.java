@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -98,7 +98,7 @@ class ReleasesTest {
   void anOldClusterCannotBeAddedOnceTheGroupHasMovedOn() {
     found("spare/h2");
     assertThat(groupRuns("a")).isTrue();
-    assertThatThrownBy(() -> group.change("a", new Change.Add(List.of("spare"))))
+    assertThatThrownBy(() -> group.change("a", new ConfigChange.Add(List.of("spare"))))
         .hasMessageContaining("spare has hosts of release 0.3.1");
   }
 }

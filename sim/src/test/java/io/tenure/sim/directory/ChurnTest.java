@@ -2,7 +2,7 @@ package io.tenure.sim.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -114,7 +114,7 @@ class ChurnTest {
             .toList();
     rig.group.inject(
         rig.host(joined.get(dice.nextInt(joined.size()))),
-        adds ? new Change.Add(some) : new Change.Retire(some, true, null));
+        adds ? new ConfigChange.Add(some) : new ConfigChange.Retire(some, true, null));
   }
 
   /** A cluster restarts, goes dark, or hears nothing of which lists are finished. */

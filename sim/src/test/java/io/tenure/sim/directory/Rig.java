@@ -8,7 +8,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Chains;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.DirectorySlots;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
@@ -115,11 +115,11 @@ final class Rig {
   }
 
   void add(String from, String clusters) {
-    group.change(from, new Change.Add(names(clusters)));
+    group.change(from, new ConfigChange.Add(names(clusters)));
   }
 
   void retire(String from, String clusters) {
-    group.change(from, new Change.Retire(names(clusters), true, null));
+    group.change(from, new ConfigChange.Retire(names(clusters), true, null));
   }
 
   SimNetwork.Fault drop(Predicate<Call> filter) {

@@ -3,8 +3,8 @@ package io.tenure.sim.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.wire.ObjectClass;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class ManyClassesTest {
         added(count).stream()
             .map(each -> new ClassSpec(each.getName(), 3, false, List.of()))
             .toList();
-    rig.group.change(rig.cluster, new Change.ApplyClasses(specs));
+    rig.group.change(rig.cluster, new ConfigChange.ApplyClasses(specs));
     rig.world.runFor(Duration.ofSeconds(5));
   }
 

@@ -7,8 +7,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
@@ -71,7 +71,7 @@ final class Rig {
   }
 
   void changeRules(String... rules) {
-    group.change(cluster, new Change.ApplyClasses(classes(rules)));
+    group.change(cluster, new ConfigChange.ApplyClasses(classes(rules)));
   }
 
   Machine<Node> host(String name) {

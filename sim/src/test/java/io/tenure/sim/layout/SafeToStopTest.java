@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.DrainProgress;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
@@ -32,7 +32,8 @@ class SafeToStopTest {
   void aHostThatHasLeftAShardIsNeededUntilItsSubstituteIsComplete() {
     Rig rig = Rig.of(7, 7, 8);
     rig.group.change(
-        "use", new Change.ApplyClasses(List.of(new ClassSpec(Rig.CLASS, 2, false, List.of()))));
+        "use",
+        new ConfigChange.ApplyClasses(List.of(new ClassSpec(Rig.CLASS, 2, false, List.of()))));
     rig.settle().populate(32, 100_000).settle().ask(layout -> layout.throttle(1024));
     List<String> pair =
         rig.layouts().stream().filter(hosts -> !hosts.contains("h1")).findFirst().orElseThrow();
@@ -76,7 +77,7 @@ class SafeToStopTest {
     Machine<Node> asked = idle.getFirst();
     String target = idle.getLast().name();
     asked.disk().latency(ofSeconds(8));
-    rig.group.change("use", new Change.ApplyClasses(List.of(SOLO)));
+    rig.group.change("use", new ConfigChange.ApplyClasses(List.of(SOLO)));
     rig.world.runFor(ofSeconds(1));
     assertThat(asked.get().group().configuration().getClassesCount()).isOne();
 

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeRequest;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.Configuration;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Test;
 
 /** A change that would stop saves is found out, whichever cluster or class it would stop. */
 class SaveReviewTest {
-  private static final Change PROTECT =
-      new Change.ApplyClasses(List.of(new ClassSpec("inventory", 3, true, INVENTORY.rules())));
+  private static final ConfigChange PROTECT =
+      new ConfigChange.ApplyClasses(
+          List.of(new ClassSpec("inventory", 3, true, INVENTORY.rules())));
 
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
@@ -51,16 +52,19 @@ class SaveReviewTest {
   void anAddedClusterMayBeTheOnlyStandby() {
     found(List.of("a"), ESCROW);
 
-    assertThat(harms(new Change.Add(List.of("small")))).singleElement().asString().contains("in a");
-    assertThat(harms(new Change.Add(List.of("small", "b")))).isEmpty();
+    assertThat(harms(new ConfigChange.Add(List.of("small"))))
+        .singleElement()
+        .asString()
+        .contains("in a");
+    assertThat(harms(new ConfigChange.Add(List.of("small", "b")))).isEmpty();
   }
 
   @Test
   void aRetiredClusterMayHaveBeenTheOnlyStandbyThatSaves() {
     found(List.of("a", "b", "small"), ESCROW);
 
-    assertThat(harms(new Change.Retire(List.of("b"), false, "a"))).isNotEmpty();
-    assertThat(harms(new Change.Retire(List.of("small"), false, "a"))).isEmpty();
+    assertThat(harms(new ConfigChange.Retire(List.of("b"), false, "a"))).isNotEmpty();
+    assertThat(harms(new ConfigChange.Retire(List.of("small"), false, "a"))).isEmpty();
   }
 
   @Test
@@ -68,12 +72,12 @@ class SaveReviewTest {
     found(List.of("a", "b", "small"), INVENTORY);
 
     assertThat(
-            plan(new Change.Retire(List.of("b"), false, null))
+            plan(new ConfigChange.Retire(List.of("b"), false, null))
                 .getHistoryList()
                 .getLast()
                 .getSummary())
         .isEqualTo("retire b (heir a)");
-    assertThat(harms(new Change.Retire(List.of("b"), false, "small")))
+    assertThat(harms(new ConfigChange.Retire(List.of("b"), false, "small")))
         .singleElement()
         .asString()
         .contains("stop saving in small");
@@ -83,7 +87,7 @@ class SaveReviewTest {
   void aNewClassCountsAgainstAnotherClassesBoundOnShards() {
     found(List.of("a"), new ClassSpec("inventory", 3, false, List.of("shards <= 5")));
 
-    assertThat(harms(new Change.ApplyClasses(List.of(ESCROW))))
+    assertThat(harms(new ConfigChange.ApplyClasses(List.of(ESCROW))))
         .singleElement()
         .asString()
         .contains("class inventory would stop saving");
@@ -98,7 +102,7 @@ class SaveReviewTest {
     group.init(128);
     group.found(List.of("a"), List.of(ESCROW));
 
-    assertThat(harms(new Change.Add(List.of("b"))))
+    assertThat(harms(new ConfigChange.Add(List.of("b"))))
         .singleElement()
         .asString()
         .contains("stop saving in a", "-Xmx");
@@ -127,12 +131,12 @@ class SaveReviewTest {
 
     assertThat(unprotected()).containsExactly("escrow");
     assertThat(
-            plan(new Change.Retire(List.of("b"), false, null))
+            plan(new ConfigChange.Retire(List.of("b"), false, null))
                 .getHistoryList()
                 .getLast()
                 .getSummary())
         .isEqualTo("retire b (heir a)");
-    assertThat(harms(new Change.Retire(List.of("b"), false, "c")))
+    assertThat(harms(new ConfigChange.Retire(List.of("b"), false, "c")))
         .anyMatch(harm -> harm.contains("stop saving in c") && harm.contains("in reach"));
   }
 
@@ -157,14 +161,14 @@ class SaveReviewTest {
     return group.node("a");
   }
 
-  private Configuration plan(Change change) {
+  private Configuration plan(ConfigChange change) {
     var request = new ChangeRequest(change, null, "", "test", true);
     return world
         .await(group.persist(() -> node().group().operator().change(request)))
         .configuration();
   }
 
-  private List<String> harms(Change change) {
+  private List<String> harms(ConfigChange change) {
     return harms(plan(change));
   }
 

@@ -2,7 +2,7 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
@@ -46,6 +46,6 @@ class AbandonRefusedTest {
   private ErrorCode abandonAAt(String cluster) {
     stage.run(10);
     return stage.refusal(
-        stage.group.inject(stage.group.hosts(cluster).getFirst(), new Change.Abandon("a")));
+        stage.group.inject(stage.group.hosts(cluster).getFirst(), new ConfigChange.Abandon("a")));
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -60,7 +60,7 @@ class AbandonTest {
     assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).getFailure().getMessage())
         .contains("reads and saves nothing");
     cut.heal();
-    stage.group.change("b", new Change.Add(List.of("a")));
+    stage.group.change("b", new ConfigChange.Add(List.of("a")));
     stage.run(1);
     assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();
   }
@@ -71,7 +71,7 @@ class AbandonTest {
     List.of("e", "a", "b").forEach(cluster -> stage.get(cluster, "inventory", "p"));
     stage.run(1);
     stage.darken("a", "b");
-    stage.group.change("c", new Change.Retire(List.of("a", "b"), true, "c"));
+    stage.group.change("c", new ConfigChange.Retire(List.of("a", "b"), true, "c"));
     stage.abandon("c", "a");
     stage.abandon("c", "b");
     int[] fetches = {0};
@@ -101,7 +101,7 @@ class AbandonTest {
     stage.retire("c", "b", "c");
     if (protectedMeanwhile) {
       var safer = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules());
-      stage.group.change("c", new Change.ApplyClasses(List.of(safer, SimGroup.ESCROW)));
+      stage.group.change("c", new ConfigChange.ApplyClasses(List.of(safer, SimGroup.ESCROW)));
     }
     stage.abandon("c", "b");
     slow.heal();

@@ -4,7 +4,7 @@ import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -64,9 +64,9 @@ class AddedAgainTest {
   }
 
   private void retireAndAddAgain() {
-    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     stage.run(5);
-    stage.group.change("b", new Change.Add(List.of("a")));
+    stage.group.change("b", new ConfigChange.Add(List.of("a")));
     stage.run(15);
   }
 

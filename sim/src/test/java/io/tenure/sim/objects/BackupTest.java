@@ -8,7 +8,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
@@ -482,8 +482,8 @@ class BackupTest {
     stage.group.change(
         "use",
         joined.contains("aus")
-            ? new Change.Retire(List.of("aus"), true, null)
-            : new Change.Add(List.of("aus")));
+            ? new ConfigChange.Retire(List.of("aus"), true, null)
+            : new ConfigChange.Add(List.of("aus")));
     if (!joined.contains("aus")) {
       // A visit moves the player there, so that retiring has something to hand over.
       stage.run(5);

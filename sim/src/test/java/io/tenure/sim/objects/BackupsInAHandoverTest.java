@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.core.backup.Backups;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
@@ -114,7 +114,7 @@ class BackupsInAHandoverTest {
   }
 
   private void addB() {
-    stage.group.change("a", new Change.Add(List.of("b")));
+    stage.group.change("a", new ConfigChange.Add(List.of("b")));
     stage.run(5);
   }
 

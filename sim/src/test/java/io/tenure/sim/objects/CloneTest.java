@@ -3,8 +3,8 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.Hold;
@@ -25,7 +25,7 @@ class CloneTest {
   @ValueSource(booleans = {false, true})
   void aShardWithOneReplicaIsNeverServedByBoth(boolean connectionsAreReset) {
     stage.group.change(
-        "a", new Change.ApplyClasses(List.of(new ClassSpec("lone", 1, false, List.of()))));
+        "a", new ConfigChange.ApplyClasses(List.of(new ClassSpec("lone", 1, false, List.of()))));
     stage.run(5);
     List<Hold> holds =
         IntStream.range(0, 8).mapToObj(i -> stage.holdDeaf("a", "lone", "p" + i)).toList();

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.Activate;
@@ -58,7 +58,7 @@ class CutOffLeaderTest {
             flight ->
                 flight.body() instanceof ClusterRequest request
                     && request.getPriority() != ClusterRequest.Priority.FOREGROUND);
-    group.change("a", new Change.Retire(List.of("c"), true, "a"));
+    group.change("a", new ConfigChange.Retire(List.of("c"), true, "a"));
     world.runFor(ofSeconds(5));
     Machine<Node> leader =
         group.hosts("a").stream()

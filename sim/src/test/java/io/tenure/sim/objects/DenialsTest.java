@@ -3,8 +3,8 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.OpenSession;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** A host that does not know says so, and gives no answer that a client takes as final. */
 class DenialsTest {
-  private static final Change ADD_MAIL =
-      new Change.ApplyClasses(List.of(new ClassSpec("mail", 3, false, List.of())));
+  private static final ConfigChange ADD_MAIL =
+      new ConfigChange.ApplyClasses(List.of(new ClassSpec("mail", 3, false, List.of())));
 
   private final Stage stage = new Stage(4, List.of("a", "b", "c"), "spare");
   private final Machine<Node> host = stage.group.host("a/h4");

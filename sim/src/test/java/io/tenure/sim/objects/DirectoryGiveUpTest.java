@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tenure.client.Holding;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.SimClient;
@@ -74,7 +74,7 @@ class DirectoryGiveUpTest {
     var stage = Stage.of("a", "b", "c");
     new Forgetting(stage).giveUp("a", DIRECTORY, 0);
     stage.awaitHandover("a");
-    stage.group.change("b", new Change.Inject(List.of("a", "b", "c"), false, null));
+    stage.group.change("b", new ConfigChange.Inject(List.of("a", "b", "c"), false, null));
     stage.awaitHandover("a");
     stage.darken("c");
 
@@ -108,7 +108,8 @@ class DirectoryGiveUpTest {
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(
             () ->
-                stage.await(stage.group.inject(stage.group.host("b/h1"), new Change.Abandon("a"))))
+                stage.await(
+                    stage.group.inject(stage.group.host("b/h1"), new ConfigChange.Abandon("a"))))
         .withMessageContaining("can be abandoned in");
 
     stage.abandon("b", "a");

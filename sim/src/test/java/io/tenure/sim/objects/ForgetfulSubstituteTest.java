@@ -5,7 +5,7 @@ import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import java.util.List;
@@ -66,7 +66,7 @@ class ForgetfulSubstituteTest {
     rebuild();
 
     assertThat(shown()).containsOnly("UNAVAILABLE");
-    stage.group.change("a", new Change.KeepOlder("a", voter.get().controller().clusterId()));
+    stage.group.change("a", new ConfigChange.KeepOlder("a", voter.get().controller().clusterId()));
     assertThat(shown()).contains("old");
   }
 

@@ -1,6 +1,6 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.record.Key;
 import io.tenure.core.shard.PrimaryHandle;
@@ -35,7 +35,7 @@ record Forgetting(Stage stage) {
     var shards = new TreeMap<>(Map.of(table, List.of(shard)));
     stage.group.change(
         cluster,
-        new Change.GiveUp(
+        new ConfigChange.GiveUp(
             cluster, stage.group.node(cluster).controller().clusterId(), SHARDS, shards));
     stage.run(2);
   }

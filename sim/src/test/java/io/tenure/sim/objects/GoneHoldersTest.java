@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardsDrained;
 import io.tenure.protocol.wire.ErrorCode;
@@ -102,12 +102,12 @@ class GoneHoldersTest {
     var stage = Stage.of("a", "b", "c", "d", "e");
     var standbys = Map.of("c", List.of("a", "b"), "d", List.of("a", "c"));
     var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys);
-    stage.group.change("a", new Change.ApplyClasses(List.of(escrow)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
     stage.awaitHandover("a");
     stage.put("c", "escrow", "of c", "gold");
     stage.put("d", "escrow", "of d", "silver");
     stage.darken("c", "d");
-    stage.group.change("a", new Change.Retire(List.of("c", "d"), true, "e"));
+    stage.group.change("a", new ConfigChange.Retire(List.of("c", "d"), true, "e"));
     stage.run(60);
 
     GroupStatus status = stage.await(stage.group.node("a").group().operator().status());
@@ -136,7 +136,7 @@ class GoneHoldersTest {
     stage.run(20);
     forgetting.giveUp("b", INVENTORY, 0);
     stage.run(OWNERS_STOP_SECONDS);
-    stage.group.change("c", new Change.Inject(List.of("b", "c"), false, null));
+    stage.group.change("c", new ConfigChange.Inject(List.of("b", "c"), false, null));
     dark.heal();
 
     GoneKeepersTest.assertHandedOver(stage, "c");
@@ -159,7 +159,7 @@ class GoneHoldersTest {
                 flight.from().cluster().equals("a") && flight.body() instanceof ShardsDrained);
     var standbys = Map.of("a", List.of("d", "e"), "b", List.of("c", "d"));
     var safer = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules(), standbys);
-    stage.group.change("b", new Change.ApplyClasses(List.of(safer)));
+    stage.group.change("b", new ConfigChange.ApplyClasses(List.of(safer)));
     stage.run(5);
     var dark = stage.darken("a");
     stage.retire("b", "a", "b");

@@ -7,7 +7,7 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
@@ -27,7 +27,7 @@ class GoneKeepersTest {
     var forgetting = new Forgetting(stage);
     stage.put("a", "inventory", "old", "sword");
     var stalled = forgetting.stallSweeps();
-    stage.group.change("a", new Change.Add(List.of("c")));
+    stage.group.change("a", new ConfigChange.Add(List.of("c")));
     stage.darken("b");
 
     stage.put("c", "inventory", "while dark", "bow");
@@ -48,7 +48,7 @@ class GoneKeepersTest {
     stage.put("a", "inventory", "moved", "sword");
     stage.put("a", "inventory", "stayed", "bow");
     var stalled = forgetting.stallSweeps();
-    stage.group.change("a", new Change.Add(List.of("b", "c")));
+    stage.group.change("a", new ConfigChange.Add(List.of("b", "c")));
     stage.run(2);
     stage.get("b", "inventory", "moved");
     forgetting.lose("a", "b");
@@ -153,7 +153,7 @@ class GoneKeepersTest {
     stage.put("a", "inventory", moved, "bow");
     forgetting.giveUp("a", DIRECTORY, 0);
     stage.awaitHandover("a");
-    stage.group.change("a", new Change.Add(List.of("b", "c")));
+    stage.group.change("a", new ConfigChange.Add(List.of("b", "c")));
     stage.awaitHandover("a");
     stage.get("b", "inventory", moved);
     forgetting.lose("a", "b");

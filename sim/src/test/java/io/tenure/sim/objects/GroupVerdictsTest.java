@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupStatus;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
@@ -38,7 +38,7 @@ class GroupVerdictsTest {
     List<String> dark = stage.keepers("a", "escrow").subList(0, 2);
     String asked = stage.keepers("a", "escrow").getLast();
     stage.darken(dark.toArray(String[]::new));
-    stage.group.change(asked, new Change.Retire(dark, true, null));
+    stage.group.change(asked, new ConfigChange.Retire(dark, true, null));
 
     GroupStatus status = await(stage, asked, now -> now.protectedClasses().contains("escrow"));
 
@@ -90,7 +90,7 @@ class GroupVerdictsTest {
     stage.run(8);
     stage.retire("a", "c", "a");
     stage.group.init(2);
-    stage.group.change("a", new Change.Add(List.of("c")));
+    stage.group.change("a", new ConfigChange.Add(List.of("c")));
     stage.retire("a", "c", "a");
 
     await(stage, "a", s -> s.settled() && s.unfinished().equals(s.stranded()));

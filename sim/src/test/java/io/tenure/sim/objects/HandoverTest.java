@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
@@ -105,7 +105,7 @@ class HandoverTest {
   void aClusterAddedAgainDoesNotCreateItsOldObjectsEmpty(String className) {
     stage.put("a", className, "p", "sword");
     stage.retire("b", "a", "b");
-    stage.group.change("b", new Change.Add(List.of("a")));
+    stage.group.change("b", new ConfigChange.Add(List.of("a")));
     stage.run(75);
     assertThat(Stage.text(stage.hold("a", className, "p"))).isEqualTo("sword");
   }
@@ -130,7 +130,8 @@ class HandoverTest {
   void aPopulatedClassIsProtectedOnceItsListsAreFinished() {
     stage.put("a", "inventory", "p", "sword");
     var protectedClass = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules());
-    stage.group.change("b", new Change.ApplyClasses(List.of(protectedClass, SimGroup.ESCROW)));
+    stage.group.change(
+        "b", new ConfigChange.ApplyClasses(List.of(protectedClass, SimGroup.ESCROW)));
     stage.run(1);
     stage.awaitHandover("b");
     stage.darken("a");
@@ -148,7 +149,7 @@ class HandoverTest {
     stage.darken("a");
     stage.retire("b", "a", "b");
     stage.run(70);
-    stage.group.change("b", new Change.Abandon("a"));
+    stage.group.change("b", new ConfigChange.Abandon("a"));
     stage.run(1);
 
     assertThat(stage.get("d", "inventory", "left")).isEqualTo("2");

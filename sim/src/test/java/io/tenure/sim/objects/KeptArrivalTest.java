@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.Machine;
@@ -87,7 +87,7 @@ class KeptArrivalTest {
             lost.stream().map(Machine::name).toList(), true, SWITCHED_OFF, UNCHANGED));
     lost.forEach(Machine::start);
     stage.run(40);
-    stage.group.change("a", new Change.KeepOlder("a", controller.clusterId()));
+    stage.group.change("a", new ConfigChange.KeepOlder("a", controller.clusterId()));
     stage.run(10);
   }
 }

@@ -7,8 +7,8 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.catalog.Pages;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -103,7 +103,7 @@ final class LargeBurstTest {
     long roamer = open("b");
     group.isolate(group.site("a"));
     world.runFor(Duration.ofSeconds(8));
-    group.change("b", new Change.Retire(List.of("a"), true, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), true, "b"));
     burst(n -> claim("b", roamer, n).map(granted -> granted.getGrant().getState().size()));
   }
 

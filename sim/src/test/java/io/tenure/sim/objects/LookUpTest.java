@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -34,7 +34,7 @@ class LookUpTest {
   @Test
   void anObjectOfAClusterThatThisOneHasNotHeardOfIsNotDenied() {
     stage.darken("a");
-    stage.group.change("b", new Change.Add(List.of("new")));
+    stage.group.change("b", new ConfigChange.Add(List.of("new")));
     stage.run(30);
     Holding minted = stage.await(stage.client("new").mint("inventory"));
 

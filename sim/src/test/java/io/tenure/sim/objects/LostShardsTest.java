@@ -8,7 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
@@ -149,7 +149,7 @@ class LostShardsTest {
     wipe();
     giveUp();
 
-    group.change("a", new Change.Add(List.of("b")));
+    group.change("a", new ConfigChange.Add(List.of("b")));
     world.runFor(Duration.ofSeconds(5));
     dropScouts();
 
@@ -260,7 +260,7 @@ class LostShardsTest {
 
     assertThatThrownBy(() -> world.await(outcome)).isInstanceOf(Refusal.class);
     stalled.heal();
-    group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+    group.change("a", new ConfigChange.Inject(List.of("a", "b", "c"), false, null));
     assertThat(get("a", "inventory", id)).isEqualTo("sword");
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardBatch;
@@ -46,7 +46,8 @@ class LostVouchingTest {
 
     assertThat(stage.shown("a", "inventory", "p")).isEqualTo("UNAVAILABLE");
     assertThat(stage.get("a", "escrow", "p")).isEqualTo("untouched");
-    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    stage.group.change(
+        "a", new ConfigChange.KeepOlder("a", survivor.get().controller().clusterId()));
     assertThat(stage.get("a", "inventory", "p")).isEqualTo("new");
     stage.group.check();
   }

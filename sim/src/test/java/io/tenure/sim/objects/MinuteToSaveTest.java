@@ -10,7 +10,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.protocol.Ids;
@@ -49,7 +49,7 @@ class MinuteToSaveTest {
     World world = group.world();
     SimClient client = group.client("a");
     Holding held = world.await(client.activate("escrow", "x", Claim.FAIL.orCreate()));
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     world.runFor(ofSeconds(30));
     world.await(client.write(held, "late"));
 
@@ -95,7 +95,7 @@ class MinuteToSaveTest {
         ids.stream()
             .map(id -> world.await(owner.activate("escrow", id, Claim.FAIL.orCreate())))
             .toList();
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     world.runFor(ofSeconds(1));
 
     // Two racks, with most voters, are cut off with the game server and go on renewing it.
@@ -143,7 +143,7 @@ class MinuteToSaveTest {
     List<String> keepers = stage.keepers("a", "escrow");
     String heir =
         stage.group.clusters().stream().filter(c -> !keepers.contains(c)).findFirst().orElseThrow();
-    stage.group.change(heir, new Change.Retire(List.of("a"), false, heir));
+    stage.group.change(heir, new ConfigChange.Retire(List.of("a"), false, heir));
     // With a standby dark too, the handover is stuck and the abandonment is allowed.
     SimNetwork.Fault dark = stage.darken("a", keepers.getLast());
     stage.abandon(heir, "a");
@@ -178,7 +178,7 @@ class MinuteToSaveTest {
   void norIsOneThatIsLostJustAfterIt() {
     var stage = Stage.of("a", "b", "c");
     stage.hold("a", "escrow", "x");
-    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     stage.group.hosts("a").forEach(Machine::powerOff);
 
     var claim = stage.group.client("b", ofMinutes(2)).activate("escrow", "x", Claim.FAIL);
@@ -193,7 +193,7 @@ class MinuteToSaveTest {
     String id = Forgetting.idIn(Forgetting.ESCROW, 0, "x");
     Holding held = stage.hold("a", "escrow", id);
     stage.await(stage.client("a").write(held, "offered"));
-    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     new Forgetting(stage).giveUp("a", Forgetting.ESCROW, 0);
 
     var claim = stage.group.client("b", ofSeconds(28)).activate("escrow", id, Claim.FAIL);
@@ -207,7 +207,7 @@ class MinuteToSaveTest {
     SimGroup group = SimGroup.serving(1, List.of("a", "b", "c"));
     World world = group.world();
     Holding held = world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     group.isolate(group.site("b"));
     world.runFor(ofSeconds(25));
     Stream.of("a", "c")
@@ -254,12 +254,12 @@ class MinuteToSaveTest {
         1,
         group -> {
           addAgain(group);
-          group.change("b", new Change.Retire(List.of("a"), false, "b"));
+          group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
         });
   }
 
   private static void addAgain(SimGroup group) {
-    group.change("b", new Change.Add(List.of("a")));
+    group.change("b", new ConfigChange.Add(List.of("a")));
     group.world().runFor(ofSeconds(4));
   }
 
@@ -276,7 +276,7 @@ class MinuteToSaveTest {
     World world = group.world();
     SimClient client = group.client("a");
     Holding held = world.await(client.activate("escrow", "x", Claim.FAIL.orCreate()));
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     long minuteEnds = world.nowNanos() + ofSeconds(59).toNanos();
     trouble.accept(group);
     world.runFor(ofNanos(minuteEnds - world.nowNanos()));
@@ -298,7 +298,7 @@ class MinuteToSaveTest {
     var stage = Stage.of("a", "b", "c");
     stage.hold("a", "escrow", "x");
     int seat = Ids.seatOf(stage.await(stage.client("a").session()));
-    stage.group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     stage.run(3);
     SimNetwork.Fault cut = stage.darken("a");
     stage.run(20);
@@ -318,7 +318,7 @@ class MinuteToSaveTest {
     World world = group.world();
     Holding held = world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
     int seat = group.node("a").group().seat().getId();
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     addAgain(group);
     world.runFor(ofSeconds(seed));
     group.isolate(group.site("a"));
@@ -336,7 +336,7 @@ class MinuteToSaveTest {
     SimClient client = group.client("a");
     Holding held = group.world().await(client.activate(className, "x", Claim.FAIL.orCreate()));
 
-    group.change("b", new Change.Retire(List.of("a"), false, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     group.world().runFor(ofSeconds(59));
 
     assertThat(catchThrowable(() -> group.world().await(client.write(held, "last")))).isNull();

@@ -3,8 +3,8 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardTerm;
@@ -20,7 +20,7 @@ class MisplacedDeleteTest {
     stage.put("a", "inventory", "p", "sword");
     Holding holding = stage.hold("a", "inventory", "p");
     var unmeetable = new ClassSpec("inventory", 3, false, List.of("host != h1"));
-    stage.group.change("a", new Change.ApplyClasses(List.of(unmeetable)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(unmeetable)));
     stage.run(5);
 
     assertThat(stage.refusal(stage.client("a").delete(holding))).isEqualTo(ErrorCode.RULES_UNMET);

@@ -9,7 +9,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
@@ -88,7 +88,7 @@ class OlderReservationsTest {
   private Holding claimAfterAnOutage() {
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(8));
-    group.change("b", new Change.Retire(List.of("a"), true, "b"));
+    group.change("b", new ConfigChange.Retire(List.of("a"), true, "b"));
     world.runFor(ofSeconds(60));
 
     return world.await(group.client("b").activate("escrow", id, Claim.FAIL));

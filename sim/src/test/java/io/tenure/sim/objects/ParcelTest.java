@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
@@ -65,7 +65,7 @@ class ParcelTest {
   void aPowerCutAtEitherEndLosesNothing(String cluster, int afterMs) {
     List<String> ids = fill("escrow", 600);
     long before = stage.world.probe("parcel_sent");
-    var retire = new Change.Retire(List.of("a"), true, "b");
+    var retire = new ConfigChange.Retire(List.of("a"), true, "b");
     stage.group.inject(stage.group.hosts("c").getFirst(), retire);
     stage.world.runUntil(() -> stage.world.probe("parcel_sent") > before);
     stage.world.runFor(Duration.ofMillis(afterMs));
@@ -225,7 +225,7 @@ class ParcelTest {
     List<String> ids = fill("inventory", 2_000);
     stage.group.addCluster("g", 3, 3);
     stage.group.init(7);
-    stage.group.change("b", new Change.Add(List.of("g")));
+    stage.group.change("b", new ConfigChange.Add(List.of("g")));
     stage.awaitHandover("b");
     stage.retire("b", "a", "g");
     stage.awaitHandover("b");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.protocol.wire.Hold;
@@ -40,7 +40,7 @@ class PutBackAmongOthersTest {
     Stage stage = putBack(seed);
     SimNetwork.Fault unasked = dropItsReports(stage);
     stage.run(10);
-    stage.group.change("a", new Change.Retire(List.of("c"), true, "a"));
+    stage.group.change("a", new ConfigChange.Retire(List.of("c"), true, "a"));
     stage.group.hosts("c").forEach(Machine::start);
     stage.run(30);
     assertThat(stage.group.node("c").group().seat()).isNull();
@@ -74,7 +74,7 @@ class PutBackAmongOthersTest {
   void anOwnersLastSaveAfterTheRetirementCountsToo(long seed) {
     Stage stage = stage(seed);
     Hold hold = stage.holdDeaf("c", "inventory", "p");
-    stage.group.change("a", new Change.Retire(List.of("c"), false, "a"));
+    stage.group.change("a", new ConfigChange.Retire(List.of("c"), false, "a"));
     stage.run(5);
     undo(stage, () -> stage.raw("c", Stage.write(hold, 2, "new")));
     stage.group.hosts("c").forEach(Machine::start);
@@ -152,7 +152,7 @@ class PutBackAmongOthersTest {
     stage.world.await(controller.recover(List.of(), true));
     stage.run(60);
     assertThat(granted(stage)).isEqualTo(REFUSED);
-    stage.group.change("c", new Change.KeepOlder("c", controller.clusterId()));
+    stage.group.change("c", new ConfigChange.KeepOlder("c", controller.clusterId()));
     stage.run(20);
     assertThat(granted(stage)).isEqualTo("old");
   }

@@ -11,8 +11,8 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
@@ -360,7 +360,7 @@ class RebuildTest {
     stage.darken("c");
     stage.retire("b", "c", "b");
     stage.run(30);
-    stage.group.change("b", new Change.Inject(List.of("a", "b"), false, null));
+    stage.group.change("b", new ConfigChange.Inject(List.of("a", "b"), false, null));
     SimNetwork.Fault uncopied =
         stage.world.network().drop(flight -> flight.body() instanceof CopyRequest);
     survivor.start();
@@ -487,7 +487,7 @@ class RebuildTest {
     }
     rebuild();
     stage.run(60);
-    stage.group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+    stage.group.change("a", new ConfigChange.Inject(List.of("a", "b", "c"), false, null));
     stage.run(60);
     stage.darken("a");
     stage.retire("b", "a", "b");
@@ -679,7 +679,7 @@ class RebuildTest {
     goAway();
     stage.group.change(
         "a",
-        new Change.ApplyClasses(
+        new ConfigChange.ApplyClasses(
             List.of(new ClassSpec("mail", 3, true, List.of("at most 1 per rack")))));
     IDS.forEach(id -> stage.put("a", "mail", id, "letter"));
     somethingWasChanged();
@@ -836,7 +836,7 @@ class RebuildTest {
   void norDoesItIfTheSurvivorLacksShardsOfAnotherClass() {
     begin(3, "a", "b", "c");
     stage.group.change(
-        "a", new Change.ApplyClasses(List.of(new ClassSpec("solo", 1, false, List.of()))));
+        "a", new ConfigChange.ApplyClasses(List.of(new ClassSpec("solo", 1, false, List.of()))));
     stage.run(5);
     stage.put("a", "inventory", "p", "sword");
     stage.darken("c");
@@ -959,7 +959,8 @@ class RebuildTest {
   }
 
   private void keepOlder() {
-    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    stage.group.change(
+        "a", new ConfigChange.KeepOlder("a", survivor.get().controller().clusterId()));
     stage.world.runFor(Duration.ofSeconds(5));
   }
 

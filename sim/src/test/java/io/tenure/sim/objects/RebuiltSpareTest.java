@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -47,7 +47,7 @@ class RebuiltSpareTest {
 
     assertThat(survivor.get().aftermath().problem()).isNull();
     assertThat(lost).allMatch(host -> host.get().roster().admitted());
-    group.change("a", new Change.Add(List.of("spare")));
+    group.change("a", new ConfigChange.Add(List.of("spare")));
     group.awaitServing();
   }
 

@@ -6,7 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
@@ -90,9 +90,9 @@ class RestartsTest {
                 stage.group.persist(
                     () ->
                         stage.group.inject(
-                            stage.group.host("c/h1"), new Change.Retire(both, false, "b")))))
+                            stage.group.host("c/h1"), new ConfigChange.Retire(both, false, "b")))))
         .isEqualTo(ErrorCode.INVALID);
-    stage.group.change("c", new Change.Retire(both, false, null));
+    stage.group.change("c", new ConfigChange.Retire(both, false, null));
     stage.awaitHandover("c");
     both.forEach(cluster -> stage.group.hosts(cluster).forEach(Machine::powerOff));
 

@@ -8,8 +8,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.catalog.Pages;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.PageRequest;
@@ -128,7 +128,7 @@ class RestoreLimitsTest {
       case LAXER_RULE ->
           stage.group.change(
               "b",
-              new Change.ApplyClasses(
+              new ConfigChange.ApplyClasses(
                   List.of(
                       new ClassSpec("inventory", 2, false, List.of("at most 1 per rack")),
                       new ClassSpec("escrow", 2, true, List.of("at most 1 per rack")))));

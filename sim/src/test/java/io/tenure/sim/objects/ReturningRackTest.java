@@ -8,8 +8,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -93,7 +93,7 @@ class ReturningRackTest {
     retreatToOneRack(3);
 
     returnAndOutliveTheRest("h1");
-    group.change("a", new Change.KeepOlder("a", group.node("a").controller().clusterId()));
+    group.change("a", new ConfigChange.KeepOlder("a", group.node("a").controller().clusterId()));
     world.runFor(ofMinutes(2));
 
     assertThat(shown()).containsOnly("sword");
@@ -110,7 +110,7 @@ class ReturningRackTest {
     world.runFor(ofSeconds(20));
 
     returnAndOutliveTheRest("h1");
-    group.change("a", new Change.KeepOlder("a", group.node("a").controller().clusterId()));
+    group.change("a", new ConfigChange.KeepOlder("a", group.node("a").controller().clusterId()));
     world.runFor(ofMinutes(2));
 
     assertThat(shown()).containsOnly("sword");
@@ -169,7 +169,7 @@ class ReturningRackTest {
   }
 
   private void apply(ClassSpec form) {
-    group.change("a", new Change.ApplyClasses(List.of(form)));
+    group.change("a", new ConfigChange.ApplyClasses(List.of(form)));
   }
 
   private int leftOnTheDrainedHost() {

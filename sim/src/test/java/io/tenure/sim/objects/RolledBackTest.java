@@ -7,8 +7,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
 import io.tenure.sim.group.SimClient;
@@ -45,7 +45,7 @@ class RolledBackTest {
   @Test
   void aVoteThatItForgotStopsItUntilAnOperatorHasChosen() {
     save("a", "new");
-    group.change("a", new Change.Inject(List.of("a", "b"), false, null));
+    group.change("a", new ConfigChange.Inject(List.of("a", "b"), false, null));
     putBack(copy);
     assertThat(host.get().controller().problem()).contains("rolled back", "cluster recover");
     assertThat(granted("b")).isEqualTo(REFUSED);
@@ -53,7 +53,7 @@ class RolledBackTest {
     world.await(host.get().controller().recover(List.of(), true));
     world.runFor(Duration.ofSeconds(20));
     assertThat(granted("b")).isEqualTo(REFUSED);
-    group.change("b", new Change.KeepOlder("b", host.get().controller().clusterId()));
+    group.change("b", new ConfigChange.KeepOlder("b", host.get().controller().clusterId()));
     assertThat(granted("b")).isEqualTo("new");
   }
 
@@ -113,7 +113,7 @@ class RolledBackTest {
 
   @Test
   void norIsAnOlderConfigurationActedOn() {
-    group.change("a", new Change.Retire(List.of("b"), false, null));
+    group.change("a", new ConfigChange.Retire(List.of("b"), false, null));
     save("a", "new");
     world.network().cut(group.site("a"), group.site("b"));
     putBack(copy);

@@ -8,8 +8,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
@@ -238,7 +238,7 @@ class RuinedRecordTest {
     ruin(key(Key.Kind.HOME));
     stage.group.change(
         "a",
-        new Change.ApplyClasses(
+        new ConfigChange.ApplyClasses(
             List.of(new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules()))));
     stage.run(30);
 

@@ -9,9 +9,9 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
-import io.tenure.core.layout.Salvage;
+import io.tenure.core.layout.GiveUpGuard;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -80,14 +80,14 @@ class SalvageTest {
 
   @Test
   void gatheringWaitsUntilADarkClusterIsRetired() {
-    Salvage salvage = group.node("a").aftermath().salvage();
+    GiveUpGuard salvage = group.node("a").aftermath().salvage();
     world.await(salvage.requireGroupInReach());
     group.hosts("b").forEach(Machine::powerOff);
 
     assertThatThrownBy(() -> world.await(salvage.requireGroupInReach()))
         .hasMessageContainingAll("without b", "config retire");
 
-    group.change("a", new Change.Retire(List.of("b"), true, "c"));
+    group.change("a", new ConfigChange.Retire(List.of("b"), true, "c"));
     world.await(salvage.requireGroupInReach());
   }
 

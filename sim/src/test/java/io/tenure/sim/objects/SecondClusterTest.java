@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.Configuration;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -142,7 +142,7 @@ class SecondClusterTest {
     survivor.powerOff();
     SimNetwork.Fault unheard = stage.darken("b");
     for (int change = 0; change < forgotten; change++) {
-      stage.group.change("a", new Change.Inject(List.of("a", "b", "c"), false, null));
+      stage.group.change("a", new ConfigChange.Inject(List.of("a", "b", "c"), false, null));
       stage.run(30);
     }
     SimNetwork.Fault silence = stage.group.isolate(stage.group.site("c"));

@@ -12,7 +12,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Terms;
@@ -267,7 +267,8 @@ class SplitOverARackTest {
     standIn(true);
     group.host("a/h1").disk().wipe();
     rebuild();
-    group.change("a", new Change.KeepOlder("a", group.host("a/h4").get().controller().clusterId()));
+    group.change(
+        "a", new ConfigChange.KeepOlder("a", group.host("a/h4").get().controller().clusterId()));
     world.runFor(ofSeconds(10));
 
     var reasons = new ArrayList<String>();

@@ -10,7 +10,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -154,13 +154,13 @@ final class Stage {
   }
 
   void retire(String from, String leaving, String heir) {
-    group.change(from, new Change.Retire(List.of(leaving), true, heir));
+    group.change(from, new ConfigChange.Retire(List.of(leaving), true, heir));
   }
 
   /** Outwaits the isolation limit of a cluster that is dark and has just been retired. */
   void abandon(String from, String cluster) {
     run(60);
-    group.change(from, new Change.Abandon(cluster));
+    group.change(from, new ConfigChange.Abandon(cluster));
     run(1);
   }
 

@@ -3,7 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardsDrained;
 import io.tenure.protocol.wire.Failure;
@@ -50,7 +50,7 @@ class StandbyTest {
     stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(second));
     stage.put("a", "escrow", "e", "new");
     stage.darken("a");
-    stage.group.change(second, new Change.Retire(List.of("a", first), true, second));
+    stage.group.change(second, new ConfigChange.Retire(List.of("a", first), true, second));
 
     assertThat(stage.get(second, "escrow", "e")).isEqualTo("new");
   }

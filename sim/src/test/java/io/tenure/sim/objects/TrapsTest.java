@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import java.util.List;
@@ -77,7 +77,7 @@ class TrapsTest {
   }
 
   private static SimClient addAndConnect(Stage stage) {
-    stage.group.change("p", new Change.Add(List.of("r")));
+    stage.group.change("p", new ConfigChange.Add(List.of("r")));
     stage.group.awaitServing();
     return stage.group.client("r");
   }

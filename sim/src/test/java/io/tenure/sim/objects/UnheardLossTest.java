@@ -6,7 +6,7 @@ import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.GossipNews;
 import io.tenure.core.wire.GossipReply;
@@ -50,7 +50,7 @@ class UnheardLossTest {
     stage.retire("c", "a", "b");
     stage.run(60);
     SimNetwork.Fault unheard = keepNewsFrom("b");
-    stage.group.change("c", new Change.Abandon("a"));
+    stage.group.change("c", new ConfigChange.Abandon("a"));
     dark.heal();
     stage.run(8);
 

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RebuildFacts;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
@@ -188,7 +188,7 @@ class UnknownToTheSurvivorTest {
     for (Stage stage : List.of(lostAsALongCutEnds(), lostWithNoWitness())) {
       assertThat(shown(stage)).isEqualTo("UNAVAILABLE");
       long cluster = stage.group.node("a").controller().clusterId();
-      stage.group.change("a", new Change.KeepOlder("a", cluster));
+      stage.group.change("a", new ConfigChange.KeepOlder("a", cluster));
       assertThat(shown(stage)).isEqualTo("sword");
     }
   }
@@ -445,7 +445,8 @@ class UnknownToTheSurvivorTest {
     assertThat(survivor.get().aftermath().problem()).isNull();
     stage.retire("b", "c", "b");
     stage.abandon("b", "c");
-    stage.group.change("a", new Change.KeepOlder("a", survivor.get().controller().clusterId()));
+    stage.group.change(
+        "a", new ConfigChange.KeepOlder("a", survivor.get().controller().clusterId()));
     assertThat(shown(stage)).isEqualTo("new");
     assertThat(stage.get("a", "escrow", "trade")).isEqualTo("offered");
   }
@@ -462,7 +463,7 @@ class UnknownToTheSurvivorTest {
 
   private static void apply(Stage stage, ClassSpec spec) {
     stage.run(10);
-    stage.group.change("a", new Change.ApplyClasses(List.of(spec)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(spec)));
     stage.run(10);
   }
 

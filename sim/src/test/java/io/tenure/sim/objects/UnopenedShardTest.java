@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ControlFetch;
@@ -89,7 +89,7 @@ class UnopenedShardTest {
     small.run(1);
     small.await(small.group.persist(() -> lone.get().controller().init(2)));
     small.run(10);
-    small.group.change("a", new Change.Add(List.of("d")));
+    small.group.change("a", new ConfigChange.Add(List.of("d")));
     small.awaitHandover("a");
     assertThat(backup(small)).containsExactly("p");
 
@@ -173,7 +173,7 @@ class UnopenedShardTest {
     stage.group.addHost("b", Map.of("rack", "spare")).start();
     giveSsds("a");
     var mail = new ClassSpec("mail", 1, false, List.of("disk = ssd"));
-    stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(mail)));
     stage.run(60);
     stage.put("a", "mail", "p", "letter");
     assertThat(backup()).containsExactly("p");
@@ -225,7 +225,7 @@ class UnopenedShardTest {
                         ? f.body() instanceof RaftEnvelope || f.body() instanceof ControlPush
                         : f.from().equals(survivor) && f.body() instanceof ControlFetch);
     var relaxed = new ClassSpec("mail", 3, false, List.of("at most 1 per rack"));
-    stage.group.change("a", new Change.ApplyClasses(List.of(relaxed)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(relaxed)));
     stage.run(1);
     stage.put("b", "mail", "p", "letter");
     addClass(false);
@@ -233,7 +233,8 @@ class UnopenedShardTest {
     deaf.heal();
 
     stage.rebuild("b");
-    stage.group.change("b", new Change.KeepOlder("b", survivor.get().controller().clusterId()));
+    stage.group.change(
+        "b", new ConfigChange.KeepOlder("b", survivor.get().controller().clusterId()));
     stage.run(10);
 
     assertThat(survivor.get().shards().primaryAddress(shard)).isNotNull();
@@ -350,7 +351,7 @@ class UnopenedShardTest {
   private void addClass(boolean survivesCluster) {
     var mail =
         new ClassSpec("mail", 3, survivesCluster, List.of("at most 1 per rack", "disk = ssd"));
-    stage.group.change("a", new Change.ApplyClasses(List.of(mail)));
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(mail)));
     stage.run(10);
   }
 }

@@ -6,8 +6,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Chains;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.GossipNews;
 import io.tenure.sim.group.SimClient;
@@ -46,7 +46,7 @@ class OldGroupTest {
             });
 
     world.await(group.node("stays").objects().inspector().show("c1", "p", false, false));
-    group.change("stays", new Change.Retire(List.of("heir"), false, "stays"));
+    group.change("stays", new ConfigChange.Retire(List.of("heir"), false, "stays"));
     awaitHandover();
 
     assertThat(peeks).isBetween(1, 2);
@@ -63,8 +63,8 @@ class OldGroupTest {
     group.init(1);
     group.found(List.of("heir", "stays"), List.of());
     for (int changes = 0; changes < CHANGES; changes += 2) {
-      group.change("stays", new Change.Add(visitors));
-      group.change("stays", new Change.Retire(visitors, false, "heir"));
+      group.change("stays", new ConfigChange.Add(visitors));
+      group.change("stays", new ConfigChange.Retire(visitors, false, "heir"));
       if (changes % 20 == 0) {
         awaitHandover();
       }
@@ -73,7 +73,7 @@ class OldGroupTest {
         IntStream.rangeClosed(1, CLASSES)
             .mapToObj(i -> new ClassSpec("c" + i, 1, false, List.of()))
             .toList();
-    group.change("stays", new Change.ApplyClasses(classes));
+    group.change("stays", new ConfigChange.ApplyClasses(classes));
     group.awaitServing();
   }
 

@@ -7,8 +7,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
@@ -199,9 +199,9 @@ class QuietHandoverTest {
               }
               return aboutBig;
             });
-    group.change("a", new Change.Retire(List.of("big"), false, "d"));
+    group.change("a", new ConfigChange.Retire(List.of("big"), false, "d"));
     assertThat(world.pollWithin(Duration.ofMinutes(5), () -> stuck.contains("a"))).isTrue();
-    group.change("a", new Change.Retire(List.of("c"), false, "d"));
+    group.change("a", new ConfigChange.Retire(List.of("c"), false, "d"));
     ListChain own =
         view.configuration().getChainsList().stream()
             .filter(chain -> chain.getTable() != ShardId.DIRECTORY)
@@ -219,7 +219,7 @@ class QuietHandoverTest {
     populate(3, 64, 64);
     group.addCluster("new", 3, 3);
     group.init(64);
-    group.change("a", new Change.Add(List.of("new")));
+    group.change("a", new ConfigChange.Add(List.of("new")));
     assertThat(world.pollWithin(Duration.ofMinutes(1), this::handedOver)).isTrue();
     var senders = new HashSet<String>();
     world
@@ -271,7 +271,7 @@ class QuietHandoverTest {
   }
 
   private void retire() {
-    group.change("a", new Change.Retire(List.of("big"), false, "a"));
+    group.change("a", new ConfigChange.Retire(List.of("big"), false, "a"));
   }
 
   private boolean handedOver() {

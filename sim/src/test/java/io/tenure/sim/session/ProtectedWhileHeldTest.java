@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Change;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.group.SimClient;
@@ -24,8 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class gains {@code survive: cluster} while an object is held, whose cluster then retires. */
 class ProtectedWhileHeldTest {
-  private static final Change PROTECT = apply("inventory", true);
-  private static final Change RETIRE = new Change.Retire(List.of("a"), true, "b");
+  private static final ConfigChange PROTECT = apply("inventory", true);
+  private static final ConfigChange RETIRE = new ConfigChange.Retire(List.of("a"), true, "b");
 
   private final World world = new World(1);
   private SimGroup group;
@@ -123,7 +123,7 @@ class ProtectedWhileHeldTest {
     return world.await(owner.activate("mail", "m", Claim.FAIL.orCreate()));
   }
 
-  private void assertKeptWhenCutOffAfter(Change change) {
+  private void assertKeptWhenCutOffAfter(ConfigChange change) {
     Holding held = hold(group.client("a").likeHttp());
     group.change("b", change);
     world.runFor(ofSeconds(20));
@@ -136,8 +136,8 @@ class ProtectedWhileHeldTest {
     assertThat(held.isOwned()).isTrue();
   }
 
-  private static Change apply(String name, boolean survivesCluster) {
-    return new Change.ApplyClasses(
+  private static ConfigChange apply(String name, boolean survivesCluster) {
+    return new ConfigChange.ApplyClasses(
         List.of(new ClassSpec(name, 3, survivesCluster, SimGroup.INVENTORY.rules())));
   }
 

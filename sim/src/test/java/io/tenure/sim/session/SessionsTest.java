@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tenure.core.Node;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -360,7 +360,7 @@ class SessionsTest {
 
   @Test
   void aRetiredClusterRenewsForAMinute() {
-    group.change("deu", new Change.Retire(List.of("use"), false, null));
+    group.change("deu", new ConfigChange.Retire(List.of("use"), false, null));
     keepRenewing(55);
     // To the end of the minute, and no later than 70 s, which the heir outwaits.
     assertThat(renew().getStandingMs()).isBetween(5_000, 15_000);

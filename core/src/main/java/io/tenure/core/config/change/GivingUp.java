@@ -30,7 +30,7 @@ final class GivingUp {
   private GivingUp() {}
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
-  static String apply(Configuration.Builder next, Change.GiveUp change) {
+  static String apply(Configuration.Builder next, ConfigChange.GiveUp change) {
     ShardLoss loss = record(next, change);
     // An earlier release would give the places back to the seat that forgot.
     if (Gate.isOpen(next)
@@ -43,7 +43,7 @@ final class GivingUp {
   }
 
   /** Notes what is lost, and begins an era. */
-  static ShardLoss record(Configuration.Builder next, Change.GiveUp change) {
+  static ShardLoss record(Configuration.Builder next, ConfigChange.GiveUp change) {
     if (change.shards().isEmpty() && change.ruined().isEmpty()) {
       throw invalid(
           "%s has no lost shard. A shard is lost only once each of its hosts has come back without"
@@ -85,7 +85,7 @@ final class GivingUp {
     }
   }
 
-  private static String summary(Change.GiveUp change, ShardLoss loss) {
+  private static String summary(ConfigChange.GiveUp change, ShardLoss loss) {
     int count = change.shards().values().stream().mapToInt(List::size).sum();
     int records = loss.getTablesList().stream().mapToInt(GivingUp::ruinedRecords).sum();
     var parts = new ArrayList<String>();
@@ -98,7 +98,7 @@ final class GivingUp {
     String rest = "";
     if (change.deferred() > 0) {
       rest = "; run this again for at least %d more".formatted(change.deferred());
-    } else if (records >= Change.GiveUp.MOST_RECORDS) {
+    } else if (records >= ConfigChange.GiveUp.MOST_RECORDS) {
       // A shard reports no more than that at a time.
       rest = "; run this again, as there may be more";
     }
@@ -109,7 +109,8 @@ final class GivingUp {
     return lost.getRuinedList().stream().mapToInt(RuinedRecords::getPositionsCount).sum();
   }
 
-  private static LostShards lost(Configuration.Builder next, Change.GiveUp change, int table) {
+  private static LostShards lost(
+      Configuration.Builder next, ConfigChange.GiveUp change, int table) {
     LostShards.Builder lost =
         LostShards.newBuilder()
             .setTable(table)

@@ -62,7 +62,7 @@ public final class NextConfiguration {
    * @param entry the change's author, comment, id and time
    */
   public static Configuration of(
-      Configuration current, Change change, Surroundings world, PastChange entry) {
+      Configuration current, ConfigChange change, Surroundings world, PastChange entry) {
     var maker = new NextConfiguration(current, world, entry.getTimestampMs());
     String summary = maker.apply(change);
     Configuration made = maker.finish(entry.toBuilder().setSummary(summary));
@@ -125,31 +125,31 @@ public final class NextConfiguration {
         .distinct();
   }
 
-  private String apply(Change change) {
+  private String apply(ConfigChange change) {
     requireDistinct("cluster", change.clusters());
     boolean first = current.getVersion() == 0;
     return switch (change) {
-      case Change.Found(var clusters, var classes) when first -> found(clusters, classes);
-      case Change.Found _ ->
+      case ConfigChange.Found(var clusters, var classes) when first -> found(clusters, classes);
+      case ConfigChange.Found _ ->
           throw new Refusal(
               ErrorCode.CONFLICT,
               "the group is already founded, and at version " + current.getVersion());
-      case Change.Inject(var clusters, var _, var _) when first -> found(clusters, List.of());
-      case Change _ when first ->
+      case ConfigChange.Inject(var clusters, var _, var _) when first -> found(clusters, List.of());
+      case ConfigChange _ when first ->
           throw invalid(
               "this host has no configuration; check its --join, or found a new group with"
                   + " 'tenure config inject LIST --after 0'");
-      case Change.Inject(var clusters, var _, var heir) -> inject(clusters, heir);
-      case Change.Add(var clusters) -> add(clusters);
-      case Change.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
-      case Change.ApplyClasses(var classes) -> Classes.apply(next, classes);
-      case Change.GiveUp shards -> GivingUp.apply(next, shards);
-      case Change.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
-      case Change.Unchanged word -> Rebuilding.unchanged(next, word);
-      case Change.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
-      case Change.BeginRestore restore -> Restoring.begin(next, restore);
-      case Change.EndRestore _ -> Restoring.end(next);
-      case Change.Abandon(var cluster) -> {
+      case ConfigChange.Inject(var clusters, var _, var heir) -> inject(clusters, heir);
+      case ConfigChange.Add(var clusters) -> add(clusters);
+      case ConfigChange.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
+      case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes);
+      case ConfigChange.GiveUp shards -> GivingUp.apply(next, shards);
+      case ConfigChange.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
+      case ConfigChange.Unchanged word -> Rebuilding.unchanged(next, word);
+      case ConfigChange.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
+      case ConfigChange.BeginRestore restore -> Restoring.begin(next, restore);
+      case ConfigChange.EndRestore _ -> Restoring.end(next);
+      case ConfigChange.Abandon(var cluster) -> {
         Abandonment.apply(next, cluster, world);
         yield "abandon " + cluster;
       }

@@ -20,7 +20,7 @@ final class Rebuilding {
    * The cluster may have forgotten any of its directory votes, so it gives those up. That begins an
    * era. It also takes a new seat, to which its objects are handed over one by one.
    */
-  static String apply(Configuration.Builder next, Change.Rebuilt change, Surroundings world) {
+  static String apply(Configuration.Builder next, ConfigChange.Rebuilt change, Surroundings world) {
     Rebuild facts = change.facts();
     if (world.identify(change.cluster()) != facts.getClusterId()
         || Rebuilds.begunIn(next, facts.getClusterId(), facts.getControllerEra()) != null) {
@@ -30,7 +30,8 @@ final class Rebuilding {
     var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
     GivingUp.record(
         next,
-        new Change.GiveUp(change.cluster(), facts.getClusterId(), change.shardCount(), directory));
+        new ConfigChange.GiveUp(
+            change.cluster(), facts.getClusterId(), change.shardCount(), directory));
     GivingUp.replaceSeat(next, facts.getClusterId());
     // Doubts that a give-up has ended must not outlast an operator's word about this rebuild.
     rebuildsOf(next, facts.getClusterId())
@@ -39,7 +40,7 @@ final class Rebuilding {
     return "rebuild " + change.cluster();
   }
 
-  static String unchanged(Configuration.Builder next, Change.Unchanged word) {
+  static String unchanged(Configuration.Builder next, ConfigChange.Unchanged word) {
     // The word would otherwise be taken for one about the rebuild before.
     if (Rebuilds.begunIn(next, word.clusterId(), word.controllerEra()) == null) {
       throw invalid(
@@ -61,7 +62,7 @@ final class Rebuilding {
   /**
    * Where other clusters have copies of all, those are the later, so the table is left to give up.
    */
-  static String keepOlder(Configuration.Builder next, Change.KeepOlder change) {
+  static String keepOlder(Configuration.Builder next, ConfigChange.KeepOlder change) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
     if (rebuilds.isEmpty()) {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());

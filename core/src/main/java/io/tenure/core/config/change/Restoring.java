@@ -12,7 +12,7 @@ final class Restoring {
 
   private Restoring() {}
 
-  static String begin(Configuration.Builder next, Change.BeginRestore change) {
+  static String begin(Configuration.Builder next, ConfigChange.BeginRestore change) {
     String backup = change.restore().getBackup();
     if (backup.isEmpty() || backup.length() > MAX_NAME) {
       throw NextConfiguration.invalid("a backup's name has 1 to %d characters", MAX_NAME);

@@ -27,7 +27,7 @@ public final class PeerTimer {
   final ShardMember peer;
   final Suspicion suspicion = new Suspicion();
 
-  private final Timings timings = new Timings();
+  private final AnswerTimes timings = new AnswerTimes();
   private final Scheduler scheduler;
   private final Lookout lookout;
   private int underWay;

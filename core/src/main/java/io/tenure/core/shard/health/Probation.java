@@ -68,7 +68,7 @@ final class Probation {
   private final Prober prober;
   private final Map<Peer, Trial> onTrial = new LinkedHashMap<>();
   private final Map<String, Release> releases = new HashMap<>();
-  private final Timings healthy = new Timings();
+  private final AnswerTimes healthy = new AnswerTimes();
   private long healthyProbedAtNanos;
 
   Probation(
@@ -174,9 +174,9 @@ final class Probation {
     private final Peer process;
     private final int doublings;
     private final long beganNanos = now();
-    private final Timings syncs = new Timings();
-    private final Timings ownLags = new Timings();
-    private Timings answers = new Timings();
+    private final AnswerTimes syncs = new AnswerTimes();
+    private final AnswerTimes ownLags = new AnswerTimes();
+    private AnswerTimes answers = new AnswerTimes();
     private long wellSinceNanos = now();
     private long answeredNanos = now();
 
@@ -277,7 +277,7 @@ final class Probation {
     }
 
     private void startAgain() {
-      answers = new Timings();
+      answers = new AnswerTimes();
       wellSinceNanos = now();
     }
   }

@@ -42,12 +42,12 @@ final class ProbeService {
     if (done == null || done.isDone()) {
       done = new Async<>();
       syncing = done;
-      sync(probe.getSyncs(), new Timings(), done);
+      sync(probe.getSyncs(), new AnswerTimes(), done);
     }
     return done.map(nanos -> reply.setSyncNanos(nanos).build());
   }
 
-  private void sync(int times, Timings took, Async<Long> done) {
+  private void sync(int times, AnswerTimes took, Async<Long> done) {
     if (times == 0) {
       // The longest may have waited for this thread, which is no fault of the disk.
       done.complete(took.longest(2));

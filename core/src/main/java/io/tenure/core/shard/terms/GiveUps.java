@@ -3,7 +3,7 @@ package io.tenure.core.shard.terms;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.gossip.Lineage;
 import io.tenure.core.port.Release;
@@ -62,7 +62,7 @@ public final class GiveUps {
     return map.closeLostFor(version)
         .then(
             closed -> {
-              Change change = of(state -> state.getClosedFor() >= version);
+              ConfigChange change = of(state -> state.getClosedFor() >= version);
               return group
                   .operator()
                   .change(
@@ -70,7 +70,7 @@ public final class GiveUps {
             });
   }
 
-  private Change of(Predicate<ShardState> chosen) {
+  private ConfigChange of(Predicate<ShardState> chosen) {
     var shards = new TreeMap<Integer, List<Integer>>();
     map.states().stream()
         .filter(chosen)
@@ -88,7 +88,7 @@ public final class GiveUps {
         continue;
       }
       // Without its digest a record could be any id's, and the whole shard would be in doubt.
-      if (digests > 0 && digests + state.getDigestsCount() > Change.GiveUp.MOST_RECORDS) {
+      if (digests > 0 && digests + state.getDigestsCount() > ConfigChange.GiveUp.MOST_RECORDS) {
         deferred += state.getRuinedCount();
       } else {
         digests += state.getDigestsCount();
@@ -97,7 +97,7 @@ public final class GiveUps {
             .add(ruinedIn(state));
       }
     }
-    return new Change.GiveUp(
+    return new ConfigChange.GiveUp(
         cluster, controller.clusterId(), controller.shardCount(), shards, ruined, deferred);
   }
 

@@ -50,7 +50,7 @@ class DirectoryExposureTest {
     drainClasses(globe);
     assertThat(globe.lists(CLUSTER, 1)).contains("abc");
     globe.dark.add("a");
-    assertThatThrownBy(() -> globe.apply(new Change.Retire(List.of("a"), false, null)))
+    assertThatThrownBy(() -> globe.apply(new ConfigChange.Retire(List.of("a"), false, null)))
         .hasMessageContaining("new names in 16 of the 16 directory slots, until a returns");
 
     globe.retire("a");
@@ -62,13 +62,13 @@ class DirectoryExposureTest {
   void alsoIfThatClusterOnceGaveUpPartOfIt() {
     var globe = new Globe("a");
     var lost = new TreeMap<>(Map.of(ChainId.DIRECTORY, List.of(0)));
-    globe.apply(new Change.GiveUp("a", globe.identify("a"), 2, lost));
+    globe.apply(new ConfigChange.GiveUp("a", globe.identify("a"), 2, lost));
     globe.drainEverything();
     globe.add("bc");
     drainClasses(globe);
     globe.dark.add("a");
 
-    assertThatThrownBy(() -> globe.apply(new Change.Retire(List.of("a"), false, null)))
+    assertThatThrownBy(() -> globe.apply(new ConfigChange.Retire(List.of("a"), false, null)))
         .hasMessageContaining("new names in 16 of the 16 directory slots, until a returns");
   }
 
@@ -76,10 +76,10 @@ class DirectoryExposureTest {
   void andOfObjectsThatAnEarlierSeatOfItHasYetToHandOver() {
     var globe = new Globe("abc");
     var lost = new TreeMap<>(Map.of(Globe.RACK, List.of(0)));
-    globe.apply(new Change.GiveUp("a", globe.identify("a"), 2, lost));
+    globe.apply(new ConfigChange.GiveUp("a", globe.identify("a"), 2, lost));
     globe.dark.add("a");
 
-    assertThatThrownBy(() -> globe.apply(new Change.Retire(List.of("a"), false, null)))
+    assertThatThrownBy(() -> globe.apply(new ConfigChange.Retire(List.of("a"), false, null)))
         .hasMessageContaining("the inventory objects held by a, until a returns");
   }
 

@@ -24,7 +24,7 @@ class GateTest {
 
     globe.drain(Globe.CLUSTER, 1, 0, 1, false);
     globe.held = Duration.ofHours(2);
-    globe.apply(new Change.Abandon("a"));
+    globe.apply(new ConfigChange.Abandon("a"));
     assertThat(Gate.isOpen(globe.now)).isTrue();
   }
 

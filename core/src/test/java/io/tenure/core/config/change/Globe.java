@@ -46,14 +46,14 @@ final class Globe implements Surroundings {
 
   Globe(String clusters, IntUnaryOperator hosts) {
     this.hosts = hosts;
-    apply(new Change.Found(names(clusters), List.of(INVENTORY, TRADE)));
+    apply(new ConfigChange.Found(names(clusters), List.of(INVENTORY, TRADE)));
   }
 
   static List<String> names(String letters) {
     return letters.chars().mapToObj(Character::toString).toList();
   }
 
-  Configuration apply(Change change) {
+  Configuration apply(ConfigChange change) {
     var entry = PastChange.newBuilder().setTimestampMs(wallMillis).build();
     now = NextConfiguration.of(now, change, this, entry);
     facts.follow(now);
@@ -61,16 +61,16 @@ final class Globe implements Surroundings {
   }
 
   void add(String clusters) {
-    apply(new Change.Add(names(clusters)));
+    apply(new ConfigChange.Add(names(clusters)));
   }
 
   void retire(String clusters) {
-    apply(new Change.Retire(names(clusters), true, null));
+    apply(new ConfigChange.Retire(names(clusters), true, null));
   }
 
   /** A version that changes nothing, but prunes. */
   void touch() {
-    apply(new Change.Inject(Seats.names(Seats.joined(now)), false, null));
+    apply(new ConfigChange.Inject(Seats.names(Seats.joined(now)), false, null));
   }
 
   ListChain chain(int table, int subject) {

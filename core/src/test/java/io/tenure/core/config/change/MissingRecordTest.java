@@ -91,14 +91,14 @@ class MissingRecordTest {
 
   private void happen(int table, String cluster, String what) {
     switch (what) {
-      case "seat" -> globe.apply(new Change.Retire(List.of(cluster), true, "d"));
+      case "seat" -> globe.apply(new ConfigChange.Retire(List.of(cluster), true, "d"));
       case "itself" -> {
         globe.dark.add(cluster);
         happen(table, cluster, "seat");
         globe.held = Duration.ofHours(2);
         // No cluster is abandoned while its standbys are handing its objects over.
         globe.dark.addAll(List.of("a", "b", "c"));
-        globe.apply(new Change.Abandon(cluster));
+        globe.apply(new ConfigChange.Abandon(cluster));
         globe.dark.retainAll(List.of(cluster));
       }
       case "shard" -> giveUpShard(table, cluster, SHARD);
@@ -106,14 +106,15 @@ class MissingRecordTest {
       default -> {
         var ruined = new TreeMap<>(Map.of(table, List.of(damaged(what))));
         globe.apply(
-            new Change.GiveUp(cluster, globe.identify(cluster), 2, new TreeMap<>(), ruined, 0));
+            new ConfigChange.GiveUp(
+                cluster, globe.identify(cluster), 2, new TreeMap<>(), ruined, 0));
       }
     }
   }
 
   private void giveUpShard(int table, String cluster, int index) {
     var shards = new TreeMap<>(Map.of(table, List.of(index)));
-    globe.apply(new Change.GiveUp(cluster, globe.identify(cluster), 2, shards));
+    globe.apply(new ConfigChange.GiveUp(cluster, globe.identify(cluster), 2, shards));
   }
 
   private static RuinedRecords damaged(String what) {

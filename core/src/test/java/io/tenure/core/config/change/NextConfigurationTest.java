@@ -134,9 +134,11 @@ class NextConfigurationTest {
   @Test
   void theHeirAnswersAndStays() {
     var globe = new Globe("abcde");
-    assertRefused(globe, new Change.Retire(names("ab"), false, "b"), ErrorCode.INVALID, "c, d, e");
+    assertRefused(
+        globe, new ConfigChange.Retire(names("ab"), false, "b"), ErrorCode.INVALID, "c, d, e");
     globe.dark.add("c");
-    assertRefused(globe, new Change.Retire(names("a"), false, "c"), ErrorCode.UNAVAILABLE, "heir");
+    assertRefused(
+        globe, new ConfigChange.Retire(names("a"), false, "c"), ErrorCode.UNAVAILABLE, "heir");
     globe.retire("ab");
     assertThat(globe.lists(RACK, 1)).containsExactly("a", "d");
     assertThat(globe.lists(RACK, 2)).containsExactly("b", "d");
@@ -189,7 +191,7 @@ class NextConfigurationTest {
   void strandingTakesConsentAndSaysWhatWaitsForWhom() {
     var globe = new Globe("abcde");
     globe.dark.add("a");
-    var retire = new Change.Retire(names("a"), false, null);
+    var retire = new ConfigChange.Retire(names("a"), false, null);
     assertRefused(
         globe, retire, ErrorCode.STRANDED, "inventory objects held by a, until a returns");
     globe.dark.add("b");
@@ -199,9 +201,9 @@ class NextConfigurationTest {
   @Test
   void abandoningWaitsOutTheIsolationLimitThenMarksTheLoss() {
     var globe = new Globe("abcd");
-    var abandon = new Change.Abandon("b");
+    var abandon = new ConfigChange.Abandon("b");
     assertRefused(globe, abandon, ErrorCode.INVALID, "b is joined");
-    globe.apply(new Change.Retire(names("a"), false, "b"));
+    globe.apply(new ConfigChange.Retire(names("a"), false, "b"));
     globe.dark.add("b");
     globe.retire("b");
     globe.held = Duration.ofSeconds(3_981);
@@ -231,7 +233,7 @@ class NextConfigurationTest {
   void classesGainProtectionButNeverLoseItOrGoAway() {
     var globe = new Globe("abcd");
     var safer = new ClassSpec("inventory", 3, true, List.of(), Map.of("a", List.of("d")));
-    globe.apply(new Change.ApplyClasses(List.of(safer, TRADE)));
+    globe.apply(new ConfigChange.ApplyClasses(List.of(safer, TRADE)));
     assertThat(globe.now.getHistoryList().getLast().getSummary())
         .contains("change class inventory (survive rack to cluster;", "standbys [] to [a: d])");
     assertThat(globe.lists(RACK, 1)).containsExactly("a", "adb");
@@ -261,12 +263,14 @@ class NextConfigurationTest {
   @Test
   void malformedChangesAreRefused() {
     var globe = new Globe("abc");
-    var mixed = new Change.Inject(names("abd"), false, null);
+    var mixed = new ConfigChange.Inject(names("abd"), false, null);
     assertRefused(globe, mixed, ErrorCode.MIXED_CHANGE, "adds d and removes c");
-    assertRefused(globe, new Change.Inject(List.of(), false, null), ErrorCode.INVALID, "must stay");
-    assertRefused(globe, new Change.Add(names("dd")), ErrorCode.INVALID, "named twice");
-    assertRefused(globe, new Change.Add(names("a")), ErrorCode.INVALID, "already joined");
-    assertRefused(globe, new Change.Retire(names("x"), false, null), ErrorCode.INVALID, "a, b, c");
+    assertRefused(
+        globe, new ConfigChange.Inject(List.of(), false, null), ErrorCode.INVALID, "must stay");
+    assertRefused(globe, new ConfigChange.Add(names("dd")), ErrorCode.INVALID, "named twice");
+    assertRefused(globe, new ConfigChange.Add(names("a")), ErrorCode.INVALID, "already joined");
+    assertRefused(
+        globe, new ConfigChange.Retire(names("x"), false, null), ErrorCode.INVALID, "a, b, c");
   }
 
   @Test
@@ -321,11 +325,12 @@ class NextConfigurationTest {
     assertThat(globe.finished(globe.chain(RACK, 1), globe.chain(RACK, 1).getLists(0))).isFalse();
   }
 
-  private static Change classes(ClassSpec... specs) {
-    return new Change.ApplyClasses(List.of(specs));
+  private static ConfigChange classes(ClassSpec... specs) {
+    return new ConfigChange.ApplyClasses(List.of(specs));
   }
 
-  private static void assertRefused(Globe globe, Change change, ErrorCode code, String words) {
+  private static void assertRefused(
+      Globe globe, ConfigChange change, ErrorCode code, String words) {
     assertThatThrownBy(() -> globe.apply(change))
         .hasMessageContaining(words)
         .isInstanceOfSatisfying(Refusal.class, why -> assertThat(why.code()).isEqualTo(code));

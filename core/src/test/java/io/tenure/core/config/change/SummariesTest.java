@@ -15,7 +15,8 @@ class SummariesTest {
     for (int change = 0; change < 40; change++) {
       String stem = "host != " + change + "x".repeat(4_000);
       List<String> rules = IntStream.range(0, 31).mapToObj(n -> stem + n).toList();
-      globe.apply(new Change.ApplyClasses(List.of(new ClassSpec("inventory", 3, false, rules))));
+      globe.apply(
+          new ConfigChange.ApplyClasses(List.of(new ClassSpec("inventory", 3, false, rules))));
     }
     assertThat(globe.now.getSerializedSize()).isLessThan(200 << 10);
     assertThat(globe.now.getHistoryList().getLast().getSummary())

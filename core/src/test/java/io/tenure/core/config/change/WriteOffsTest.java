@@ -17,7 +17,8 @@ class WriteOffsTest {
   @Test
   void aGiveUpIsRecordedAgainstTheClusterThatAsked() {
     long earlierA = 7;
-    globe.apply(new Change.GiveUp("a", earlierA, 2, new TreeMap<>(Map.of(CLUSTER, List.of(0)))));
+    globe.apply(
+        new ConfigChange.GiveUp("a", earlierA, 2, new TreeMap<>(Map.of(CLUSTER, List.of(0)))));
 
     assertThat(globe.now.getLosses(0).getClusterId()).isEqualTo(earlierA);
     assertThat(Seats.joined(globe.now)).extracting(Seat::getId).containsExactly(1, 2, 3);
@@ -61,18 +62,18 @@ class WriteOffsTest {
   void anAbandonmentDoesNotCallLostWhatADarkStandbyStillHas() {
     var five = new Globe("abcde");
     five.dark.addAll(List.of("a", "b"));
-    five.apply(new Change.Retire(List.of("a", "b"), true, "e"));
+    five.apply(new ConfigChange.Retire(List.of("a", "b"), true, "e"));
     five.held = Duration.ofHours(2);
 
-    assertThat(Casualties.of(five.apply(new Change.Abandon("a"))))
+    assertThat(Casualties.of(five.apply(new ConfigChange.Abandon("a"))))
         .containsExactly("inventory objects of a (joined at version 1)");
-    assertThat(Casualties.of(five.apply(new Change.Abandon("b"))))
+    assertThat(Casualties.of(five.apply(new ConfigChange.Abandon("b"))))
         .contains("trade objects of a (joined at version 1)")
         .doesNotContain("inventory objects of a (joined at version 1)");
   }
 
   private void giveUp(char cluster, int shards, int index) {
     var lost = new TreeMap<>(Map.of(CLUSTER, List.of(index)));
-    globe.apply(new Change.GiveUp(Character.toString(cluster), cluster, shards, lost));
+    globe.apply(new ConfigChange.GiveUp(Character.toString(cluster), cluster, shards, lost));
   }
 }

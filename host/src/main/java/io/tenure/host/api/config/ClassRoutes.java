@@ -2,7 +2,7 @@ package io.tenure.host.api.config;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
@@ -65,7 +65,7 @@ public final class ClassRoutes implements RouteSet {
 
   /** A dry run comes first either way, since it numbers the classes that the planner is shown. */
   private static Async<Applied> apply(Node node, Call call, Apply body) {
-    var change = new Change.ApplyClasses(ClassEntry.specs(body.classes()));
+    var change = new ConfigChange.ApplyClasses(ClassEntry.specs(body.classes()));
     var operator = node.group().operator();
     return operator
         .change(ConfigRoutes.request(call, body, change, true))

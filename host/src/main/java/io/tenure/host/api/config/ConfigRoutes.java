@@ -4,7 +4,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.change.Change;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -41,19 +41,22 @@ public final class ConfigRoutes implements RouteSet {
         "/v1/config/add",
         Role.OPERATOR,
         ChangeBodies.Add.class,
-        (call, body) -> answer(node, call, body, new Change.Add(body.clusters())));
+        (call, body) -> answer(node, call, body, new ConfigChange.Add(body.clusters())));
     router.post(
         "/v1/config/retire",
         Role.OPERATOR,
         ChangeBodies.Retire.class,
         (call, body) ->
             answer(
-                node, call, body, new Change.Retire(body.clusters(), body.strand(), body.heir())));
+                node,
+                call,
+                body,
+                new ConfigChange.Retire(body.clusters(), body.strand(), body.heir())));
     router.post(
         "/v1/config/abandon",
         Role.OPERATOR,
         ChangeBodies.Abandon.class,
-        (call, body) -> answer(node, call, body, new Change.Abandon(body.cluster())));
+        (call, body) -> answer(node, call, body, new ConfigChange.Abandon(body.cluster())));
     router.post(
         "/v1/config/give-up",
         Role.OPERATOR,
@@ -82,7 +85,8 @@ public final class ConfigRoutes implements RouteSet {
     return Objects.requireNonNullElse(body.comment(), "");
   }
 
-  static ChangeRequest request(Call call, ChangeBodies.Body body, Change change, boolean dryRun) {
+  static ChangeRequest request(
+      Call call, ChangeBodies.Body body, ConfigChange change, boolean dryRun) {
     return new ChangeRequest(change, body.after(), comment(body), call.principal(), dryRun);
   }
 
@@ -91,7 +95,7 @@ public final class ConfigRoutes implements RouteSet {
   }
 
   private static Async<ConfigDocument> answer(
-      Node node, Call call, ChangeBodies.Body body, Change change) {
+      Node node, Call call, ChangeBodies.Body body, ConfigChange change) {
     return node.group()
         .operator()
         .change(
@@ -115,14 +119,14 @@ public final class ConfigRoutes implements RouteSet {
             });
   }
 
-  private static Change injection(ChangeBodies.Inject body) {
+  private static ConfigChange injection(ChangeBodies.Inject body) {
     if (body.classes() == null) {
-      return new Change.Inject(body.clusters(), body.strand(), body.heir());
+      return new ConfigChange.Inject(body.clusters(), body.strand(), body.heir());
     }
     if (body.after() != 0) {
       throw new Refusal(
           ErrorCode.INVALID, "classes go with the first configuration only; POST /v1/classes");
     }
-    return new Change.Found(body.clusters(), ClassEntry.specs(body.classes()));
+    return new ConfigChange.Found(body.clusters(), ClassEntry.specs(body.classes()));
   }
 }

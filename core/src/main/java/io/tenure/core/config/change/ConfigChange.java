@@ -9,7 +9,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator may ask of the configuration. Clusters are given by name. */
-public sealed interface Change {
+public sealed interface ConfigChange {
   /** The clusters to ask before making the change, besides the joined ones. */
   default List<String> clusters() {
     return List.of();
@@ -21,22 +21,24 @@ public sealed interface Change {
   }
 
   /** Makes the first configuration. */
-  record Found(List<String> clusters, List<ClassSpec> classes) implements Change {}
+  record Found(List<String> clusters, List<ClassSpec> classes) implements ConfigChange {}
 
   /** Gives the whole new list, which may add clusters or remove them, but not both. */
-  record Inject(List<String> clusters, boolean strand, @Nullable String heir) implements Change {}
+  record Inject(List<String> clusters, boolean strand, @Nullable String heir)
+      implements ConfigChange {}
 
-  record Add(List<String> clusters) implements Change {}
+  record Add(List<String> clusters) implements ConfigChange {}
 
   /**
    * Removes clusters.
    *
    * @param heir who takes over; null for the nearest to each
    */
-  record Retire(List<String> leaving, boolean strand, @Nullable String heir) implements Change {}
+  record Retire(List<String> leaving, boolean strand, @Nullable String heir)
+      implements ConfigChange {}
 
   /** Adds or replaces these classes, and leaves the others. */
-  record ApplyClasses(List<ClassSpec> classes) implements Change {}
+  record ApplyClasses(List<ClassSpec> classes) implements ConfigChange {}
 
   /**
    * Gives up the shards that a cluster has lost.
@@ -54,7 +56,7 @@ public sealed interface Change {
       SortedMap<Integer, List<Integer>> shards,
       SortedMap<Integer, List<RuinedRecords>> ruined,
       int deferred)
-      implements Change {
+      implements ConfigChange {
     /** For one change. Their digests stay in the configuration, at about 40 bytes each. */
     public static final int MOST_RECORDS = 256;
 
@@ -76,7 +78,7 @@ public sealed interface Change {
    * @param stillDoubted the tables with a shard that an earlier rebuild has left in doubt
    */
   record Rebuilt(String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted)
-      implements Change {
+      implements ConfigChange {
     @Override
     public List<String> clusters() {
       return List.of(cluster);
@@ -89,19 +91,19 @@ public sealed interface Change {
    *
    * @param controllerEra the cluster's present one
    */
-  record Unchanged(String cluster, long clusterId, long controllerEra) implements Change {}
+  record Unchanged(String cluster, long clusterId, long controllerEra) implements ConfigChange {}
 
   /** Has a rebuilt cluster go on from the only copies that it has, though they may be older. */
-  record KeepOlder(String cluster, long clusterId) implements Change {}
+  record KeepOlder(String cluster, long clusterId) implements ConfigChange {}
 
   /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
-  record BeginRestore(Restore restore, int era) implements Change {}
+  record BeginRestore(Restore restore, int era) implements ConfigChange {}
 
   /** Made twice: the first ends the rewriting of objects, and the second opens the group. */
-  record EndRestore() implements Change {}
+  record EndRestore() implements ConfigChange {}
 
   /** Gives up what a retired cluster never handed over. */
-  record Abandon(String cluster) implements Change {
+  record Abandon(String cluster) implements ConfigChange {
     @Override
     public List<String> clusters() {
       return List.of(cluster);

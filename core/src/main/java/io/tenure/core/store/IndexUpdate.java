@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A logged entry on its way into the index. All that its row needs is worked out as it is logged,
  * and kept in this one object. By the commit each other one would be a wait for memory.
  */
-final class Change {
+final class IndexUpdate {
   final long high;
   final long low;
   final long position;
@@ -20,9 +20,9 @@ final class Change {
   boolean bodyLost;
 
   /** The one after it in a replica's tail. */
-  @Nullable Change next;
+  @Nullable IndexUpdate next;
 
-  Change(Logged logged, Digest key) {
+  IndexUpdate(Logged logged, Digest key) {
     front = logged.front();
     address = logged.address();
     bodyLost = logged.bodyLost();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param replies by cluster id; a dark cluster has none
  * @param caughtUp false while the host's version may be that of a disk that was rolled back
  */
-record Survey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caughtUp)
+record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caughtUp)
     implements Surroundings {
   @Override
   public long identify(String cluster) {

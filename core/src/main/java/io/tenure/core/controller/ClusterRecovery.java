@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * {@code cluster recover}. A working leader just strikes the lost hosts off. Without one, the host
  * that knows most fences the survivors into a new era and founds that on what it knows.
  */
-final class Recovery {
-  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+final class ClusterRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
   private static final long CALL_NANOS = Duration.ofSeconds(40).toNanos();
 
   /** Eras are about 2³² apart, and a cluster's 511 rebuilds must fit into 2³⁹ positions. */
@@ -43,17 +43,17 @@ final class Recovery {
   private final Messenger messenger;
   private final Identity identity;
   private final Consensus consensus;
-  private final Proposer proposer;
+  private final Proposals proposer;
   private final Census census;
   private final Founder founder;
   private final Supplier<RebuildFacts> facts;
 
-  Recovery(
+  ClusterRecovery(
       Ports ports,
       Messenger messenger,
       Identity identity,
       Consensus consensus,
-      Proposer proposer,
+      Proposals proposer,
       Census census,
       Founder founder,
       Supplier<RebuildFacts> facts) {

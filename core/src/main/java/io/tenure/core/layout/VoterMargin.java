@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param able the voters that can be counted on
  */
-record Votes(Terrain terrain, List<String> voters, List<String> able) {
+record VoterMargin(Terrain terrain, List<String> voters, List<String> able) {
   /** Goes by the published voters if the survey has no roll call of them. */
-  static Votes of(Terrain terrain, List<String> published) {
+  static VoterMargin of(Terrain terrain, List<String> published) {
     HostSurvey survey = terrain.survey();
     List<String> answering =
         survey.getAnsweringVotersCount() > 0 ? survey.getAnsweringVotersList() : published;
-    return new Votes(
+    return new VoterMargin(
         terrain,
         Stream.concat(answering.stream(), survey.getSilentVotersList().stream()).toList(),
         answering.stream().filter(terrain::lasting).toList());

@@ -28,7 +28,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
-final class Surveyor {
+final class GroupSurveyor {
   private static final int NAMED_HOSTS = 20;
 
   /** In an outage the operator should not wait long for a cluster that is known to be silent. */
@@ -37,7 +37,7 @@ final class Surveyor {
   private final Parts parts;
   private final Roster roster;
   private final Contacts contacts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
   private final LeaseGrantor grantor;
   private final SeatLease standing;
   private final ColdStart coldStart;
@@ -47,11 +47,11 @@ final class Surveyor {
 
   private Supplier<List<Integer>> savingTables = List::of;
 
-  Surveyor(
+  GroupSurveyor(
       Parts parts,
       Roster roster,
       Contacts contacts,
-      Acceptor acceptor,
+      VersionAcceptor acceptor,
       LeaseGrantor grantor,
       SeatLease standing,
       ColdStart coldStart) {
@@ -71,7 +71,7 @@ final class Surveyor {
    * Never refused. A cluster that is neither joined nor named is not waited for if it seems dark,
    * since that is how every cluster ends.
    */
-  Async<Survey> survey(List<String> named) {
+  Async<GroupSurvey> survey(List<String> named) {
     var asked = new TreeSet<Long>();
     Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).forEach(asked::add);
     for (ClusterCard card : parts.knowledge().cards().all()) {
@@ -137,7 +137,7 @@ final class Surveyor {
         1_000);
   }
 
-  private Async<Survey> survey(Set<Long> asked) {
+  private Async<GroupSurvey> survey(Set<Long> asked) {
     Map<Long, SurveyReply> replies = new TreeMap<>();
     return Async.all(
             asked.stream()
@@ -147,7 +147,7 @@ final class Surveyor {
         .map(
             done -> {
               caughtUp |= showNothingLater(replies);
-              return new Survey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
+              return new GroupSurvey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
             });
   }
 

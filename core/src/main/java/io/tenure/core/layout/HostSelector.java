@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The hosts that an operator means: one by name, a rack, or all with some tag's value. */
-record Target(String tag, String value) {
+record HostSelector(String tag, String value) {
   private static final String RACK = "rack";
 
-  static Target decode(String text) {
+  static HostSelector decode(String text) {
     int equals = text.indexOf('=');
-    return new Target(text.substring(0, equals), text.substring(equals + 1));
+    return new HostSelector(text.substring(0, equals), text.substring(equals + 1));
   }
 
   /**
@@ -20,13 +20,14 @@ record Target(String tag, String value) {
    *
    * @param drained targets that stay nameable after their hosts are gone
    */
-  static Target resolve(String text, String cluster, List<Site> sites, List<Target> drained) {
+  static HostSelector resolve(
+      String text, String cluster, List<Site> sites, List<HostSelector> drained) {
     String local = text.startsWith(cluster + "/") ? text.substring(cluster.length() + 1) : text;
-    Stream<Target> readings =
+    Stream<HostSelector> readings =
         local.contains("=")
             ? Stream.of(decode(local))
-            : Stream.of(new Target(Site.HOST, local), new Target(RACK, local));
-    List<Target> found =
+            : Stream.of(new HostSelector(Site.HOST, local), new HostSelector(RACK, local));
+    List<HostSelector> found =
         readings.filter(t -> drained.contains(t) || sites.stream().anyMatch(t::covers)).toList();
     if (found.size() > 1) {
       throw new Refusal(

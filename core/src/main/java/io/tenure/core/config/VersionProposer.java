@@ -15,14 +15,14 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.function.Supplier;
 
 /** Runs rounds of Paxos until a version is decided, and hands the decision to gossip. */
-final class Proposer {
+final class VersionProposer {
   private static final int MAX_ROUNDS = 6;
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 
   private final Parts parts;
-  private final Acceptor acceptor;
+  private final VersionAcceptor acceptor;
 
-  Proposer(Parts parts, Acceptor acceptor) {
+  VersionProposer(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
     this.acceptor = acceptor;
   }

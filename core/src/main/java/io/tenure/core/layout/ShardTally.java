@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Counts a cluster's shards by their state, for {@code status}. */
-final class Census {
+final class ShardTally {
   private static final int MAX_LISTED = 100;
 
   private final Terrain terrain;
@@ -29,7 +29,8 @@ final class Census {
   private int waiting;
   private int atOneCopy;
 
-  Census(Terrain terrain, List<Table> tables, List<Outage> outages, Map<Integer, String> withheld) {
+  ShardTally(
+      Terrain terrain, List<Table> tables, List<Outage> outages, Map<Integer, String> withheld) {
     this.withheld = withheld;
     this.terrain = terrain;
     outages.forEach(outage -> this.outages.put(outage.shard(), outage));

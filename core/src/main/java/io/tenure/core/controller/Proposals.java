@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Batches the leader's commands and confirmations. None of them outlives its term. */
-final class Proposer {
+final class Proposals {
   private static final int MAX_OPEN_BATCHES = 4;
   private static final int MAX_CONFIRMATIONS = 100_000;
 
@@ -41,7 +41,7 @@ final class Proposer {
   private final List<Async<Done>> toConfirm = new ArrayList<>();
   private boolean confirming;
 
-  Proposer(
+  Proposals(
       Scheduler scheduler,
       Messenger messenger,
       Identity identity,

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * host's in step. A host's first configuration always comes from the state machine, so the hosts of
  * one cluster cannot end up in different groups.
  */
-final class Acceptor {
+final class VersionAcceptor {
   private static final String DISOWNED =
       "has a configuration that the group has decided anew, after a rebuild that took this cluster"
           + " to be off for good. Retire the cluster, and form it again from empty folders";
@@ -36,7 +36,7 @@ final class Acceptor {
   private @Nullable ConfigBallot promisedHere;
   private long promisedNanos;
 
-  Acceptor(Parts parts) {
+  VersionAcceptor(Parts parts) {
     this.parts = parts;
     consentedNanos = parts.nowNanos();
     machine =

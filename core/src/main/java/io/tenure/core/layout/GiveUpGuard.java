@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Keeps the commands for lost shards from being used when they would do needless harm. */
-public final class Salvage {
+public final class GiveUpGuard {
   private final String cluster;
   private final GroupMember group;
   private final ShardMap map;
@@ -22,7 +22,7 @@ public final class Salvage {
   /**
    * @param reopening whether an operator has ended a doubt that the shard map still has
    */
-  Salvage(
+  GiveUpGuard(
       String cluster,
       GroupMember group,
       ShardMap map,

@@ -10,14 +10,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Judges this host by the strict rules, and by its disk as it is now. */
-final class OwnDisk {
+final class OwnRules {
   private final Ports ports;
   private final Store store;
   private final Roster roster;
   private final Tables tables;
   private @Nullable Site self;
 
-  OwnDisk(Ports ports, Store store, Roster roster, Tables tables) {
+  OwnRules(Ports ports, Store store, Roster roster, Tables tables) {
     this.store = store;
     this.ports = ports;
     this.roster = roster;

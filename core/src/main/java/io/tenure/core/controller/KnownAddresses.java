@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.SequencedSet;
 
 /** Where other hosts of this cluster may be. Any of these may be stale, or another cluster's. */
-final class Contacts {
+final class KnownAddresses {
   private static final int HEARD_KEPT = 2_048;
   private static final int DRAWN = 3;
 
@@ -21,7 +21,7 @@ final class Contacts {
   private final RosterMachine roster;
   private final SequencedSet<Address> heard = new LinkedHashSet<>();
 
-  Contacts(Ports ports, List<Address> seeds, Identity identity, RosterMachine roster) {
+  KnownAddresses(Ports ports, List<Address> seeds, Identity identity, RosterMachine roster) {
     this.ports = ports;
     this.seeds = List.copyOf(seeds);
     this.identity = identity;

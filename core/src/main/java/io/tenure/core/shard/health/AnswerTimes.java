@@ -6,7 +6,7 @@ import java.util.Arrays;
  * How long a peer's latest answers took. Only ranks are read, so that one long pause counts as one
  * late answer, however long it was.
  */
-final class Timings {
+final class AnswerTimes {
   private static final int KEPT = 16;
 
   private final long[] nanos = new long[KEPT];

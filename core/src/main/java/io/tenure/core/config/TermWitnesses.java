@@ -27,7 +27,7 @@ import java.util.function.Function;
  * <p>A cluster saves on while its witnesses are off or out of reach. So what they have heard can
  * overrule an operator's word that nothing has changed, but their silence never stands in for it.
  */
-public final class Witnesses {
+public final class TermWitnesses {
   private static final long GATHER_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
@@ -52,7 +52,7 @@ public final class Witnesses {
   private final Map<Long, Told> told = new HashMap<>();
   private final Set<Long> telling = new HashSet<>();
 
-  Witnesses(Parts parts) {
+  TermWitnesses(Parts parts) {
     this.parts = parts;
     var none = SavingTerms.getDefaultInstance();
     commit =

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * ring of live hosts. News then reaches all n in log n hops by log n different routes, and unlike
  * with random peers no host is left out by chance and the connections stay the same.
  */
-final class Neighbours {
+final class GossipPeers {
   private final Roster roster;
   private final String self;
   private @Nullable List<Address> chosen;
 
-  Neighbours(Roster roster, Peer self) {
+  GossipPeers(Roster roster, Peer self) {
     this.roster = roster;
     this.self = self.name();
     roster.onChange(() -> chosen = null);
