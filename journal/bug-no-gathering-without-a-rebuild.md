@@ -24,3 +24,10 @@ and the rebuild has no lost host to doubt. `status` and the dry run of `give-up`
 A real `give-up` does not insist that gathering was tried.
 
 **Tests.** `SplitOverARackTest.theRackHasEveryWriteEvenIf…`, `alsoInAGroupOfOne` and `gathering…`. In one run on ten real hosts, 8 lost shards came back with all 32 objects.
+
+## Beside a cluster that is then abandoned
+
+A gathered cluster may have forgotten sending an object to a dark one. Once that is abandoned, nothing can vouch for the copy that stayed, and only claims' errors named `--keep-older`.
+Taking the abandonment for that word would serve older states unasked, and calling the objects `LOST` would lose a whole class. So the wait stays, and `abandon`, its dry run and `status` name the classes and the command (`HeldBack`).
+
+Writing the test showed a dead end: only the rebuilt cluster could give the word, though its heir holds the objects once it is retired, and it may be gone by then. Now the heir can. `HeldBackTest` has both.

@@ -13,7 +13,18 @@
 | Do not take pointers that lead here as a sign that the object left | Kept |
 
 **Fix.** If every later record is a pointer to this seat that carries nothing, the candidate takes their generation. A real return would have been on the survivors, or would
-still be carried. That does not hold of a copy that was kept as older, so such a one is judged as before, and can still be lost this way.
+still be carried.
+
+**After `--keep-older`** that does not hold, as a kept copy can have missed a departure and a return. The first fix therefore stood aside after any such word, even in a class that had kept nothing.
+There the two seats pointed at each other for good; in a kept class the object was `LOST`.
+
+| Option | Why not, or what was kept |
+|---|---|
+| Serve a kept copy even if it had left and come back | It would undo writes that another cluster is known to have had |
+| Ask what the seat may have lost of this name, not whether a word was ever given | Kept. It mends every class that kept nothing |
+| Mark each pointer that a verification infers | Kept. Such a pointer only repeats what this seat once showed, so it is no sign of a move. The mark is the pointer's generation and not a flag, so that it means nothing in a head that is built from it |
+
+Where the seat's records of the name were written off, an inferred pointer may have seen one of those, and the object is still `LOST`. So it is in a kept class if release 0.3.1 wrote the pointer.
 
 **Tests.** `VerificationTest` has the rule. `UncommittedHeirTest` tells the story, and ends in `UNAVAILABLE` without the fix. Its first four versions passed either way, since
 the object was verified before the pointer, or the uncommitted copy was never read. The seed passed with the fix, on the build where it failed. It was not tried on real hosts.

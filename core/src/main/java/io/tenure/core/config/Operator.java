@@ -7,8 +7,11 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.Casualties;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.config.change.Handovers;
+import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Cards;
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.port.Release;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can do at any host: change the configuration, and see how the group stands. */
@@ -152,10 +156,7 @@ public final class Operator {
             () -> {
               Configuration next = NextConfiguration.of(base, request.change(), frozen, entry);
               return new ChangeOutcome(
-                  next,
-                  NextConfiguration.newlyStranded(next, frozen),
-                  Casualties.of(next),
-                  appended(base, next));
+                  next, outOfReach(next, frozen), Casualties.of(next), appended(base, next));
             })
         .then(
             outcome ->
@@ -166,6 +167,14 @@ public final class Operator {
                         survey,
                         () -> review.apply(base, outcome.configuration()))
                     .map(_ -> outcome));
+  }
+
+  private static List<String> outOfReach(Configuration next, Surroundings world) {
+    return Stream.concat(
+            NextConfiguration.newlyStranded(next, world).stream(),
+            HeldBack.in(next, new Handovers(next, world)).stream()
+                .map(each -> "the " + each.describe()))
+        .toList();
   }
 
   private Async<Done> carryOut(

@@ -4,6 +4,7 @@ import io.tenure.core.config.change.Casualties;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Handovers;
+import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ClusterCard;
@@ -26,6 +27,7 @@ final class StatusReport {
   private final long asker;
   private final Configuration configuration;
   private final Handovers handovers;
+  private final List<HeldBack> heldBack;
 
   /** The clusters that would be needed if no list were known to be finished. */
   private final Set<Long> listed;
@@ -35,6 +37,7 @@ final class StatusReport {
     this.asker = asker;
     configuration = survey.knowledge().held().get();
     handovers = new Handovers(configuration, survey);
+    heldBack = HeldBack.in(configuration, handovers);
     listed = Handovers.needed(configuration, (_, _) -> false);
   }
 
@@ -116,6 +119,9 @@ final class StatusReport {
           "has lost records that were being handed over. If that does not end, make"
               + " any change, such as 'tenure config inject' with the present list");
     }
+    heldBack.stream()
+        .filter(each -> each.holder().getClusterId() == id)
+        .forEach(each -> notes.add("refuses the " + each.describe()));
     String refused = survey.knowledge().cards().whyRefused(id);
     if (refused != null && id == asker) {
       notes.add(

@@ -6,6 +6,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -45,12 +46,15 @@ public final class Verification implements Doubt.Judge {
     Peek candidates = Peek.newBuilder().setCandidates(true).build();
     return entered
         .then(_ -> survey.ask(table, id, candidates, other -> other != seat))
-        .map(
-            others ->
-                doubt ->
-                    mustStayBlank(table, seat, id, doubt, others)
-                        ? Head.getDefaultInstance()
-                        : verdict(table, seat, id, doubt, others));
+        .map(others -> doubt -> judge(table, seat, id, doubt, others));
+  }
+
+  private Head judge(int table, int seat, String id, Doubt found, Survey.Sightings others) {
+    Loss loss = configView.losses().missing(table, seat, id).atSeat();
+    var doubt = new Doubt(asPointedTo(seat, loss, found.candidate(), others), found.rebuilds());
+    return mustStayBlank(seat, loss, doubt.candidate(), others)
+        ? Head.getDefaultInstance()
+        : verdict(table, id, doubt, others);
   }
 
   /**
@@ -58,14 +62,12 @@ public final class Verification implements Doubt.Judge {
    * lack of a record. Elsewhere a blank needs one only to turn away a state that is still carried
    * for it. Any other would be on no trail, and so outlast the object's other records.
    */
-  private boolean mustStayBlank(
-      int table, int seat, String id, Doubt doubt, Survey.Sightings others) {
-    boolean isBlank = doubt.candidate().getKind() == Head.Kind.NONE;
-    if (configView.losses().mayHaveTaken(table, seat, id)) {
+  private static boolean mustStayBlank(
+      int seat, Loss loss, Head candidate, Survey.Sightings others) {
+    boolean isBlank = candidate.getKind() == Head.Kind.NONE;
+    if (loss != Loss.NOTHING) {
       return isBlank
-          || later(doubt.candidate(), others)
-              .filter(each -> leadsTo(seat, each.head()))
-              .isPresent();
+          || later(candidate, others).filter(each -> leadsTo(seat, each.head())).isPresent();
     }
     return isBlank
         && others.all().stream()
@@ -76,8 +78,8 @@ public final class Verification implements Doubt.Judge {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
-  private Head verdict(int table, int seat, String id, Doubt doubt, Survey.Sightings others) {
-    Head candidate = asPointedTo(seat, doubt, others);
+  private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
+    Head candidate = doubt.candidate();
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
     if (later == null || later.head().getKind() == Head.Kind.MOVED) {
@@ -120,22 +122,37 @@ public final class Verification implements Doubt.Judge {
   /**
    * The candidate, at the generation that other seats expect here. They may have seen an earlier
    * heir's copy of it that was never committed, and that this reading has missed. Had the object
-   * left and come back, its sender would still carry it, or the survivors would have it.
+   * left and come back, its sender would still carry it, or the survivors would have it. A copy
+   * that was kept as older can miss that, so it goes only by pointers that record no move.
    */
-  static Head asPointedTo(int seat, Doubt doubt, Survey.Sightings others) {
-    Head candidate = doubt.candidate();
-    List<Head> later =
+  static Head asPointedTo(int seat, Loss loss, Head candidate, Survey.Sightings others) {
+    List<Survey.Sighting> later =
         others.all().stream()
-            .map(Survey.Sighting::head)
-            .filter(head -> head.getGeneration() > candidate.getGeneration())
-            .sorted(Survey.LATEST)
+            .filter(each -> each.head().getGeneration() > candidate.getGeneration())
             .toList();
     boolean allExpectIt =
         later.stream()
-            .allMatch(head -> leadsTo(seat, head) && head.getCarrying() == Head.Kind.NONE);
-    return holds(candidate) && !doubt.isTrusted() && !later.isEmpty() && allExpectIt
-        ? candidate.toBuilder().setGeneration(later.getLast().getGeneration()).build()
+            .map(Survey.Sighting::head)
+            .allMatch(
+                head -> endsAt(seat, head, later) && (loss == Loss.NOTHING || isInferred(head)));
+    long expected = later.stream().mapToLong(each -> each.head().getGeneration()).max().orElse(0);
+    return holds(candidate) && !loss.isWrittenOff() && !later.isEmpty() && allExpectIt
+        ? candidate.toBuilder().setGeneration(expected).build()
         : candidate;
+  }
+
+  /** A pointer may also have been inferred from a later one. */
+  private static boolean endsAt(int seat, Head head, List<Survey.Sighting> others) {
+    return leadsTo(seat, head)
+        ? head.getCarrying() == Head.Kind.NONE
+        : isInferred(head)
+            && others.stream()
+                .filter(each -> leadsTo(each.seat(), head))
+                .anyMatch(each -> each.head().getGeneration() > head.getGeneration());
+  }
+
+  private static boolean isInferred(Head pointer) {
+    return pointer.getInferredAt() == pointer.getGeneration();
   }
 
   /** The record that shows the candidate to be outdated. */
@@ -163,10 +180,12 @@ public final class Verification implements Doubt.Judge {
   /** A seat that has a pointer itself had the object at the generation before. */
   private static Head pointerTo(Survey.Sighting later) {
     Head head = later.head();
+    long generation = head.getGeneration() - (head.getKind() == Head.Kind.MOVED ? 1 : 0);
     return Head.newBuilder()
         .setKind(Head.Kind.MOVED)
         .setMovedTo(later.seat())
-        .setGeneration(head.getGeneration() - (head.getKind() == Head.Kind.MOVED ? 1 : 0))
+        .setGeneration(generation)
+        .setInferredAt(generation)
         .build();
   }
 
@@ -191,7 +210,7 @@ public final class Verification implements Doubt.Judge {
         throw inDoubt(
             other,
             "whose records have been lost; `tenure cluster recover --keep-older`, at a host of the"
-                + " rebuilt cluster, goes on from the copy that it has");
+                + " cluster that holds it now, goes on from the copy that it has");
       }
     }
   }

@@ -1,51 +1,68 @@
 package io.tenure.core.move;
 
+import static io.tenure.core.record.MissingRecord.Loss.LATEST_CHANGES;
+import static io.tenure.core.record.MissingRecord.Loss.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.record.Doubt;
+import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.Rebuild;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** An heir finds the object at generation 8, and other seats have records of generation 9. */
 class VerificationTest {
   private static final int HERE = 1;
-  private static final Rebuild SOUND = Rebuild.getDefaultInstance();
+  private static final int SECOND = 2;
 
   @Test
   void pointersThatLeadToItDoNotOutdateIt() {
-    assertThat(generation(SOUND, pointerTo(HERE), pointerTo(HERE))).isEqualTo(9);
+    assertThat(generation(NOTHING, pointerTo(HERE), pointerTo(HERE))).isEqualTo(9);
   }
 
   @Test
   void anySignThatItLeftDoes() {
-    assertThat(generation(SOUND, pointerTo(HERE), pointerTo(3))).isEqualTo(8);
-    assertThat(generation(SOUND, pointerTo(HERE).setCarrying(Head.Kind.HELD))).isEqualTo(8);
+    assertThat(generation(NOTHING, pointerTo(HERE), pointerTo(3))).isEqualTo(8);
+    assertThat(generation(NOTHING, pointerTo(HERE).setCarrying(Head.Kind.HELD))).isEqualTo(8);
+    assertThat(generation(NOTHING, pointerTo(HERE), inferred(3, 9))).isEqualTo(8);
+    assertThat(generation(NOTHING, pointerTo(HERE), inferred(SECOND, 9))).isEqualTo(8);
   }
 
   @Test
   void aCopyThatWasKeptAsOlderMayHaveMissedItsReturn() {
-    assertThat(generation(Rebuild.newBuilder().setTrustedIn(5).build(), pointerTo(HERE)))
-        .isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, pointerTo(HERE))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, inferred(HERE, 9), pointerTo(HERE))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, pointerTo(HERE).setInferredAt(7))).isEqualTo(8);
+  }
+
+  @Test
+  void butNoInferredPointerShowsThat() {
+    assertThat(generation(LATEST_CHANGES, inferred(HERE, 9))).isEqualTo(9);
+    assertThat(generation(LATEST_CHANGES, inferred(HERE, 10), inferred(SECOND, 9))).isEqualTo(10);
+  }
+
+  @Test
+  void whereRecordsWereWrittenOffSuchAPointerMayHaveSeenOneOfThem() {
+    assertThat(generation(Loss.SHARD, inferred(HERE, 9))).isEqualTo(8);
+  }
+
+  private static Head.Builder inferred(int seat, long generation) {
+    return pointerTo(seat).setGeneration(generation).setInferredAt(generation);
   }
 
   private static Head.Builder pointerTo(int seat) {
     return Head.newBuilder().setKind(Head.Kind.MOVED).setGeneration(9).setMovedTo(seat);
   }
 
-  private static long generation(Rebuild rebuild, Head.Builder... elsewhere) {
+  /** The first of the others is at seat {@link #SECOND}. */
+  private static long generation(Loss loss, Head.Builder... elsewhere) {
     Head candidate = Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(8).build();
-    List<Survey.Sighting> others =
-        Stream.of(elsewhere)
-            .map(
-                head ->
-                    new Survey.Sighting(2, ClusterAnswer.newBuilder().setHead(head).build(), null))
-            .toList();
-    return Verification.asPointedTo(
-            HERE, new Doubt(candidate, List.of(rebuild)), new Survey.Sightings(others))
+    var others = new ArrayList<Survey.Sighting>();
+    for (Head.Builder head : elsewhere) {
+      ClusterAnswer answer = ClusterAnswer.newBuilder().setHead(head).build();
+      others.add(new Survey.Sighting(SECOND + others.size(), answer, null));
+    }
+    return Verification.asPointedTo(HERE, loss, candidate, new Survey.Sightings(others))
         .getGeneration();
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
+import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -11,6 +13,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.protocol.Ids;
@@ -64,25 +67,32 @@ class MinuteToSaveTest {
 
   @Test
   void soDoesOneWhoseClusterIsRebuiltWithoutIt() {
-    assertThat(rebuildWithoutTheOwner("b", "c")).containsOnly(GRANTED);
+    assertThat(rebuildWithoutTheOwner(List.of("b", "c"))).containsOnly(GRANTED);
   }
 
   @Test
   void evenIfItsHostsStillReachTheOtherClusters() {
-    assertThat(rebuildWithoutTheOwner()).isSubsetOf(GRANTED, "OWNED");
+    assertThat(rebuildWithoutTheOwner(List.of())).isSubsetOf(GRANTED, "OWNED");
   }
 
   /** That cluster renews the owner's standing until it hears of the rebuild. */
   @Test
   void orOnlyOneThatIsNotTheHeir() {
-    assertThat(rebuildWithoutTheOwner("b")).containsOnly(GRANTED);
+    assertThat(rebuildWithoutTheOwner(List.of("b"))).containsOnly(GRANTED);
+  }
+
+  /** Nothing but the parting then keeps the rebuilt cluster from handing the objects over. */
+  @Test
+  void evenIfThoseHostsAreWronglySaidToBeOff() {
+    assertThat(rebuildWithoutTheOwner(List.of("b"), SWITCHED_OFF, UNCHANGED)).containsOnly(GRANTED);
   }
 
   /**
    * What came of a rival's first claims. One that was refused must be granted if it then waits. The
    * lost hosts are cut off from those clusters too.
    */
-  private static List<String> rebuildWithoutTheOwner(String... outOfReach) {
+  private static List<String> rebuildWithoutTheOwner(
+      List<String> outOfReach, RecoveryOption... words) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
     World world = group.world();
     List.of("r1", "r1", "r2", "r3", "r3").forEach(r -> group.addHost("a", Map.of("rack", r)));
@@ -102,10 +112,11 @@ class MinuteToSaveTest {
     List<Machine<Node>> lost = group.hosts("a").subList(0, 3);
     var side = Stream.<Machine<?>>concat(lost.stream(), Stream.of(owner.machine())).toList();
     world.network().cut(side, group.hosts("a").subList(3, 5));
-    world.network().cut(side, group.site(outOfReach));
+    world.network().cut(side, group.site(outOfReach.toArray(String[]::new)));
     world.runFor(ofSeconds(4));
     List<String> names = lost.stream().map(Machine::name).toList();
-    world.await(group.persist(() -> group.host("a/h4").get().controller().recover(names, true)));
+    world.await(
+        group.persist(() -> group.host("a/h4").get().controller().recover(names, true, words)));
 
     SimClient rival = group.client("b", ofMinutes(2));
     assertThat(held).allMatch(Holding::isOwned);

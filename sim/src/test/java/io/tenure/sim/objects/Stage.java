@@ -11,6 +11,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -166,6 +167,10 @@ final class Stage {
 
   /** Destroys two of its three hosts, and rebuilds the cluster from the third. */
   void rebuild(String cluster) {
+    rebuild(cluster, SWITCHED_OFF, UNCHANGED);
+  }
+
+  void rebuild(String cluster, RecoveryOption... words) {
     Machine<Node> survivor = group.host(cluster + "/h3");
     List<Machine<Node>> lost = group.hosts(cluster).subList(0, 2);
     group.hosts(cluster).forEach(Machine::powerOff);
@@ -173,12 +178,7 @@ final class Stage {
     survivor.start();
     run(3);
     await(
-        group.persist(
-            () ->
-                survivor
-                    .get()
-                    .controller()
-                    .recover(List.of("h1", "h2"), true, SWITCHED_OFF, UNCHANGED)));
+        group.persist(() -> survivor.get().controller().recover(List.of("h1", "h2"), true, words)));
     lost.forEach(Machine::start);
     killClient(cluster);
     client(cluster);

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.ConfigurationOrBuilder;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
@@ -89,6 +90,18 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
   public boolean writesOffAny(int table, List<Integer> members) {
     return LongStream.concat(LongStream.of(0), firstHashesOfLostShards(table))
         .anyMatch(hash -> writesOff(table, members, hash));
+  }
+
+  /** Whether the configuration has on record that some of the seat's objects may be lost. */
+  boolean hasWrittenOffAny(ListChain chain) {
+    int table = chain.getTable();
+    int seat = chain.getSubject();
+    return chain.getListsList().getLast().getAfterLoss()
+        || configuration.getWriteOffsList().stream()
+            .anyMatch(each -> each.getTable() == table && each.getSubjectsList().contains(seat))
+        || configuration.getLossesList().stream()
+            .flatMap(loss -> loss.getTablesList().stream())
+            .anyMatch(lost -> lost.getTable() == table && lost.getKeptAloneList().contains(seat));
   }
 
   /** The latest version in which any cluster gave up the name's shard; 0 if none has. */

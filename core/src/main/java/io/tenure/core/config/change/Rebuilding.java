@@ -6,6 +6,7 @@ import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,9 +65,11 @@ final class Rebuilding {
    */
   static String keepOlder(Configuration.Builder next, ConfigChange.KeepOlder change) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
-    if (rebuilds.isEmpty()) {
+    List<Rebuild.Builder> inherited = inheritedBy(next, change.clusterId());
+    if (rebuilds.isEmpty() && inherited.isEmpty()) {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
     }
+    inherited.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
     for (Rebuild.Builder rebuild : rebuilds) {
       List<Integer> doubted = List.copyOf(rebuild.getOlderTablesList());
       rebuild.setTrustedIn(next.getVersion()).clearOlderTables();
@@ -85,6 +88,18 @@ final class Rebuilding {
   private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {
     return next.getRebuildsBuilderList().stream()
         .filter(rebuild -> rebuild.getClusterId() == cluster)
+        .toList();
+  }
+
+  /** The rebuilds of clusters whose heir it is, which may be gone and unable to give the word. */
+  private static List<Rebuild.Builder> inheritedBy(Configuration.Builder next, long cluster) {
+    List<Seat> holders = Seats.holders(next);
+    List<Seat> held =
+        next.getSeatsList().stream()
+            .filter(seat -> holders.get(seat.getId() - 1).getClusterId() == cluster)
+            .toList();
+    return next.getRebuildsBuilderList().stream()
+        .filter(rebuild -> held.stream().anyMatch(seat -> Rebuilds.concerns(rebuild, seat)))
         .toList();
   }
 
