@@ -5,6 +5,7 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.work.Permit;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -47,7 +48,11 @@ final class BeforeImages {
     // An empty head reads as no record does.
     ByteString head = Objects.requireNonNullElse(served.primary().head(bytes), ByteString.EMPTY);
     Async<Done> taken =
-        served.primary().preserve(imageKey, head, served.primary().body(bytes, Permit.WITHIN_STEP));
+        served
+            .primary()
+            .commit(
+                new Change.Preserve(
+                    imageKey, head, served.primary().body(bytes, Permit.WITHIN_STEP)));
     if (taken.isDone()) {
       taken.now(); // Only a refusal comes at once.
     }

@@ -6,6 +6,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.CutMark;
 import io.tenure.core.wire.CutPage;
@@ -48,7 +49,7 @@ final class ShardCut implements ServedShard.Witness {
       return served.read(MARK, CutMark.getDefaultInstance());
     } catch (Refusal damaged) {
       // The backup fails, and never the game. No replica's sound mark may outlast that.
-      if (served.primary().remove(MARK).isDone()) {
+      if (served.primary().commit(new Change.Remove(MARK)).isDone()) {
         throw damaged;
       }
       return CutMark.getDefaultInstance();
@@ -61,9 +62,14 @@ final class ShardCut implements ServedShard.Witness {
     Async<Done> committed =
         served
             .primary()
-            .mark(
-                MARK,
-                CutMark.newBuilder().setCut(cut.id).setVersion(cut.version).build().toByteString());
+            .commit(
+                new Change.Mark(
+                    MARK,
+                    CutMark.newBuilder()
+                        .setCut(cut.id)
+                        .setVersion(cut.version)
+                        .build()
+                        .toByteString()));
     committed.whenDone(_ -> marked = true, _ -> {});
     return committed;
   }
@@ -79,7 +85,7 @@ final class ShardCut implements ServedShard.Witness {
   /** False if the log is too full to be told, so that images must still be taken. */
   boolean drop() {
     reading = null;
-    if (markSent && served.serving() && served.primary().remove(MARK).isDone()) {
+    if (markSent && served.serving() && served.primary().commit(new Change.Remove(MARK)).isDone()) {
       return false;
     }
     served.witness(null);

@@ -11,6 +11,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
@@ -159,7 +160,10 @@ public final class Acceptor {
     DirectoryEntry after = next(before, call, offered);
     var answer = ClusterAnswer.newBuilder().setEntry(after).build();
     if (!after.equals(before)) {
-      return served.primary().note(key, after.toByteString()).map(done -> answer);
+      return served
+          .primary()
+          .commit(new Change.Note(key, after.toByteString()))
+          .map(done -> answer);
     }
     if (Carrier.isChosen(before)) {
       return Async.of(answer);

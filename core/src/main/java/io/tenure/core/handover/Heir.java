@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -425,16 +424,13 @@ public final class Heir implements SeatRecords.Inheritance {
         return Async.DONE;
       }
       probe.count("handover_inherited");
-      Supplier<Async<Done>> change =
-          () ->
-              record.change(
-                  terms.onward().apply(inherited(judged).build()).toBuilder(),
-                  hasState(judged) ? answer.getBody() : ByteString.EMPTY);
+      Head.Builder next = terms.onward().apply(inherited(judged).build()).toBuilder();
+      ByteString body = hasState(judged) ? answer.getBody() : ByteString.EMPTY;
       // A claim need not wait until the hosts that a rebuild lost have been replaced. A sweep does.
       boolean isAwaited = record.request().getPriority() == ClusterRequest.Priority.FOREGROUND;
       return isAwaited && isOnThisShard && !rebuilds.isEmpty()
-          ? record.served().asCopy(record, change)
-          : change.get();
+          ? record.changeAsCopy(next, body)
+          : record.change(next, body);
     }
 
     private ClusterRequest.Builder request() {

@@ -140,8 +140,7 @@ public final class Arrivals {
         record -> {
           fence.check();
           return transfer.isNewerThan(record.head())
-              ? served.asCopy(
-                  record, () -> record.change(transfer.head().toBuilder(), transfer.state()))
+              ? record.changeAsCopy(transfer.head().toBuilder(), transfer.state())
               : Async.DONE;
         });
   }

@@ -56,6 +56,8 @@ public final class Custody {
             || served.primary().isFullyReplicated(record.keyBytes())
         ? served.confirm()
         : Refusals.harmless(
-            served.commit(record.keyBytes(), record.head(), record.body(Memory.Use.ARRIVING)));
+            served.commit(
+                ServedShard.saving(
+                    record.keyBytes(), record.head(), record.body(Memory.Use.ARRIVING))));
   }
 }

@@ -5,9 +5,8 @@ import com.google.protobuf.Message;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Need;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +19,8 @@ public final class KeyBatch {
   private final ServedShard served;
   private final List<Runnable> releaseListeners = new ArrayList<>();
   private final List<ByteString> locked = new ArrayList<>();
-  private List<ShardEntry.Builder> changes = new ArrayList<>();
+  private List<Change.Single> changes = new ArrayList<>();
   private final List<Async<Done>> pauses = new ArrayList<>(0);
-  private Need need = Need.MEMBERS;
 
   KeyBatch(ServedShard served) {
     this.served = served;
@@ -44,23 +42,19 @@ public final class KeyBatch {
 
   /** For a record that is no object's. */
   public void note(ByteString key, Message head) {
-    add(ShardEntry.Kind.PUT, key).setHead(head.toByteString());
+    changes.add(new Change.Note(key, head.toByteString()));
   }
 
   public void remove(ByteString key) {
-    tellWitness(key, null);
-    add(ShardEntry.Kind.TOMBSTONE, key);
+    add(new Change.Remove(key));
   }
 
   void put(ByteString key, Head head, ByteString body) {
-    tellWitness(key, null);
-    need = need == Need.RULES || ServedShard.holdsState(head, body) ? Need.RULES : Need.REPLICAS;
-    add(ShardEntry.Kind.PUT, key).setHead(head.toByteString()).setBody(body);
+    add(ServedShard.saving(key, head, body));
   }
 
   void amend(ByteString key, Head head) {
-    tellWitness(key, head);
-    add(ShardEntry.Kind.HEAD, key).setHead(head.toByteString());
+    add(new Change.Amend(key, head.toByteString()));
   }
 
   /** Commits the changes since the last commit. Call it before giving up the thread. */
@@ -71,9 +65,9 @@ public final class KeyBatch {
     Async<Done> committed =
         ServedShard.toldAfter(
             Async.all(List.copyOf(pauses)).map(_ -> Done.DONE),
-            served.primary().changeAll(changes, need));
+            served.primary().commit(new Change.Batch(changes)));
     changes = new ArrayList<>();
-    need = Need.MEMBERS;
+
     return committed;
   }
 
@@ -91,14 +85,9 @@ public final class KeyBatch {
     locked.forEach(served::unlock);
   }
 
-  private ShardEntry.Builder add(ShardEntry.Kind kind, ByteString key) {
-    ShardEntry.Builder change = ShardEntry.newBuilder().setKind(kind).setKey(key);
+  private void add(Change.Single change) {
+    Async<Done> wait = served.beforeChange(change);
     changes.add(change);
-    return change;
-  }
-
-  private void tellWitness(ByteString key, @Nullable Head amended) {
-    Async<Done> wait = served.beforeChange(key, amended);
     if (!wait.isDone()) {
       pauses.add(wait);
     }

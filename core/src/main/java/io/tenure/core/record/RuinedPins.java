@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ListChain;
@@ -54,7 +55,7 @@ final class RuinedPins {
     return answer.then(
         stands ->
             stands.restsOn().isPresent() && isDamaged(primary)
-                ? primary.mark(KEY, mark.build().toByteString())
+                ? primary.commit(new Change.Mark(KEY, mark.build().toByteString()))
                 : Async.DONE);
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -157,14 +158,31 @@ public final class SeatRecord {
    * Commits a grant or a release, which standbys need not know: their heir raises the generation.
    */
   public Async<Done> changeAtHome(Head next) {
-    return served.amend(keyBytes, next).map(done -> committed(next));
+    return served
+        .commit(new Change.Amend(keyBytes, next.toByteString()))
+        .map(done -> committed(next));
   }
 
   /** Commits a new head and state. */
   public Async<Done> change(Head.Builder draft, ByteString body) {
     Head next = number(draft);
     heldBody = null;
-    return replicate(served.commit(keyBytes, next, body), next, body);
+    return replicate(served.commit(ServedShard.saving(keyBytes, next, body)), next, body);
+  }
+
+  /**
+   * The same, for a change that only takes over what another record of this shard has. That one
+   * must be kept until this one is {@linkplain Custody#secure secure}, since the change commits on
+   * the members that the shard has, if it cannot be saved.
+   */
+  public Async<Done> changeAsCopy(Head.Builder draft, ByteString body) {
+    if (served.canSave()) {
+      return change(draft, body);
+    }
+    Head next = number(draft);
+    heldBody = null;
+    var copy = new Change.Preserve(keyBytes, next.toByteString(), body);
+    return replicate(served.commit(copy), next, body);
   }
 
   /** For a repeat, whose first try may have reached too few replicas to count. */
@@ -186,7 +204,7 @@ public final class SeatRecord {
     }
     Head next = number(draft);
     ByteString body = next.getUnconfirmed() ? body(Memory.Use.LEAVING) : ByteString.EMPTY;
-    return replicate(served.amend(keyBytes, next), next, body);
+    return replicate(served.commit(new Change.Amend(keyBytes, next.toByteString())), next, body);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
@@ -43,7 +44,6 @@ public final class ServedShard {
   private long stamps;
   private long pinned;
   private @Nullable Witness witness;
-  private @Nullable ByteString copying;
 
   /** Sees records before they change, while a backup is taken. */
   public interface Witness {
@@ -169,24 +169,24 @@ public final class ServedShard {
     return result;
   }
 
-  /**
-   * Commits an object's record, on the full number of replicas. So any one of them that outlives
-   * the rest has forgotten only {@linkplain #amend amendments}: grants, releases and departures.
-   * Only a record that holds a state needs the class's rules to be met too.
-   */
-  Async<Done> commit(ByteString key, Head head, ByteString body) {
-    Async<Done> pause = beforeChange(key, null);
-    if (key.equals(copying)) {
-      return toldAfter(pause, primary().preserve(key, head.toByteString(), body));
-    }
-    return toldAfter(
-        pause,
-        holdsState(head, body)
-            ? primary().save(key, head.toByteString(), body)
-            : primary().saveHead(key, head.toByteString()));
+  /** Commits a change to a record that a backup may have to see first. */
+  Async<Done> commit(Change.Single change) {
+    Async<Done> pause = beforeChange(change);
+    return toldAfter(pause, primary().commit(change));
   }
 
-  /** Whether a new record could be {@linkplain #commit committed} now. */
+  /**
+   * An object's record commits on the full number of replicas. So any one of them that outlives the
+   * rest has forgotten only amendments: grants, releases and departures. Only a record that holds a
+   * state needs the class's rules to be met too.
+   */
+  static Change.Single saving(ByteString key, Head head, ByteString body) {
+    return head.getKind() == Head.Kind.HELD || !body.isEmpty()
+        ? new Change.Save(key, head.toByteString(), body)
+        : new Change.SaveHead(key, head.toByteString());
+  }
+
+  /** Whether a new record could be {@linkplain #saving saved} now. */
   public boolean canSave() {
     try {
       primary().requireRules();
@@ -196,33 +196,8 @@ public final class ServedShard {
     }
   }
 
-  /**
-   * Makes a change that only takes over what another record of this shard has. That one must be
-   * kept until this one is {@linkplain Custody#secure secure}, since the change commits on the
-   * members that the shard has, if it cannot be saved.
-   */
-  public Async<Done> asCopy(SeatRecord record, Supplier<Async<Done>> change) {
-    copying = canSave() ? null : record.keyBytes();
-    try {
-      return change.get();
-    } finally {
-      copying = null;
-    }
-  }
-
-  static boolean holdsState(Head head, ByteString body) {
-    return head.getKind() == Head.Kind.HELD || !body.isEmpty();
-  }
-
-  /** Commits a new head for an object's record. */
-  Async<Done> amend(ByteString key, Head head) {
-    Async<Done> pause = beforeChange(key, head);
-    return toldAfter(pause, primary().amend(key, head.toByteString()));
-  }
-
   public Async<Done> remove(ByteString key) {
-    Async<Done> pause = beforeChange(key, null);
-    return toldAfter(pause, primary().remove(key));
+    return commit(new Change.Remove(key));
   }
 
   public void witness(@Nullable Witness next) {
@@ -233,8 +208,13 @@ public final class ServedShard {
     return witness != null && witness.needs(image);
   }
 
-  Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
-    return witness == null ? Async.DONE : witness.beforeChange(key, amended);
+  Async<Done> beforeChange(Change.Single change) {
+    if (witness == null) {
+      return Async.DONE;
+    }
+    Head amended =
+        change instanceof Change.Amend ? parse(change.head(), Head.getDefaultInstance()) : null;
+    return witness.beforeChange(change.key(), amended);
   }
 
   /** A change that was refused at once changed nothing, and its caller may rely on hearing so. */
@@ -283,8 +263,7 @@ public final class ServedShard {
     if (after.equals(before)) {
       return Async.DONE;
     }
-    Async<Done> pause = beforeChange(key.bytes(), null);
-    return toldAfter(pause, primary().mark(key.bytes(), after.toByteString()));
+    return commit(new Change.Mark(key.bytes(), after.toByteString()));
   }
 
   /** Makes sure that no later primary of the shard acts under an earlier configuration. */

@@ -5,6 +5,7 @@ import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -72,7 +73,7 @@ public final class Standby {
           Async<Done> saved =
               Custody.needsNoCommit(served, key) && has(served, key, kept, copy)
                   ? served.confirm()
-                  : served.commit(key, copy.getHead(), copy.getBody());
+                  : served.commit(ServedShard.saving(key, copy.getHead(), copy.getBody()));
           // A seal that was under way commits first, and whoever made it may have missed this copy.
           return saved.map(done -> requireOpen(served, request));
         });
@@ -142,7 +143,7 @@ public final class Standby {
                   noted ->
                       served.primary().head(key) == null
                           ? served.confirm()
-                          : served.primary().remove(key))
+                          : served.primary().commit(new Change.Remove(key)))
               .map(removed -> requireOpen(served, request));
         });
   }

@@ -107,7 +107,7 @@ public final class StateRepair {
       return Async.DONE;
     }
     ports.probe().count("record_mended_from_standby");
-    return served.commit(damaged.getKey(), head, state);
+    return served.commit(ServedShard.saving(damaged.getKey(), head, state));
   }
 
   private static ByteString stateOf(Head head, ClusterAnswer copy) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads show committed records only, and throw an {@code UNAVAILABLE} refusal for a corrupt one.
  * The caller has at most one change to a key under way. Changes commit in the order asked. One that
  * is refused as {@code UNKNOWN} may yet commit, and by then the handle has ended; any other refusal
- * means that nothing was changed. A new record is refused while a member's memory is full.
+ * means that nothing was changed.
  */
 public interface PrimaryHandle {
   ShardId shard();
@@ -46,50 +46,17 @@ public interface PrimaryHandle {
   /** About how large the body is. It reads nothing. */
   int bodyBytes(ByteString key);
 
-  /** Commits on the class's full number of replicas, all within the strict rules, or is refused. */
-  Async<Done> save(ByteString key, ByteString head, ByteString body);
-
-  /**
-   * Commits a record with an empty body on the full number of replicas, or is refused. Goes on when
-   * their disks break the rules, so that room can be made.
-   */
-  Async<Done> saveHead(ByteString key, ByteString head);
+  /** Commits the change on what its type {@linkplain Change#need needs}, or is refused. */
+  Async<Done> commit(Change change);
 
   /** The strict rule that the members break by where they are, whatever their disks; or null. */
   @Nullable Refusal whyMisplaced();
 
   /**
-   * Throws the {@code RULES_UNMET} refusal that {@link #save} would give a new record now or soon.
+   * Throws the {@code RULES_UNMET} refusal that a {@link Change.Save} would give a new record now
+   * or soon.
    */
   void requireRules();
-
-  /** Replaces an existing record's head and keeps its body. Goes on when the rules are unmet. */
-  Async<Done> amend(ByteString key, ByteString head);
-
-  /** Commits a record with an empty body. Goes on when the rules are unmet. */
-  Async<Done> note(ByteString key, ByteString head);
-
-  /**
-   * A {@link #note} of the shard's own, of which there are few. Goes on when memory is full too.
-   */
-  Async<Done> mark(ByteString key, ByteString head);
-
-  /**
-   * Commits a second copy of what the shard has already. Goes on when the rules are unmet, but only
-   * briefly while a member is short of memory or disk.
-   */
-  Async<Done> preserve(ByteString key, ByteString head, ByteString body);
-
-  /** Removes a record; in time it costs no disk or memory. Goes on when the rules are unmet. */
-  Async<Done> remove(ByteString key);
-
-  /**
-   * Commits changes to different keys. They are refused together, but after {@code UNKNOWN} only
-   * the first few may turn out to have committed.
-   *
-   * @param changes without their positions; at least one
-   */
-  Async<Done> changeAll(List<ShardEntry.Builder> changes, Need need);
 
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();

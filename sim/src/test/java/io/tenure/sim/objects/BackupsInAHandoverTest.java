@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardMark;
@@ -99,9 +100,10 @@ class BackupsInAHandoverTest {
     stage.await(
         forgetting
             .primary("b", new ShardId(INVENTORY, 0))
-            .mark(
-                ServedShard.seatMark(1).bytes(),
-                ShardMark.newBuilder().setFinishedBelow(1).build().toByteString()));
+            .commit(
+                new Change.Mark(
+                    ServedShard.seatMark(1).bytes(),
+                    ShardMark.newBuilder().setFinishedBelow(1).build().toByteString())));
 
     assertThat(keeper("b").backup().objects()).containsKey(NAME);
   }

@@ -7,6 +7,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterAnswer;
@@ -194,7 +195,7 @@ class FalseMarkTest {
     stage.retire("a", leaving, staying);
     for (String member : stage.keepers("a", "escrow")) {
       for (int shard : List.of(0, 1)) {
-        stage.await(primary(member, shard).mark(MARK_KEY, mark.toByteString()));
+        stage.await(primary(member, shard).commit(new Change.Mark(MARK_KEY, mark.toByteString())));
       }
     }
     return stalled;

@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.record.Key;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
@@ -31,7 +32,7 @@ record Forgetting(Stage stage) {
   void giveUp(String cluster, int table, int shard) {
     stage.run(1);
     PrimaryHandle doomed = primary(cluster, new ShardId(table, shard));
-    doomed.scan().next(1_000).forEach(key -> stage.await(doomed.remove(key)));
+    doomed.scan().next(1_000).forEach(key -> stage.await(doomed.commit(new Change.Remove(key))));
     var shards = new TreeMap<>(Map.of(table, List.of(shard)));
     stage.group.change(
         cluster,

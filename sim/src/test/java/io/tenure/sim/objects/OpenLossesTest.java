@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardMark;
@@ -69,6 +70,6 @@ class OpenLossesTest {
     var mark = ShardMark.newBuilder().setFinishedBelow(1).build();
     PrimaryHandle heir =
         forgetting.primary("b", new ShardId(INVENTORY, Ids.shard(Ids.hash(id), 2)));
-    stage.await(heir.mark(ServedShard.seatMark(1).bytes(), mark.toByteString()));
+    stage.await(heir.commit(new Change.Mark(ServedShard.seatMark(1).bytes(), mark.toByteString())));
   }
 }

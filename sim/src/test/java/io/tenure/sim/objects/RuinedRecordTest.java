@@ -11,6 +11,7 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
@@ -282,7 +283,7 @@ class RuinedRecordTest {
         ShardMark.newBuilder().setForgottenRequest(0x123456789abcL).build().toByteString();
     for (Machine<Node> host : stage.group.hosts(cluster)) {
       List.copyOf(host.get().shards().primaries())
-          .forEach(primary -> stage.await(primary.mark(key, mark)));
+          .forEach(primary -> stage.await(primary.commit(new Change.Mark(key, mark))));
     }
     ruin(cluster, mark);
   }

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardBatch;
@@ -45,7 +46,8 @@ class CommitTest extends OnSpareHosts {
     var saves = new ArrayList<Async<Done>>();
     for (ShardId shard : shards) {
       saves.add(
-          Objects.requireNonNull(cluster.primary(shard)).save(bytes("k"), bytes("h"), bytes("b")));
+          Objects.requireNonNull(cluster.primary(shard))
+              .commit(new Change.Save(bytes("k"), bytes("h"), bytes("b"))));
     }
     cluster.world.await(Async.all(saves));
     // One brings the entries, the next vouches for them, and the last says that they have
@@ -65,7 +67,7 @@ class CommitTest extends OnSpareHosts {
   void aNewHeadTravelsWithoutTheBodyToCompleteMembers() {
     cluster.save("k", "x".repeat(10_000));
     List<ShardBatch> batches = watchBatches();
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
     assertThat(batches).hasSize(2).allMatch(batch -> batch.getSerializedSize() < 100);
 
     cluster.machine(a).kill();
@@ -79,7 +81,7 @@ class CommitTest extends OnSpareHosts {
     ByteString body = ByteString.copyFrom(new byte[4 << 20]);
     List<Async<Done>> saves =
         IntStream.range(0, 5)
-            .mapToObj(n -> primary.save(bytes("k" + n), bytes("h"), body))
+            .mapToObj(n -> primary.commit(new Change.Save(bytes("k" + n), bytes("h"), body)))
             .toList();
 
     assertThatThrownBy(saves.getLast()::now)
@@ -87,7 +89,7 @@ class CommitTest extends OnSpareHosts {
             Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
     cluster.world.await(Async.all(saves.subList(0, 4)));
     assertThat(primary.head(bytes("k4"))).isNull();
-    cluster.world.await(primary.save(bytes("k4"), bytes("h"), body));
+    cluster.world.await(primary.commit(new Change.Save(bytes("k4"), bytes("h"), body)));
   }
 
   @Test
@@ -99,7 +101,7 @@ class CommitTest extends OnSpareHosts {
     Async<Done> next = cluster.startSave("k", "three");
     assertThat(outcome(next)).isEqualTo(ErrorCode.RULES_UNMET);
     assertThatThrownBy(next::now).hasMessageContaining("freedisk > 1GiB");
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("released")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("released"))));
 
     cluster.place(a, b, d);
     cluster.world.await(cluster.startSave("k", "three"));
@@ -116,7 +118,7 @@ class CommitTest extends OnSpareHosts {
     assertThatThrownBy(cluster.primary()::requireRules).hasMessage("one per rack");
     assertThat(outcome(cluster.startSave("k", "two"))).isEqualTo(ErrorCode.RULES_UNMET);
     assertThat(cluster.read("k")).isEqualTo("one");
-    cluster.world.await(cluster.primary().remove(bytes("k")));
+    cluster.world.await(cluster.primary().commit(new Change.Remove(bytes("k"))));
     assertThat(cluster.read("k")).isNull();
   }
 
@@ -141,7 +143,7 @@ class CommitTest extends OnSpareHosts {
     cluster.save("k", "two");
 
     Async<Done> read = old.confirm();
-    Async<Done> write = old.save(bytes("k"), bytes("h"), bytes("stale"));
+    Async<Done> write = old.commit(new Change.Save(bytes("k"), bytes("h"), bytes("stale")));
     cut.heal();
     assertThat(outcome(read)).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(outcome(write)).isEqualTo(ErrorCode.UNKNOWN);

@@ -5,6 +5,7 @@ import static io.tenure.sim.shard.ShardCluster.bytes;
 import static io.tenure.sim.shard.ShardCluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -83,8 +84,8 @@ class CopyingUnderLoadTest extends OnSpareHosts {
               return false;
             });
 
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("released")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("released"))));
     cluster.world.runFor(Duration.ofSeconds(2));
 
     assertThat(sent)
@@ -98,7 +99,7 @@ class CopyingUnderLoadTest extends OnSpareHosts {
     for (int n = 0; n < pages; n++) {
       cluster.world.await(
           Objects.requireNonNull(cluster.primary(shard))
-              .save(bytes("key" + n), bytes("head"), bytes(PAGE)));
+              .commit(new Change.Save(bytes("key" + n), bytes("head"), bytes(PAGE))));
     }
   }
 

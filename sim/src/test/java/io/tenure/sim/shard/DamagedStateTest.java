@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardGivenUp;
@@ -72,7 +73,8 @@ class DamagedStateTest extends OnSpareHosts {
 
   @Test
   void soIsOneWhoseHeadNoReplicaCanRead() {
-    cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
+    cluster.world.await(
+        cluster.primary().commit(new Change.Save(bytes("k"), bytes(ROT), bytes("state"))));
     replaceAMemberAndRestartTheOthers();
 
     assertOnlyItsRecordIsRefused();
@@ -116,7 +118,8 @@ class DamagedStateTest extends OnSpareHosts {
     kill(c);
     cluster.place(a, b, d);
     cluster.until(() -> cluster.primary().isFullyReplicated());
-    cluster.world.await(cluster.primary().save(bytes("k"), bytes(ROT), bytes("state")));
+    cluster.world.await(
+        cluster.primary().commit(new Change.Save(bytes("k"), bytes(ROT), bytes("state"))));
     cluster.save("other", "sound");
     cluster.world.runFor(Duration.ofSeconds(4));
     List.of(a, b, d).forEach(name -> cluster.machine(name).disk().corrupt(bytes(ROT)));

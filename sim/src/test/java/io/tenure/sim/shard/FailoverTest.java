@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.sim.world.Machine;
@@ -80,7 +81,7 @@ class FailoverTest {
     var held = new ArrayList<Async<Done>>();
     for (ShardHost host : cluster.running()) {
       for (PrimaryHandle primary : host.shards.primaries()) {
-        held.add(primary.save(bytes("k"), bytes("h"), bytes("held")));
+        held.add(primary.commit(new Change.Save(bytes("k"), bytes("h"), bytes("held"))));
         held.add(primary.confirm());
       }
     }
@@ -121,7 +122,7 @@ class FailoverTest {
             for (PrimaryHandle primary : host.shards.primaries()) {
               if (!saved.contains(primary.shard()) && trying.add(primary)) {
                 primary
-                    .save(bytes("k"), bytes("h"), bytes("b"))
+                    .commit(new Change.Save(bytes("k"), bytes("h"), bytes("b")))
                     .whenDone(_ -> saved.add(primary.shard()), _ -> trying.remove(primary));
               }
             }

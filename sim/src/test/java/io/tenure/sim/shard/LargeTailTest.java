@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
@@ -77,7 +78,8 @@ final class LargeTailTest extends OnSpareHosts {
     cluster.until(() -> shards.stream().allMatch(cluster::settled));
     for (ShardId shard : shards) {
       PrimaryHandle primary = Objects.requireNonNull(cluster.primary(shard));
-      cluster.world.await(primary.save(bytes("k"), bytes("head"), largestState()));
+      cluster.world.await(
+          primary.commit(new Change.Save(bytes("k"), bytes("head"), largestState())));
     }
     HeapGauge.assertFits(cluster.machine(b));
 
@@ -114,7 +116,7 @@ final class LargeTailTest extends OnSpareHosts {
     for (ShardId shard : shards) {
       PrimaryHandle primary = Objects.requireNonNull(cluster.primary(shard));
       for (int n = 0; n < 4; n++) {
-        saves.add(primary.save(bytes("k" + n), bytes("head"), largestState()));
+        saves.add(primary.commit(new Change.Save(bytes("k" + n), bytes("head"), largestState())));
       }
     }
     cluster.world.await(Async.all(saves));
@@ -128,7 +130,10 @@ final class LargeTailTest extends OnSpareHosts {
     cluster.world.await(
         Async.all(
             IntStream.range(0, 3)
-                .mapToObj(n -> primary.save(bytes("k" + n), bytes("owned"), largestState()))
+                .mapToObj(
+                    n ->
+                        primary.commit(
+                            new Change.Save(bytes("k" + n), bytes("owned"), largestState())))
                 .toList()));
     kill(a, b, c);
     cluster.place(List.of(ShardCluster.placement(SHARD, 3, List.of(a, b, d))));
@@ -167,7 +172,10 @@ final class LargeTailTest extends OnSpareHosts {
 
   private void saveMany(int count) {
     for (int n = 0; n < count; n++) {
-      cluster.world.await(cluster.primary().save(bytes("k" + n), bytes("owned"), largestState()));
+      cluster.world.await(
+          cluster
+              .primary()
+              .commit(new Change.Save(bytes("k" + n), bytes("owned"), largestState())));
     }
   }
 
@@ -175,7 +183,7 @@ final class LargeTailTest extends OnSpareHosts {
     PrimaryHandle primary = cluster.primary();
     return Async.all(
         IntStream.range(0, count)
-            .mapToObj(n -> primary.amend(bytes("k" + n), bytes("free")))
+            .mapToObj(n -> primary.commit(new Change.Amend(bytes("k" + n), bytes("free"))))
             .toList());
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Change;
 import io.tenure.core.wire.CommitReceipts;
 import io.tenure.core.work.Permit;
 import io.tenure.sim.world.Machine;
@@ -35,7 +36,7 @@ class LastWriteTest extends OnSpareHosts {
   void aWriteThatIsDamagedOnEveryMemberIsKept(boolean inItsHead) {
     cluster.save("k", "one");
     if (inItsHead) {
-      cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST)));
+      cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes(LAST))));
     } else {
       cluster.save("k", LAST);
     }
@@ -118,7 +119,8 @@ class LastWriteTest extends OnSpareHosts {
   @Test
   void aLoneReplicaDoesNotForgetADamagedGrant() {
     standAlone();
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes(LAST + FILLER)));
+    cluster.world.await(
+        cluster.primary().commit(new Change.Amend(bytes("k"), bytes(LAST + FILLER))));
     killAndDamage(a);
     cluster.machine(a).start();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.shard.Change;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,13 +25,14 @@ class NotesOnAFullDiskTest extends OnSpareHosts {
     assertThatThrownBy(
             () -> {
               for (int key = 0; cluster.world.probe("sim_disk_overflowed") == 0; key++) {
-                cluster.world.await(cluster.primary().note(bytes("k" + key), head));
+                cluster.world.await(
+                    cluster.primary().commit(new Change.Note(bytes("k" + key), head)));
               }
             })
         .hasMessageContaining("even for new objects");
 
     for (int key = 0; key < 500; key++) {
-      cluster.world.await(cluster.primary().remove(bytes("k" + key)));
+      cluster.world.await(cluster.primary().commit(new Change.Remove(bytes("k" + key))));
     }
     assertThat(cluster.world.probe("sim_disk_overflowed")).isZero();
   }

@@ -4,6 +4,7 @@ import static io.tenure.sim.shard.ShardCluster.bytes;
 import static io.tenure.sim.shard.ShardCluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.sim.world.Machine;
@@ -66,7 +67,8 @@ class RandomFaultsTest {
     assertThat(SHARDS).allMatch(cluster::settled);
     writers.readEverything();
     for (ShardId shard : SHARDS) {
-      cluster.world.await(cluster.primary(shard).save(bytes("last"), bytes("h"), bytes("b")));
+      cluster.world.await(
+          cluster.primary(shard).commit(new Change.Save(bytes("last"), bytes("h"), bytes("b"))));
     }
     assertThat(cluster.world.probe("shard_fork_discarded")).isZero();
     assertThat(cluster.running()).allMatch(host -> host.reservations == 0);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -115,7 +116,8 @@ class RepairTest extends OnSpareHosts {
     cluster.until(() -> shards.stream().allMatch(cluster::settled));
     for (ShardId shard : shards) {
       cluster.world.await(
-          Objects.requireNonNull(cluster.primary(shard)).note(bytes("k"), bytes("h")));
+          Objects.requireNonNull(cluster.primary(shard))
+              .commit(new Change.Note(bytes("k"), bytes("h"))));
     }
     cluster.copying = false;
     cluster.machine(c).kill();
@@ -143,7 +145,7 @@ class RepairTest extends OnSpareHosts {
     cluster.save("gone", "two");
     cluster.save("later", "three");
     var beforeTheRemoval = cluster.machine(c).disk().snapshot();
-    cluster.world.await(cluster.primary().remove(bytes("gone")));
+    cluster.world.await(cluster.primary().commit(new Change.Remove(bytes("gone"))));
     cluster.world.runFor(Duration.ofSeconds(35));
     for (String name : List.of(a, b, c)) {
       assertThat(cluster.host(name).store.replica(SHARD.packed()).copy(0, 4, 1 << 20).records())
@@ -188,7 +190,7 @@ class RepairTest extends OnSpareHosts {
     damage(cluster.machine(b).disk(), body);
     cluster.copying = false;
     cluster.world.network().drop(flight -> flight.body() instanceof CopyPage);
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
 
     cluster.place(b, a);
     cluster.until(() -> cluster.world.probe("shard_tail_unreadable") > 0);

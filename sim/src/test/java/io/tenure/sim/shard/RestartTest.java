@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.CommitReceipts;
 import io.tenure.core.wire.CopyPage;
@@ -39,7 +40,7 @@ class RestartTest extends OnSpareHosts {
         .world
         .network()
         .drop(f -> f.to().name().equals(a) && !(f.body() instanceof ShardBatchAck));
-    Async<Done> stale = old.save(bytes("k"), bytes("h"), bytes("stale"));
+    Async<Done> stale = old.commit(new Change.Save(bytes("k"), bytes("h"), bytes("stale")));
     assertThat(cluster.world.await(stale.map(_ -> true).recover(_ -> Async.of(false)))).isFalse();
     assertThat(cluster.world.probe("shard_batch_for_earlier_process")).isPositive();
   }
@@ -137,7 +138,7 @@ class RestartTest extends OnSpareHosts {
     cluster.copying = false;
     kill(c);
     cluster.place(a, b, d);
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
     cluster.save("next", "tells the members that the grant committed");
     assertThat(cluster.onDisk(d, "k")).isEqualTo("sword");
     cluster.copying = true;
@@ -241,7 +242,7 @@ class RestartTest extends OnSpareHosts {
   @Test
   void theWholeClusterComesBackFromAPowerCut() {
     cluster.save("k", "one");
-    cluster.world.await(cluster.primary().amend(bytes("k"), bytes("granted")));
+    cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
     cluster.machines.values().forEach(Machine::powerOff);
     cluster.machines.values().forEach(Machine::start);
     assertThat(cluster.read("k")).isEqualTo("one");

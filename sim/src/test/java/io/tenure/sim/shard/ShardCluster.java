@@ -7,6 +7,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
@@ -152,7 +153,7 @@ final class ShardCluster {
   }
 
   Async<Done> startSave(String key, String body) {
-    return primary().save(bytes(key), bytes("head"), bytes(body));
+    return primary().commit(new Change.Save(bytes(key), bytes("head"), bytes(body)));
   }
 
   void save(String key, String body) {

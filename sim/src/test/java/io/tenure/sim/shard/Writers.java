@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.work.Permit;
@@ -150,13 +151,13 @@ final class Writers {
     Async<Done> result;
     if (kind < 9) {
       value = new Value(parent, bytes("body " + index), true);
-      result = primary.save(key.name(), newHead, value.body);
+      result = primary.commit(new Change.Save(key.name(), newHead, value.body));
     } else if (kind < 19) {
       value = new Value(parent, chain.values.get(parent).body, true);
-      result = primary.amend(key.name(), newHead);
+      result = primary.commit(new Change.Amend(key.name(), newHead));
     } else {
       value = new Value(parent, ByteString.EMPTY, false);
-      result = primary.remove(key.name());
+      result = primary.commit(new Change.Remove(key.name()));
       addKey(key.shard());
     }
     chain.values.add(value);

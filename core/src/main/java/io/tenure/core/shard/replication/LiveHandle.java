@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Need;
+import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
@@ -95,18 +95,8 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
-  public Async<Done> save(ByteString key, ByteString head, ByteString body) {
-    return put(key, head, body, Need.RULES);
-  }
-
-  @Override
   public @Nullable Refusal whyMisplaced() {
     return primary.whyMisplaced();
-  }
-
-  @Override
-  public Async<Done> saveHead(ByteString key, ByteString head) {
-    return put(key, head, ByteString.EMPTY, Need.REPLICAS);
   }
 
   @Override
@@ -121,70 +111,63 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
-  public Async<Done> amend(ByteString key, ByteString head) {
-    return change(ShardEntry.Kind.HEAD, key, head, ByteString.EMPTY, Need.MEMBERS);
-  }
-
-  @Override
-  public Async<Done> note(ByteString key, ByteString head) {
-    return put(key, head, ByteString.EMPTY, Need.MEMBERS);
-  }
-
-  @Override
-  public Async<Done> mark(ByteString key, ByteString head) {
-    return change(ShardEntry.Kind.PUT, key, head, ByteString.EMPTY, Need.MEMBERS);
-  }
-
-  @Override
-  public Async<Done> preserve(ByteString key, ByteString head, ByteString body) {
-    if (!serving) {
-      return Async.refused(ended());
+  public Async<Done> commit(Change change) {
+    Refusal refusal = serving ? whyNot(change) : ended();
+    if (refusal != null) {
+      return Async.refused(refusal);
     }
+    if (primary.tail().full()) {
+      return Async.refused(primary.overloaded());
+    }
+    List<Change.Single> parts =
+        switch (change) {
+          case Change.Single single -> List.of(single);
+          case Change.Batch batch -> batch.changes();
+        };
+    try {
+      var proposals = new ArrayList<Tail.Proposal>(parts.size());
+      for (Change.Single part : parts) {
+        proposals.add(propose(part, primary.tail().last() + 1 + proposals.size()));
+      }
+      return primary.append(proposals, change.need());
+    } catch (Refusal damaged) {
+      return Async.refused(damaged);
+    }
+  }
+
+  private @Nullable Refusal whyNot(Change change) {
+    return switch (change) {
+      case Change.Amend _, Change.Mark _, Change.Remove _ -> null;
+      case Change.Preserve copy -> whyCannotPreserve(RECORD_BYTES + copy.body().size());
+      case Change.Save _, Change.SaveHead _, Change.Note _, Change.Batch _ -> {
+        Refusal unmet = primary.whyCannotMeet(change.need());
+        if (unmet != null) {
+          yield unmet;
+        }
+        Refusal full = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
+        yield full != null && addsRecord(change) ? full : null;
+      }
+    };
+  }
+
+  private boolean addsRecord(Change change) {
+    return switch (change) {
+      case Change.Single single -> disk().position(single.key()) == 0;
+      case Change.Batch batch -> batch.changes().stream().anyMatch(this::addsRecord);
+    };
+  }
+
+  private @Nullable Refusal whyCannotPreserve(int bytes) {
     Refusal shortage = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
     shortage = shortage == null ? primary.whyAMemberObjects() : shortage;
     if (shortage != null && preservedInShortage > MOST_PRESERVED_IN_SHORTAGE) {
-      return Async.refused(shortage);
+      return shortage;
     }
-    Refusal noRoom = shortage == null ? primary.whyHasNoRoomFor(RECORD_BYTES + body.size()) : null;
-    if (noRoom != null) {
-      return Async.refused(noRoom);
+    Refusal noRoom = shortage == null ? primary.whyHasNoRoomFor(bytes) : null;
+    if (noRoom == null) {
+      preservedInShortage = shortage == null ? 0 : preservedInShortage + bytes;
     }
-    preservedInShortage = shortage == null ? 0 : preservedInShortage + RECORD_BYTES + body.size();
-    return change(ShardEntry.Kind.PUT, key, head, body, Need.MEMBERS);
-  }
-
-  @Override
-  public Async<Done> remove(ByteString key) {
-    return change(ShardEntry.Kind.TOMBSTONE, key, ByteString.EMPTY, ByteString.EMPTY, Need.MEMBERS);
-  }
-
-  @Override
-  public Async<Done> changeAll(List<ShardEntry.Builder> changes, Need need) {
-    return Async.attempt(
-        () -> {
-          requireRoomFor(changes, need);
-          var proposals = new ArrayList<Tail.Proposal>(changes.size());
-          for (ShardEntry.Builder change : changes) {
-            long position = primary.tail().last() + 1 + proposals.size();
-            proposals.add(propose(change.setPosition(position).build()));
-          }
-          return primary.append(proposals, need);
-        });
-  }
-
-  private void requireRoomFor(List<ShardEntry.Builder> changes, Need need) {
-    Store.Replica disk = disk();
-    Refusal unmet = primary.whyCannotMeet(need);
-    if (unmet != null) {
-      throw unmet;
-    }
-    Refusal full = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
-    if (full != null && changes.stream().anyMatch(change -> disk.position(change.getKey()) == 0)) {
-      throw full;
-    }
-    if (primary.tail().full()) {
-      throw primary.overloaded();
-    }
+    return noRoom;
   }
 
   @Override
@@ -253,41 +236,19 @@ final class LiveHandle implements PrimaryHandle {
     };
   }
 
-  private Async<Done> put(ByteString key, ByteString head, ByteString body, Need need) {
-    Refusal unmet = serving ? primary.whyCannotMeet(need) : null;
-    if (unmet != null) {
-      return Async.refused(unmet);
-    }
-    Refusal full = serving ? primary.whyCannotGrow(MemoryState.MEMORY_FULL) : null;
-    return full != null && disk().position(key) == 0
-        ? Async.refused(full)
-        : change(ShardEntry.Kind.PUT, key, head, body, need);
-  }
-
-  private Async<Done> change(
-      ShardEntry.Kind kind, ByteString key, ByteString head, ByteString body, Need need) {
-    if (!serving) {
-      return Async.refused(ended());
-    }
-    if (primary.tail().full()) {
-      return Async.refused(primary.overloaded());
-    }
-    ShardEntry entry =
-        ShardEntry.newBuilder()
-            .setPosition(primary.tail().last() + 1)
-            .setKind(kind)
-            .setKey(key)
-            .setHead(head)
-            .setBody(body)
-            .build();
-    return Async.attempt(() -> primary.append(List.of(propose(entry)), need));
-  }
-
   /**
    * Alone, a head would outrank the record that is being copied, and hide its body. That is read
    * again as it is sent, but damage found here costs only this change.
    */
-  private Tail.Proposal propose(ShardEntry entry) {
+  private Tail.Proposal propose(Change.Single change, long position) {
+    ShardEntry entry =
+        ShardEntry.newBuilder()
+            .setPosition(position)
+            .setKind(change.kind())
+            .setKey(change.key())
+            .setHead(change.head())
+            .setBody(change.body())
+            .build();
     boolean needsBody =
         entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey());
     return new Tail.Proposal(entry, needsBody, needsBody ? disk().body(entry.getKey()).size() : 0);
