@@ -26,6 +26,8 @@ Those were judged by reading. The first two are what the planted bugs `excluded-
 **Cost.** A shard whose complete copies are all excluded saves nothing until one has moved. `status` and the refusal say so. `class apply` warns of it, and needs `--force` while repair is paused.
 Applying the rule with `prefer` first avoids the wait. Any other shard has fewer complete members while it is copied, as after a host's death.
 A primary of 0.3.1 still sends states to an excluded member, and a leader of 0.3.1 spares none, so newer primaries refuse until the copy ends.
+Nothing in 0.4.0 can stop that primary, so a change that could newly exclude a host is refused until every joined cluster runs 0.4.0 (`RulesInAnUpgradeTest`). It goes by the rule's form, not by the hosts
+that it excludes today, since those of a dark cluster are unknown. A change that is sent to a host of 0.3.1 is not checked.
 
 **A wrong guess.** A host that restarts with an excluded tag looked like a third way in. Its test passed before the fix, on three seeds.
 

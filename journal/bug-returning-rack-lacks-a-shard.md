@@ -37,7 +37,12 @@ is left out of its shards, and one that a rule excludes is never filled. Three c
 **Three copies in one rack.** Keeping the other racks' copies was not enough there. Such a term took no saves, but it could acknowledge a delete, so after one grant no
 absent copy could be shown to lack nothing. If that rack was then destroyed, the shard was lost though two racks had every write. Placing only two copies in the rack would have
 mended that, but halves the margin if it is the other racks that never return. So the term keeps its three, and is marked `in_one_rack`: it acts as a short-handed one, and refuses deletes too.
-The mark waits for 0.4.0 on every host, since the shard map reads it. A class of two replicas is not marked, as its members do not vouch; it can still be lost this way.
+The mark waits for 0.4.0 on every host, since the shard map reads it. 
+
+**Two replicas.** They were first left unmarked, and so could still be lost this way. The mark alone would have been wrong: a marked term takes its starting tail for unacknowledged,
+and a survivor's tail for unshown. Both rest on two steps that a shard of two skipped: the word that vouches, and the question before the acknowledgement. It now takes both, so a save costs it
+what it costs a shard of three. Without the question, the saves of the last two seconds were withheld after every retreat. A term that 0.3.1 led has no such word, so its survivor keeps
+a write that ended `UNKNOWN`, as it did before.
 
 **What is left.** A host that still runs 0.3.1 drops as before. A class that only prefers to be spread has a full set in two racks, and a cluster of two racks has one in a single rack: their saves go there too.
 

@@ -94,6 +94,16 @@ public final class Rule {
     return form.cap(form.group(site), replicas) <= 0;
   }
 
+  /** Whether it is strict, and about a tag that only an operator changes. */
+  public boolean strictAndFixed() {
+    return strict && !tag().equals(Site.FREEDISK) && !tag().equals(Site.SHARDS);
+  }
+
+  /** Whether it {@link #excludes} a host with some value of its tag, or with none. */
+  public boolean mayExclude(int replicas) {
+    return form.cap(Form.PASSES, replicas) <= 0 || form.cap(Form.FAILS, replicas) <= 0;
+  }
+
   /** How many replicas breach the rule, in a layout that may be only part of {@code replicas}. */
   public int breaches(List<Site> layout, int replicas) {
     int breaches = Math.max(0, -form.cap(Form.FAILS, replicas));

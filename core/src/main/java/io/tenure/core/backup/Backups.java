@@ -10,6 +10,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.LossRules;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
@@ -51,6 +52,8 @@ public final class Backups {
   public static final int MOST_SHARDS_AT_ONCE = 32;
 
   private static final long FIRST_ENTRIES = ~0L;
+  private static final int MOST_CUTS = 3;
+  private static final long BETWEEN_CUTS_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ports ports;
   private final ConfigView configView;
@@ -92,6 +95,11 @@ public final class Backups {
 
   /** A refusal is {@code CONFLICT} if answers may have paused for it. */
   public Async<Taken> cut() {
+    return cut(MOST_CUTS);
+  }
+
+  /** Primaries move in a sound cluster too, so a cut that one breaks is made again. */
+  private Async<Taken> cut(int triesLeft) {
     List<Seat> seats = musters.requireSources(false);
     Configuration configuration = configView.group().configuration();
     if (configuration.hasRestore()) {
@@ -114,6 +122,11 @@ public final class Backups {
                         resumed -> Async.of(taken(id, configuration, holders, resumed, lostIds)),
                         refusal -> {
                           musters.askAll(seats, step(Muster.Step.END, id, version).build());
+                          if (triesLeft > 1 && !refusal.reason().contains(Cut.TOO_LONG)) {
+                            ports.probe().count("backup_cut_made_again");
+                            return Delays.after(ports.scheduler(), BETWEEN_CUTS_NANOS)
+                                .then(_ -> cut(triesLeft - 1));
+                          }
                           throw Cut.broken(
                               "the cut was not made; run this again. " + refusal.reason());
                         }));

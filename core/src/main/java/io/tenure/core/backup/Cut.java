@@ -25,6 +25,10 @@ final class Cut {
   /** Under half a second, even by a slow clock. */
   static final long PAUSE_NANOS = Duration.ofMillis(450).toNanos();
 
+  /** Why a cut ends when its pause does. Other hosts know it by its words. */
+  static final String TOO_LONG =
+      "the shards did not all answer within the half second that writes may pause";
+
   /** After so much silence from its reader, a cut gives way to another backup. */
   private static final long FORSAKEN_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -78,7 +82,7 @@ final class Cut {
         PAUSE_NANOS,
         () -> {
           if (!pause.isDone()) {
-            end("the shards did not all answer within the half second that writes may pause");
+            end(TOO_LONG);
           }
         });
     scheduler.after(KEPT_NANOS, this::endUnlessKept);

@@ -10,7 +10,7 @@ record Exclusion(Table table, Rule rule) {
   /** Null if the host may hold them. */
   static @Nullable Exclusion of(Table table, Site host) {
     for (Rule rule : table.policy().rules()) {
-      if (TermJudge.isStrictAndFixed(rule) && rule.excludes(host, table.policy().replicas())) {
+      if (rule.strictAndFixed() && rule.excludes(host, table.policy().replicas())) {
         return new Exclusion(table, rule);
       }
     }

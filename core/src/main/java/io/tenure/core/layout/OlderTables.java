@@ -83,7 +83,7 @@ final class OlderTables {
     if (lost.stream().anyMatch(OlderTables::isUnknown)) {
       return lost.size() >= policy.replicas();
     }
-    List<Rule> fixed = policy.rules().stream().filter(TermJudge::isStrictAndFixed).toList();
+    List<Rule> fixed = policy.rules().stream().filter(Rule::strictAndFixed).toList();
     Placer placer =
         Placer.over(
             new Policy(policy.replicas(), fixed),

@@ -48,10 +48,6 @@ final class TermJudge {
     return verdict.isEmpty() ? null : verdict;
   }
 
-  static boolean isStrictAndFixed(Rule rule) {
-    return rule.strict() && !rule.tag().equals(Site.FREEDISK) && !rule.tag().equals(Site.SHARDS);
-  }
-
   private String judge(Table table, ShardTerm term) {
     var sites = new ArrayList<Site>();
     var leaving = new ArrayList<Site>();
@@ -67,7 +63,7 @@ final class TermJudge {
       return "%s: a shard is about to grow to %s replicas".formatted(table.name(), replicas);
     }
     for (Rule rule : table.policy().rules()) {
-      if (isStrictAndFixed(rule) && rule.breaches(sites, replicas) > 0) {
+      if (rule.strictAndFixed() && rule.breaches(sites, replicas) > 0) {
         return "%s: replicas on %s break '%s', and are about to move"
             .formatted(table.name(), names, rule);
       }

@@ -72,7 +72,7 @@ final class TwoRacks {
     if (Domain.RACK.count(able) >= WITH_ONE_TO_SPARE && canSpread(policy, able)) {
       return Verdict.REFUSED;
     }
-    List<Rule> fixed = policy.rules().stream().filter(TermJudge::isStrictAndFixed).toList();
+    List<Rule> fixed = policy.rules().stream().filter(Rule::strictAndFixed).toList();
     return canSpread(new Policy(policy.replicas(), fixed), terrain.sites())
         ? Verdict.RELAXED
         : Verdict.MET;

@@ -10,6 +10,8 @@ import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RosterTest {
   private final Rig rig = Rig.formed(1, 7, 3);
@@ -37,8 +39,9 @@ class RosterTest {
     assertThat(rig.timeUntil(() -> rig.isUp(spare.name()))).isLessThan(Duration.ofMillis(500));
   }
 
-  @Test
-  void theLeadersOwnPauseMarksNobodyDown() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void theLeadersOwnPauseMarksNobodyDown(int seconds) {
     Rig pair = Rig.formed(2, 2, 2);
     Machine<Host> leader = pair.leader();
     // Only a sole voter is still in the same term after such a pause.
@@ -50,7 +53,7 @@ class RosterTest {
     pair.world.runUntil(() -> pair.voterNames().size() == 1);
 
     leader.pause();
-    pair.world.runFor(Duration.ofSeconds(5));
+    pair.world.runFor(Duration.ofSeconds(seconds));
     leader.resume();
     pair.settle();
 

@@ -318,6 +318,29 @@ class BackupTest {
   }
 
   @Test
+  void aCutThatMeetsAChangeOfPrimaryIsMadeAgain() {
+    stage.put("use", "inventory", "ann", "sword");
+    Machine<Node> primary = stage.group.hosts("jpn").getLast();
+    SimNetwork.Fault[] trap = new SimNetwork.Fault[1];
+    trap[0] =
+        stage
+            .world
+            .network()
+            .drop(
+                flight -> {
+                  if (flight.body() instanceof Muster muster
+                      && muster.getStep() == Muster.Step.MARK) {
+                    stage.world.after(Duration.ZERO, trap[0]::heal);
+                    stage.world.after(Duration.ZERO, primary::restart);
+                  }
+                  return false;
+                });
+
+    assertThat(keeper.backup().objects()).hasSize(1);
+    assertThat(stage.world.probe("backup_cut_made_again")).isPositive();
+  }
+
+  @Test
   void aSlowClusterIsWaitedForWithoutAPause() {
     List<Machine<Node>> slow = stage.group.hosts("jpn");
     slow.forEach(host -> host.sendLate(Duration.ofMillis(200)));

@@ -99,9 +99,10 @@ class ReturningRackTest {
     assertThat(shown()).containsOnly("sword");
   }
 
-  @Test
-  void norDoTheyCommitAnythingThatPutsTheOthersInDoubt() {
-    retreatToOneRack(3);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void norDoTheyCommitAnythingThatPutsTheOthersInDoubt(int replicas) {
+    retreatToOneRack(replicas);
     SimClient game = group.client("a");
     IDS.forEach(id -> world.await(game.activate("inventory", id, Claim.FAIL).then(game::release)));
     var deletion = game.activate("inventory", "p0", Claim.FAIL).then(game::delete);
@@ -109,12 +110,28 @@ class ReturningRackTest {
     deletion.whenDone(acknowledged::add, _ -> {});
     world.runFor(ofSeconds(20));
 
-    returnAndOutliveTheRest("h1");
+    returnAndOutliveTheRest(replicas == 2 ? new String[] {"h1", "h2"} : new String[] {"h1"});
     group.change("a", new ConfigChange.KeepOlder("a", group.node("a").controller().clusterId()));
     world.runFor(ofMinutes(2));
 
     assertThat(shown()).containsOnly("sword");
     assertThat(acknowledged).isEmpty();
+  }
+
+  @Test
+  void aShardOfTwoStillShowsWhatItSavedJustBeforeItRetreated() {
+    group.addHost("a", Map.of("rack", "r3"));
+    saveAll(new ClassSpec("inventory", 2, false, List.of()));
+    SimClient game = group.client("a");
+    List<Holding> held =
+        IDS.stream().map(id -> world.await(game.activate("inventory", id, Claim.FAIL))).toList();
+
+    world.await(Async.all(held.stream().map(each -> game.write(each, "axe")).toList()));
+    List.of("h1", "h2").forEach(name -> host(name).powerOff());
+    world.runFor(ofSeconds(10));
+    held.forEach(each -> world.await(game.release(each)));
+
+    assertThat(shown()).containsOnly("axe");
   }
 
   /** If the horizon passed these grants, h1 would have to give up all that it has. */
@@ -202,12 +219,13 @@ class ReturningRackTest {
     world.runFor(ofSeconds(90));
   }
 
-  private void returnAndOutliveTheRest(String survivor) {
+  private void returnAndOutliveTheRest(String... hosts) {
+    List<String> survivors = List.of(hosts);
     SimNetwork.Fault held = world.network().drop(flight -> flight.body() instanceof CopyRequest);
-    host(survivor).start();
+    survivors.forEach(name -> host(name).start());
     world.runFor(ofSeconds(10));
     List<String> lost =
-        group.hosts("a").stream().map(Machine::name).filter(n -> !n.equals(survivor)).toList();
+        group.hosts("a").stream().map(Machine::name).filter(n -> !survivors.contains(n)).toList();
     lost.forEach(name -> host(name).powerOff());
     held.heal();
     world.runFor(ofSeconds(5));

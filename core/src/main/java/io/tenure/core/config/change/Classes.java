@@ -2,9 +2,13 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.NamedStandbys;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Seat;
+import io.tenure.placement.Policy;
+import io.tenure.placement.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +22,7 @@ final class Classes {
   private Classes() {}
 
   /** Classes that are not named stay as they are. Returns what changed, in words. */
-  static String apply(Configuration.Builder next, List<ClassSpec> specs) {
+  static String apply(Configuration.Builder next, List<ClassSpec> specs, Surroundings world) {
     List<String> names = specs.stream().map(ClassSpec::name).toList();
     NextConfiguration.requireDistinct("class", names);
     List<String> present = next.getClassesList().stream().map(ObjectClass::getName).toList();
@@ -42,6 +46,7 @@ final class Classes {
         changes.add("add class " + spec.name());
       } else if (!type.equals(next.getClasses(at))) {
         requireAsSafe(next.getClasses(at), type);
+        requireKept(next.getClasses(at), type, Seats.joined(next.build()), world);
         changes.add(
             "change class %s (%s)".formatted(spec.name(), differences(next.getClasses(at), type)));
         next.setClasses(at, type);
@@ -83,6 +88,31 @@ final class Classes {
               + " and import them into a new class, with a name in place of each minted id",
           old.getName());
     }
+  }
+
+  /** A host before 0.4.0 goes on sending states to a member that a new rule excludes. */
+  private static void requireKept(
+      ObjectClass old, ObjectClass type, List<Seat> joined, Surroundings world) {
+    var added = new ArrayList<>(excludingRules(type));
+    added.removeAll(excludingRules(old));
+    List<Seat> older =
+        joined.stream()
+            .filter(seat -> !world.release(seat.getClusterId()).atLeast(Release.V0_4))
+            .toList();
+    if (!added.isEmpty() && !older.isEmpty()) {
+      throw invalid(
+          "class %s: %s may have hosts of a release before %s, which would go on sending states to"
+              + " a host that '%s' excludes; finish the upgrade first, or begin the rule with"
+              + " 'prefer' until then",
+          type.getName(), String.join(" and ", Seats.names(older)), Release.V0_4, added.getFirst());
+    }
+  }
+
+  private static List<String> excludingRules(ObjectClass type) {
+    return Policy.parse(type.getReplicas(), type.getRulesList()).rules().stream()
+        .filter(rule -> rule.strictAndFixed() && rule.mayExclude(type.getReplicas()))
+        .map(Rule::toString)
+        .toList();
   }
 
   private static ObjectClass.Builder build(ClassSpec spec, int table, Configuration.Builder next) {

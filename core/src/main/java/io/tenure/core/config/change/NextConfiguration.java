@@ -142,7 +142,7 @@ public final class NextConfiguration {
       case ConfigChange.Inject(var clusters, var _, var heir) -> inject(clusters, heir);
       case ConfigChange.Add(var clusters) -> add(clusters);
       case ConfigChange.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
-      case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes);
+      case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes, world);
       case ConfigChange.GiveUp shards -> GivingUp.apply(next, shards);
       case ConfigChange.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
       case ConfigChange.Unchanged word -> Rebuilding.unchanged(next, word);
@@ -164,7 +164,7 @@ public final class NextConfiguration {
             .min(Comparator.comparing(Seat::getCluster))
             .orElseThrow()
             .getClusterId());
-    Classes.apply(next, classes);
+    Classes.apply(next, classes, world);
     return "found the group with " + String.join(", ", clusters);
   }
 

@@ -159,9 +159,9 @@ final class Primary {
     syncSoon();
   }
 
-  /** Only a shard of three can go on without a member, and a rebuild keeps no directory. */
+  /** A lone replica has nobody to go on without it, and a rebuild keeps no directory. */
   private boolean mustVouch() {
-    return term.getReplicas() > 2 && replica.id.table() != ShardId.DIRECTORY;
+    return term.getReplicas() > 1 && replica.id.table() != ShardId.DIRECTORY;
   }
 
   /** Returns its size with every body. Of a large one, only damage that is known is refused. */
@@ -587,7 +587,7 @@ final class Primary {
     if (result == null) {
       return;
     }
-    if (need == Need.MEMBERS || backups.size() < 2) {
+    if (need == Need.MEMBERS || backups.isEmpty()) {
       result.complete(Done.DONE);
     } else {
       // The backups may go on without this host, and would take what is left in their tails for

@@ -290,12 +290,9 @@ final class Succession {
     return term.build();
   }
 
-  /**
-   * One delete that only this rack had would put every copy in the others in doubt. A shard of two
-   * is left out, as its members do not vouch for what is committed, which a short term relies on.
-   */
+  /** One delete that only this rack had would put every copy in the others in doubt. */
   private static boolean isConfinedToOneRack(ShardPlacement placement) {
-    return placement.getReplicas() > 2 && placement.getUnmet().contains(Terms.NEEDS_TWO_RACKS);
+    return placement.getUnmet().contains(Terms.NEEDS_TWO_RACKS);
   }
 
   private static @Nullable Set<String> backups(ShardState state, String primary, Hosts hosts) {
