@@ -2,6 +2,7 @@ package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Survey;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -129,7 +130,8 @@ final class Clearer {
   private Async<Done> clear(Pass pass, int seat, String id, long restore) {
     ServedShard served = pass.served();
     if (pass.forRoom()) {
-      return records.toRestore(served, seat, id, record -> rewriter.dropState(record, restore));
+      return records.enter(
+          served, seat, id, Access.Sweep.RESTORE, record -> rewriter.dropState(record, restore));
     }
     int table = served.table();
     if (rewriter.firstHomeIfMinted(id) == 0
@@ -138,7 +140,7 @@ final class Clearer {
       return clearRecord(served, seat, id, restore);
     }
     return records
-        .toRestore(served, seat, id, record -> Async.of(record.head()))
+        .enter(served, seat, id, Access.Sweep.RESTORE, record -> Async.of(record.head()))
         .then(
             own ->
                 own.getKind() == Head.Kind.NONE || rewriter.isRewritten(own)
@@ -207,7 +209,12 @@ final class Clearer {
 
   private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {
     return records
-        .toRestore(served, seat, id, record -> clear(record, restore).map(done -> record.head()))
+        .enter(
+            served,
+            seat,
+            id,
+            Access.Sweep.RESTORE,
+            record -> clear(record, restore).map(done -> record.head()))
         .then(
             head ->
                 head.getCarrying() == Head.Kind.HELD

@@ -3,6 +3,7 @@ package io.tenure.core.backup;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
@@ -227,11 +228,8 @@ final class Rewriter {
     return enter(served, rewrite.getRestore())
         .then(
             entered ->
-                records.toRestore(
-                    served,
-                    request.getSubject(),
-                    request.getId(),
-                    record -> rewrite(record, rewrite)));
+                records.enter(
+                    served, request, Access.Sweep.RESTORE, record -> rewrite(record, rewrite)));
   }
 
   private Async<ClusterAnswer> rewrite(SeatRecord record, Rewrite rewrite) {

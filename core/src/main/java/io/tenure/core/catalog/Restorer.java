@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -45,7 +46,11 @@ public final class Restorer {
         (served, request) -> {
           var fence = EraFence.of(configView, request);
           return records
-              .current(served, request, record -> create(record, request.getRestore(), fence))
+              .enter(
+                  served,
+                  request,
+                  Access.CURRENT,
+                  record -> create(record, request.getRestore(), fence))
               .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build());
         });
   }

@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.controller.Countersigns;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -36,8 +35,7 @@ record ObjectCalls(
     Mints mints,
     Activations activations,
     Prefetches prefetches,
-    OwnerCalls ownerCalls,
-    Countersigns countersigns) {
+    OwnerCalls ownerCalls) {
 
   Async<Response.Builder> perform(
       Caller caller, Request request, Target target, ObjectClass objectClass, ServedShard served) {
@@ -63,18 +61,13 @@ record ObjectCalls(
         yield Async.of(done(Done.DONE));
       }
       case WRITE ->
-          countersigns
-              .with(ErrorCode.UNKNOWN, () -> ownerCalls.write(served, request.getWrite()))
+          ownerCalls
+              .write(served, request.getWrite())
               .map(w -> Response.newBuilder().setWritten(w));
       case READ ->
-          countersigns
-              .with(ErrorCode.UNAVAILABLE, () -> ownerCalls.read(served, request.getRead()))
-              .map(c -> Response.newBuilder().setContents(c));
+          ownerCalls.read(served, request.getRead()).map(c -> Response.newBuilder().setContents(c));
       case RELEASE -> ownerCalls.release(served, request.getRelease()).map(ObjectCalls::done);
-      case DELETE ->
-          countersigns
-              .with(ErrorCode.UNKNOWN, () -> ownerCalls.delete(served, request.getDelete()))
-              .map(ObjectCalls::done);
+      case DELETE -> ownerCalls.delete(served, request.getDelete()).map(ObjectCalls::done);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }

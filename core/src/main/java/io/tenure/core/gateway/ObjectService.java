@@ -93,7 +93,8 @@ public final class ObjectService {
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var lending = new Lending(ports.probe(), configView, rpc);
     var heir = new Heir(ports.probe(), settings, configView, rpc, lending);
-    var records = new SeatRecords(configView, rpc, heir);
+    var countersigns = new Countersigns(ports.scheduler(), messenger, controller, roster);
+    var records = new SeatRecords(configView, rpc, heir, countersigns);
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);
 
@@ -103,7 +104,7 @@ public final class ObjectService {
     var callers = new ClosableSessions(sessions, group, controller);
     var endedActivations = new EndedActivations(ports.probe(), controller, shards, map);
     var grants = new Grants(configView, callers, records, owners, endedActivations);
-    var ownerCalls = new OwnerCalls(configView, callers, records, waiters);
+    var ownerCalls = new OwnerCalls(callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
@@ -193,8 +194,7 @@ public final class ObjectService {
                 new Mints(records, grants),
                 activations,
                 new Prefetches(activations),
-                ownerCalls,
-                new Countersigns(ports.scheduler(), messenger, controller, roster)),
+                ownerCalls),
             intake);
   }
 

@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -116,7 +117,7 @@ public final class Bequests {
     boolean ownersCount =
         key.kind() == Key.Kind.HOME
             && Heir.standingLeftNanos(configView, settings, configView.seat(duty.member())) > 0;
-    return (ownersCount ? records.left(served, key, this::requireFree) : Async.DONE)
+    return (ownersCount ? records.enter(served, key, this::requireFree) : Async.DONE)
         .then(free -> rpc.askHolder(invitation(served, key, duty).setToFetch(bytes)))
         .map(adopted -> Done.DONE);
   }
@@ -172,10 +173,10 @@ public final class Bequests {
   }
 
   private Async<ClusterAnswer> adopt(ServedShard served, ClusterRequest request) {
-    return records.inBackground(
+    return records.enter(
         served,
-        request.getSubject(),
-        request.getId(),
+        request,
+        Access.Sweep.ORDINARY,
         inherited -> Custody.secure(inherited).map(secure -> ClusterRpc.DONE));
   }
 

@@ -4,6 +4,7 @@ import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.directory.Shipper;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.KeyBatch;
@@ -202,10 +203,11 @@ public final class Chores {
 
   private Async<Done> recommit(ServedShard served, Key key, Duty duty) {
     return records
-        .inBackground(
+        .enter(
             served,
             key.subject(),
             key.id(),
+            Access.Sweep.ORDINARY,
             record -> {
               Head head = record.head();
               Async<Done> commit =

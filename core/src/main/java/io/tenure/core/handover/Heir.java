@@ -6,6 +6,7 @@ import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.port.Probe;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
@@ -34,7 +35,6 @@ import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.IfOwned;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -83,8 +84,10 @@ public final class Heir implements SeatRecords.Inheritance {
   }
 
   @Override
-  public Async<Done> inherit(SeatRecord missing, SeatRecords.Terms terms) {
-    return new Reading(missing, terms).next();
+  public Async<Optional<Doubt>> inherit(
+      SeatRecord missing, Access.Current terms, Doubt.Verdict verdict) {
+    var reading = new Reading(missing, terms, verdict);
+    return reading.next().map(_ -> Optional.ofNullable(reading.openDoubt));
   }
 
   @Override
@@ -103,7 +106,7 @@ public final class Heir implements SeatRecords.Inheritance {
    * @param holderSince that holder's first list
    */
   boolean accept(RecordBatch batch, SeatRecord missing, int holderSince, Parcel.Item sent) {
-    var reading = new Reading(missing, SeatRecords.Terms.of(IfOwned.FAIL));
+    var reading = new Reading(missing, Access.CURRENT, _ -> null);
     KeeperList first = reading.nextList();
     if (first == null
         || first.getHolderSince() != holderSince
@@ -150,7 +153,8 @@ public final class Heir implements SeatRecords.Inheritance {
 
   private final class Reading {
     private final SeatRecord record;
-    private final SeatRecords.Terms terms;
+    private final Access.Current terms;
+    private final Doubt.Verdict verdict;
     private final KeeperList current;
     private final Iterator<KeeperList> earlier;
     private final List<KeeperList> unfinished;
@@ -162,8 +166,10 @@ public final class Heir implements SeatRecords.Inheritance {
     private final Map<Integer, KeeperList> lost = new HashMap<>();
 
     private FinishedMark finished;
+    private @Nullable Doubt openDoubt;
 
-    Reading(SeatRecord record, SeatRecords.Terms terms) {
+    Reading(SeatRecord record, Access.Current terms, Doubt.Verdict verdict) {
+      this.verdict = verdict;
       this.record = record;
       this.terms = terms;
       current = record.list();
@@ -419,7 +425,12 @@ public final class Heir implements SeatRecords.Inheritance {
     private Async<Done> adopt(int holder, boolean isOnThisShard, ClusterAnswer answer) {
       Head found = answer.getHead();
       List<Rebuild> rebuilds = rebuildsSince(holder);
-      Head judged = rebuilds.isEmpty() ? found : terms.verdict().on(new Doubt(found, rebuilds));
+      var doubt = new Doubt(found, rebuilds);
+      Head judged = rebuilds.isEmpty() ? found : verdict.on(doubt);
+      if (judged == null) {
+        openDoubt = doubt;
+        return Async.DONE;
+      }
       if (judged.getKind() == Head.Kind.NONE) {
         return Async.DONE;
       }

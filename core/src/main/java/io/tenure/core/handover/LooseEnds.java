@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -18,7 +19,6 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.IfOwned;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -147,14 +147,14 @@ public final class LooseEnds {
   private Async<Done> tie(End end) {
     long version = configView.version();
     return records
-        .current(end.served, end.seat, end.id, IfOwned.FAIL, record -> Async.of(record.head()))
+        .enter(end.served, end.seat, end.id, Access.CURRENT, record -> Async.of(record.head()))
         .then(
             head -> {
               if (head.getCarrying() != Head.Kind.NONE) {
                 return ask(request(end, head.getMovedTo()).setCollectFrom(end.seat));
               }
               if (head.getReserved()) {
-                return records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::review);
+                return records.enter(end.served, end.seat, end.id, Access.CURRENT, this::review);
               }
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;
@@ -162,7 +162,7 @@ public final class LooseEnds {
               return forgetAlong(head.getTrailList(), end, head.getGeneration(), version)
                   .then(
                       done ->
-                          records.current(end.served, end.seat, end.id, IfOwned.FAIL, this::purge));
+                          records.enter(end.served, end.seat, end.id, Access.CURRENT, this::purge));
             });
   }
 
@@ -178,9 +178,10 @@ public final class LooseEnds {
   }
 
   private Async<ClusterAnswer> forget(ServedShard served, ClusterRequest remote) {
-    return records.current(
+    return records.enter(
         served,
         remote,
+        Access.CURRENT,
         record -> {
           requireVersion(remote.getVersion());
           Head head = record.head();

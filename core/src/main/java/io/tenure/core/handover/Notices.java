@@ -43,7 +43,7 @@ public final class Notices {
   }
 
   private Async<Done> tell(ServedShard served, Key key) {
-    return records.left(
+    return records.enter(
         served,
         key,
         record -> {

@@ -62,7 +62,7 @@ public final class Predecessor {
         .pin(configView.version())
         .then(
             pinned ->
-                records.left(
+                records.enter(
                     served,
                     key,
                     record ->

@@ -131,7 +131,7 @@ public final class Recopier {
   /** The turn ends once the copies are on their way, so that no owner waits for them. */
   private Async<Done> send(Missed record) {
     return records
-        .left(
+        .enter(
             record.served(),
             record.key(),
             turn -> {
@@ -195,7 +195,7 @@ public final class Recopier {
   private Async<Done> clear(Missed record, Head change) {
     return Async.attempt(
         () ->
-            records.left(
+            records.enter(
                 record.served(),
                 record.key(),
                 turn ->

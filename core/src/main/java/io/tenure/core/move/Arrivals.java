@@ -3,6 +3,7 @@ package io.tenure.core.move;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -102,11 +103,11 @@ public final class Arrivals {
                       Transfer transfer = Transfer.in(answer, carrier, seat);
                       return transfer == null
                           ? Async.DONE
-                          : records.current(
+                          : records.enter(
                               served,
                               seat,
                               id,
-                              IfOwned.FAIL,
+                              Access.CURRENT,
                               record -> installLate(record, transfer, fence));
                     }));
   }
@@ -132,17 +133,15 @@ public final class Arrivals {
    */
   Async<Done> installUnsaved(
       ServedShard served, int seat, String id, Transfer transfer, EraFence fence) {
-    return records.current(
+    return records.enter(
         served,
         seat,
         id,
-        IfOwned.FAIL,
-        record -> {
-          fence.check();
-          return transfer.isNewerThan(record.head())
-              ? record.changeAsCopy(transfer.head().toBuilder(), transfer.state())
-              : Async.DONE;
-        });
+        Access.Current.of(IfOwned.FAIL, fence),
+        record ->
+            transfer.isNewerThan(record.head())
+                ? record.changeAsCopy(transfer.head().toBuilder(), transfer.state())
+                : Async.DONE);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tenure.core.ownership.Claimant;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
@@ -136,9 +137,10 @@ public final class Departures {
 
   private Async<ClusterAnswer> scout(ServedShard served, ClusterRequest request) {
     var fence = EraFence.of(configView, request);
-    return records.current(
+    return records.enter(
         served,
         request,
+        Access.CURRENT,
         record ->
             record.head().getKind() == Head.Kind.HELD
                     && owners.of(record) == null
@@ -172,13 +174,13 @@ public final class Departures {
           // An older host cannot be told to ask again.
           boolean mayGo = !waited || !fetch.getAsksAgain();
           return records
-              .current(
+              .enter(
                   served,
-                  request.getSubject(),
-                  request.getId(),
-                  new SeatRecords.Terms(
+                  request,
+                  new Access.Current(
                       Claimant.of(fetch.getClaim()).toWire(ifOwned),
-                      head -> mayGo ? straightOn(head, served, request, fence) : head),
+                      head -> mayGo ? straightOn(head, served, request, fence) : head,
+                      fence),
                   record -> decide(record, fetch, fence, ifOwned, mayGo))
               .map(
                   answer ->
@@ -205,7 +207,6 @@ public final class Departures {
 
   private Async<ClusterAnswer> decide(
       SeatRecord record, Fetch fetch, EraFence fence, IfOwned ifOwned, boolean mayGo) {
-    fence.check();
     Head head = record.head();
     if (head.getGeneration() < fetch.getGeneration() || Salvage.mayBeLost(record)) {
       return record.confirm().map(confirmed -> ClusterRpc.DONE);
@@ -305,9 +306,10 @@ public final class Departures {
   }
 
   private Async<ClusterAnswer> received(ServedShard served, ClusterRequest request) {
-    return records.current(
+    return records.enter(
         served,
         request,
+        Access.CURRENT,
         record -> {
           Head head = record.head();
           if (head.getCarrying() == Head.Kind.NONE

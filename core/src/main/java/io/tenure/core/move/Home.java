@@ -4,6 +4,7 @@ import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -47,26 +48,25 @@ record Home(
       EraFence fence,
       boolean firstHome,
       @Nullable Transfer transfer) {
+    boolean prefetch = Announcements.isPrefetch(claim);
+    // Only a claim that brings what it has learned elsewhere can be out of date.
+    EraFence ifLearned = prefetch || firstHome || transfer != null ? fence : null;
     return waiters.claim(
         served,
         seat,
         claim,
         () -> ending(served, claim),
         (ifOwned, waited) ->
-            records.current(
+            records.enter(
                 served,
                 seat,
                 claim.getId(),
-                ifOwned,
+                Access.Current.of(ifOwned, ifLearned),
                 record -> {
-                  if (Announcements.isPrefetch(claim)) {
+                  if (prefetch) {
                     return leaveFree(record, fence, firstHome, transfer);
                   }
                   grants.admit(claim.getSession());
-                  // Only a claim that brings what it has learned elsewhere can be out of date.
-                  if (firstHome || transfer != null) {
-                    fence.check();
-                  }
                   return outcome(
                       record, grant(record, claim, ifOwned, firstHome, transfer), waited);
                 }));
@@ -142,7 +142,6 @@ record Home(
   /** A prefetch brings the object here, and its grant is empty. */
   private Async<Visit> leaveFree(
       SeatRecord record, EraFence fence, boolean firstHome, @Nullable Transfer transfer) {
-    fence.check();
     Async<Done> installed =
         transfer == null ? Async.DONE : arrivals.install(record, transfer, fence);
     return installed.map(

@@ -8,6 +8,7 @@ import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
@@ -102,9 +103,10 @@ public final class Salvage {
       Survey.Sightings sightings,
       Lead lead,
       long version) {
-    return records.current(
+    return records.enter(
         served,
         request,
+        Access.CURRENT,
         record -> {
           if (configView.version() != version) {
             throw Refusals.superseded();

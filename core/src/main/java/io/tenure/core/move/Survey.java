@@ -2,8 +2,10 @@ package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -208,8 +210,8 @@ public final class Survey {
 
   private Async<ClusterAnswer> look(ServedShard served, ClusterRequest request, int seat) {
     String id = request.getId();
-    Function<SeatRecord, Async<ClusterAnswer>> show = record -> answer(record, request.getPeek());
-    Function<Head, ClusterAnswer> asItIs = head -> ClusterAnswer.newBuilder().setHead(head).build();
+    Access access =
+        request.getPeek().getCandidates() ? Access.Look.AT_CANDIDATE : Access.Look.AT_VERDICT;
     // A blank may get the name a new first home, so no later primary may act on a lost decision.
     // Nor may one end a move that a rebuilt cluster has forgotten.
     return served
@@ -219,11 +221,15 @@ public final class Survey {
                 : configView.losses().entryLostIn(Directory.name(served.table(), id)))
         .then(
             pinned ->
-                records.surveyed(
-                    served, seat, id, show, request.getPeek().getCandidates() ? asItIs : null));
+                records.enter(
+                    served, seat, id, access, record -> answer(record, request.getPeek())));
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {
+    Doubt doubt = record.doubt();
+    if (doubt != null) {
+      return Async.of(ClusterAnswer.newBuilder().setHead(doubt.candidate()).build());
+    }
     Sessions.Session owner = owners.of(record);
     var answer =
         ClusterAnswer.newBuilder()

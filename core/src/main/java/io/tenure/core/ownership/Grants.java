@@ -1,6 +1,7 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
@@ -98,8 +99,8 @@ public final class Grants {
     int seat = admit(claim.getSession());
     // First, so that it holds even if the record cannot be read.
     endedActivations.add(served, claim.getId(), Claimant.of(claim));
-    return records.current(
-        served, seat, claim.getId(), IfOwned.FAIL, record -> repeat(record, claim));
+    return records.enter(
+        served, seat, claim.getId(), Access.CURRENT, record -> repeat(record, claim));
   }
 
   /** Grants a held object, unless it has an owner. */

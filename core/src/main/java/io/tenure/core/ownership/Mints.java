@@ -1,6 +1,7 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -12,7 +13,6 @@ import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
-import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
 import java.util.function.Function;
 
@@ -70,11 +70,11 @@ public record Mints(SeatRecords records, Grants grants) {
 
   private <T> Async<T> atHome(
       ServedShard served, String id, Mint call, Function<SeatRecord, Async<T>> work) {
-    return records.current(
+    return records.enter(
         served,
         grants.admit(call.getSession()),
         id,
-        IfOwned.FAIL,
+        Access.CURRENT,
         record -> {
           grants.admit(call.getSession());
           return work.apply(record);

@@ -1,7 +1,7 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
@@ -25,14 +25,13 @@ import java.util.function.Function;
 
 /** What an owner may do with its object. Each call proves its epoch against the record. */
 public final class OwnerCalls {
-  private final ConfigView configView;
+
   private final Sessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
 
-  public OwnerCalls(
-      ConfigView configView, Sessions sessions, SeatRecords records, Waiters waiters) {
-    this.configView = configView;
+  public OwnerCalls(Sessions sessions, SeatRecords records, Waiters waiters) {
+
     this.sessions = sessions;
     this.records = records;
     this.waiters = waiters;
@@ -42,6 +41,7 @@ public final class OwnerCalls {
     return atEpoch(
         served,
         write.getHold(),
+        Access.Owner.SAVE,
         record -> {
           long version = write.getVersion();
           long last = record.head().getVersion();
@@ -55,7 +55,7 @@ public final class OwnerCalls {
                     ErrorCode.WRONG_VERSION,
                     "the object is at version " + last + ", so the next write is " + (last + 1)));
           }
-          requireMaySave();
+
           PrimaryHandle primary = served.primary();
           Head.Builder next = record.head().toBuilder().setVersion(version);
           Async<Done> commit =
@@ -73,18 +73,20 @@ public final class OwnerCalls {
   }
 
   public Async<Contents> read(ServedShard served, Hold hold) {
-    return asOwner(
+    return atEpoch(
         served,
         hold,
+        Access.Owner.READ,
         record -> {
-          requireMaySave();
+          if (!record.head().getOwned()) {
+            return served.refuse(stale());
+          }
+
           var contents =
               Contents.newBuilder()
                   .setVersion(record.head().getVersion())
                   .setState(record.body(Memory.Use.READING));
-          return Custody.secureIfShort(record)
-              .then(secure -> record.confirm())
-              .map(confirmed -> contents.build());
+          return record.confirm().map(confirmed -> contents.build());
         });
   }
 
@@ -92,6 +94,7 @@ public final class OwnerCalls {
     return atEpoch(
         served,
         hold,
+        Access.Owner.RELEASE,
         record ->
             record.head().getOwned()
                 ? letGo(record, record.changeAtHome(record.head().toBuilder().clearOwned().build()))
@@ -102,6 +105,7 @@ public final class OwnerCalls {
     return atEpoch(
         served,
         hold,
+        Access.Owner.SAVE,
         record -> {
           Head head = record.head();
           if (head.getKind() == Head.Kind.DELETED) {
@@ -110,7 +114,7 @@ public final class OwnerCalls {
           if (!head.getOwned()) {
             return served.refuse(stale());
           }
-          requireMaySave();
+
           // It makes room, so full disks do not hold it up; but it is a write like any other.
           Refusal misplaced = served.primary().whyMisplaced();
           if (misplaced != null) {
@@ -135,18 +139,16 @@ public final class OwnerCalls {
     return commit;
   }
 
-  private <T> Async<T> asOwner(ServedShard served, Hold hold, Function<SeatRecord, Async<T>> work) {
-    return atEpoch(
-        served,
-        hold,
-        record -> record.head().getOwned() ? work.apply(record) : served.refuse(stale()));
-  }
-
-  private <T> Async<T> atEpoch(ServedShard served, Hold hold, Function<SeatRecord, Async<T>> work) {
-    return records.granted(
+  /**
+   * Runs the work in the record's turn, if the hold names its latest grant. That may be released.
+   */
+  public <T> Async<T> atEpoch(
+      ServedShard served, Hold hold, Access.Owner access, Function<SeatRecord, Async<T>> work) {
+    return records.enter(
         served,
         Ids.seatOf(hold.getSession()),
         hold.getId(),
+        access,
         record -> {
           Head head = record.head();
           if (head.getSession() != hold.getSession() || Epochs.of(head) != hold.getEpoch()) {
@@ -158,13 +160,6 @@ public final class OwnerCalls {
           }
           return work.apply(record);
         });
-  }
-
-  private void requireMaySave() {
-    if (!configView.group().maySave()) {
-      throw Refusals.unavailable(
-          "this host reads and saves nothing until its cluster is back in touch with the others");
-    }
   }
 
   private static Refusal stale() {

@@ -4,6 +4,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Rebuild;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record, or the lack of one, that an heir has found where a rebuilt cluster has been holder.
@@ -13,9 +14,16 @@ import java.util.List;
  * @param rebuilds each that may have forgotten something later; at least one
  */
 public record Doubt(Head candidate, List<Rebuild> rebuilds) {
-  /** Says what to inherit in a candidate's place, or refuses. */
+  /** Before any seat has been asked. */
+  static final Verdict UNHEARD = _ -> null;
+
+  /** For a survey, which asks the other seats itself if this one has no record. */
+  static final Verdict BLANK_STANDS =
+      doubt -> doubt.candidate().getKind() == Head.Kind.NONE ? doubt.candidate() : null;
+
+  /** Says what to inherit in a candidate's place, or refuses. Null leaves the doubt open. */
   public interface Verdict {
-    Head on(Doubt doubt);
+    @Nullable Head on(Doubt doubt);
   }
 
   /** Reaches a verdict by asking other seats, so it runs outside the record's turn. */

@@ -53,8 +53,7 @@ public final class RecordBatch {
     ByteString bytes = key.bytes();
     try {
       if (keys.take(bytes)) {
-        var record =
-            new SeatRecord(configView, rpc, served, key, bytes, SeatRecord.Purpose.BACKGROUND);
+        var record = new SeatRecord(configView, rpc, served, key, bytes, Access.Sweep.ORDINARY);
         keys.onRelease(record::dropBody);
         if (step.test(record)) {
           return;

@@ -16,6 +16,7 @@ import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +26,6 @@ import org.jspecify.annotations.Nullable;
  * record, and a sequence number never stands for two different ones.
  */
 public final class SeatRecord {
-  /** Whom a turn is for. */
-  enum Purpose {
-    /** An owner's call, which a retired holder still takes. */
-    OWNER,
-    OTHER_CALL,
-    /** A sweep, whose cluster requests go in bundles. */
-    BACKGROUND,
-    /** A sweep that has no use for the state, so that it may be damaged. */
-    RESTORE
-  }
-
   private record Copies(long sequence, Async<?> all) {}
 
   private final ConfigView configView;
@@ -43,12 +33,13 @@ public final class SeatRecord {
   private final ServedShard served;
   private final Key key;
   private final ByteString keyBytes;
-  private final Purpose purpose;
+  private final Access access;
   private Head head;
   private Async<Done> lastChange = Async.DONE;
   private @Nullable Permit permit;
   private @Nullable ByteString heldBody;
   private @Nullable Copies copies;
+  private @Nullable Doubt doubt;
   private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
@@ -59,15 +50,15 @@ public final class SeatRecord {
       ServedShard served,
       Key key,
       ByteString keyBytes,
-      Purpose purpose) {
+      Access access) {
     this.configView = configView;
     this.rpc = rpc;
     this.served = served;
     this.key = key;
     this.keyBytes = keyBytes;
-    this.purpose = purpose;
+    this.access = access;
     head =
-        purpose == Purpose.RESTORE
+        access == Access.Sweep.RESTORE
             ? served.readToReplace(keyBytes)
             : served.read(keyBytes, Head.getDefaultInstance());
   }
@@ -91,6 +82,16 @@ public final class SeatRecord {
   /** Of kind {@code NONE} if there is no record. */
   public Head head() {
     return head;
+  }
+
+  /** What was found in the place of a missing record, and not inherited for want of a verdict. */
+  public @Nullable Doubt doubt() {
+    return doubt;
+  }
+
+  Done inherited(Optional<Doubt> open) {
+    doubt = open.orElse(null);
+    return Done.DONE;
   }
 
   /** The state, which is counted until the turn ends. Throws {@code OVERLOADED} if it cannot be. */
@@ -148,7 +149,8 @@ public final class SeatRecord {
     KeeperList list = ConfigView.lastOfHolder(chain, key.list());
     if (list == null
         || list.getIndex() < head.getList()
-        || !(purpose == Purpose.OWNER || list.getIndex() == ConfigView.current(chain).getIndex())) {
+        || !(access instanceof Access.Owner
+            || list.getIndex() == ConfigView.current(chain).getIndex())) {
       throw Refusals.superseded();
     }
     return list;
@@ -165,6 +167,7 @@ public final class SeatRecord {
 
   /** Commits a new head and state. */
   public Async<Done> change(Head.Builder draft, ByteString body) {
+    requireMaySave();
     Head next = number(draft);
     heldBody = null;
     return replicate(served.commit(ServedShard.saving(keyBytes, next, body)), next, body);
@@ -250,6 +253,20 @@ public final class SeatRecord {
 
   /** Completes if no other primary, and no heir, can have changed the record by now. */
   public Async<Done> confirm() {
+    requireMaySave();
+    return access == Access.Owner.READ
+        ? Custody.secureIfShort(this).then(_ -> askWhetherOpen())
+        : askWhetherOpen();
+  }
+
+  private void requireMaySave() {
+    if (access.ifUnsigned() != null && !configView.group().maySave()) {
+      throw Refusals.unavailable(
+          "this host reads and saves nothing until its cluster is back in touch with the others");
+    }
+  }
+
+  private Async<Done> askWhetherOpen() {
     List<Async<ClusterAnswer>> standbys =
         askStandbys(request().setCheckOpen(Empty.getDefaultInstance()), list().getIndex());
     return served
@@ -294,7 +311,7 @@ public final class SeatRecord {
   /** The start of a cluster request about this record, as urgent as the turn is. */
   public ClusterRequest.Builder request() {
     ClusterRequest.Builder request = ClusterRpc.request(served.table(), seat(), id());
-    return purpose == Purpose.BACKGROUND || purpose == Purpose.RESTORE
+    return access instanceof Access.Sweep
         ? request.setPriority(ClusterRequest.Priority.FOLLOW_UP)
         : request;
   }
@@ -302,7 +319,7 @@ public final class SeatRecord {
   /** Finishes a change that was cut short before a standby had it. */
   Async<Done> settle() {
     // A restore replaces any object that it meets, or commits it again.
-    boolean replaced = purpose == Purpose.RESTORE && head.getKind() == Head.Kind.HELD;
+    boolean replaced = access == Access.Sweep.RESTORE && head.getKind() == Head.Kind.HELD;
     if (!head.getUnconfirmed() || replaced) {
       return Async.DONE;
     }
@@ -355,7 +372,7 @@ public final class SeatRecord {
     if (last == null || last.getMembersCount() > 1) {
       return list;
     }
-    if (purpose != Purpose.OWNER) {
+    if (!(access instanceof Access.Owner)) {
       throw Refusals.unavailable("the object's owner has yet to hear that its class is protected");
     }
     return last;

@@ -1,66 +1,35 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.record.MissingRecord.Loss;
-import io.tenure.core.record.SeatRecord.Purpose;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
-import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.IfOwned;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Gives work its turn on a {@link SeatRecord}. */
 public final class SeatRecords {
   /** Fills a missing record from the seat's earlier lists. */
   public interface Inheritance {
-    Async<Done> inherit(SeatRecord missing, Terms terms);
+    /** Gives the doubt that the verdict has left open, if any; nothing is inherited then. */
+    Async<Optional<Doubt>> inherit(SeatRecord missing, Access.Current terms, Doubt.Verdict verdict);
 
     /** Whether an earlier holder has only lent the record. */
     boolean isOnLoan(SeatRecord record);
 
     /** Completes once such a record may be shown and changed. */
     Async<Done> beforeUse(SeatRecord borrowed);
-  }
-
-  /**
-   * How to inherit a record, if it is missing.
-   *
-   * @param claim what to do about an owner that a retired holder still has, and for whom
-   * @param onward a change that the turn would make next, which can then share the commit
-   * @param verdict on a record from before a rebuild
-   */
-  public record Terms(Activate claim, UnaryOperator<Head> onward, Doubt.Verdict verdict) {
-    public Terms(Activate claim, UnaryOperator<Head> onward) {
-      this(
-          claim,
-          onward,
-          _ -> {
-            throw Refusals.superseded();
-          });
-    }
-
-    public static Terms of(IfOwned ifOwned) {
-      return new Terms(Activate.newBuilder().setIfOwned(ifOwned).build(), UnaryOperator.identity());
-    }
-
-    private Terms with(Doubt.Verdict reached) {
-      return new Terms(claim, onward, reached);
-    }
   }
 
   /** What to do with one item of a parcel. Says whether it is taken. */
@@ -71,10 +40,13 @@ public final class SeatRecords {
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Inheritance inheritance;
+  private final Countersigns countersigns;
   private Consumer<SeatRecord> changeListener = record -> {};
   private Doubt.Judge judge = (_, _, _, _) -> Async.refused(Refusals.superseded());
 
-  public SeatRecords(ConfigView configView, ClusterRpc rpc, Inheritance inheritance) {
+  public SeatRecords(
+      ConfigView configView, ClusterRpc rpc, Inheritance inheritance, Countersigns countersigns) {
+    this.countersigns = countersigns;
     this.configView = configView;
     this.rpc = rpc;
     this.inheritance = inheritance;
@@ -90,59 +62,26 @@ public final class SeatRecords {
     changeListener = changeListener.andThen(listener);
   }
 
-  /**
-   * For the seat's present holder. The record is the true one: inherited if need be, and committed
-   * at home and on a standby, if its list has any.
-   *
-   * @param ifOwned what to do about an owner that a retired holder still has
-   */
-  public <T> Async<T> current(
+  /** Runs the work in a turn on one seat's record of a name, with the checks of its access. */
+  public <T> Async<T> enter(
+      ServedShard served, int seat, String id, Access access, Function<SeatRecord, Async<T>> work) {
+    var turn = new RecordTurn<>(this, served, seat, id, access, work);
+    ErrorCode ifUnsigned = access.ifUnsigned();
+    return ifUnsigned == null ? turn.begin() : countersigns.with(ifUnsigned, turn::begin);
+  }
+
+  /** The same, on the record that a cluster request is about. */
+  public <T> Async<T> enter(
       ServedShard served,
-      int seat,
-      String id,
-      IfOwned ifOwned,
+      ClusterRequest request,
+      Access access,
       Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, Terms.of(ifOwned), work);
+    return enter(served, request.getSubject(), request.getId(), access, work);
   }
 
-  /** The same, for work that has more to say about inheriting. */
-  public <T> Async<T> current(
-      ServedShard served, int seat, String id, Terms terms, Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, terms, Purpose.OTHER_CALL, work);
-  }
-
-  /**
-   * For a survey, which sees for itself whatever a seat's lack of a record may hide.
-   *
-   * @param asItIs for a judge, who would wait for itself: shows a record in doubt, which is then
-   *     not inherited. Null to have the verdict
-   */
-  public <T> Async<T> surveyed(
-      ServedShard served,
-      int seat,
-      String id,
-      Function<SeatRecord, Async<T>> work,
-      @Nullable Function<Head, T> asItIs) {
-    Terms terms = Terms.of(IfOwned.FAIL);
-    return unlessInDoubt(
-        doubt -> doubt.candidate().getKind() != Head.Kind.NONE,
-        verdict -> inherited(served, seat, id, terms.with(verdict), Purpose.OTHER_CALL, work),
-        doubt ->
-            asItIs != null
-                ? Async.of(asItIs.apply(doubt.candidate()))
-                : current(served, seat, id, terms, work));
-  }
-
-  /** The true record, for a sweep. */
-  public <T> Async<T> inBackground(
-      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.BACKGROUND, work);
-  }
-
-  /** The true record, for a restore. An object's state may be damaged, or not yet at a standby. */
-  public <T> Async<T> toRestore(
-      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
-    return current(served, seat, id, Terms.of(IfOwned.FAIL), Purpose.RESTORE, work);
+  /** The same, on a record that a scan has met, just as it lies. */
+  public <T> Async<T> enter(ServedShard served, Key key, Function<SeatRecord, Async<T>> work) {
+    return enter(served, key.subject(), key.id(), new Access.Left(key.list()), work);
   }
 
   /**
@@ -209,107 +148,23 @@ public final class SeatRecords {
     return list.getHolderSince();
   }
 
-  private <T> Async<T> current(
-      ServedShard served,
-      int seat,
-      String id,
-      Terms terms,
-      Purpose purpose,
-      Function<SeatRecord, Async<T>> work) {
-    if (configView.group().configuration().getRebuildsCount() == 0) {
-      return inherited(served, seat, id, terms, purpose, work);
-    }
-    Function<Doubt.Verdict, Async<T>> turn =
-        verdict -> inherited(served, seat, id, terms.with(verdict), purpose, work);
-    return unlessInDoubt(
-        _ -> true, turn, met -> judge.hear(served.table(), seat, id, met).then(turn));
-  }
-
-  /** Takes a turn that ends, having changed nothing, if it meets a doubt that matters. */
-  private static <T> Async<T> unlessInDoubt(
-      Predicate<Doubt> matters,
-      Function<Doubt.Verdict, Async<T>> turn,
-      Function<Doubt, Async<T>> instead) {
-    var met = new ArrayList<Doubt>(0);
-    Doubt.Verdict none =
-        doubt -> {
-          if (!matters.test(doubt)) {
-            return doubt.candidate();
-          }
-          met.add(doubt);
-          throw Refusals.superseded();
+  Key keyFor(ServedShard served, int seat, String id, Access access) {
+    int since =
+        switch (access) {
+          case Access.Left left -> left.holderSince();
+          case Access.Owner _ -> firstHolder(served, seat, id);
+          case Access.Current _, Access.Step _, Access.Sweep _, Access.Look _ ->
+              holderSince(served, seat);
         };
-    return turn.apply(none)
-        .recover(refusal -> met.isEmpty() ? Async.refused(refusal) : instead.apply(met.getFirst()));
+    return new Key(Key.Kind.HOME, seat, since, id);
   }
 
-  private <T> Async<T> inherited(
-      ServedShard served,
-      int seat,
-      String id,
-      Terms terms,
-      Purpose purpose,
-      Function<SeatRecord, Async<T>> work) {
-    int since = holderSince(served, seat);
-    return inTurn(
-        served,
-        new Key(Key.Kind.HOME, seat, since, id),
-        purpose,
-        record -> {
-          boolean missing = record.head().getKind() == Head.Kind.NONE;
-          Async<Done> ready =
-              missing && since > 0
-                  ? Refusals.harmless(inheritance.inherit(record, terms))
-                  : settled(record, purpose).then(_ -> madeOurs(record, purpose));
-          return ready.then(
-              done -> {
-                record.list();
-                return work.apply(record);
-              });
-        });
-  }
-
-  /** A restore's record may be damaged, which cannot be amended. */
-  private Async<Done> madeOurs(SeatRecord record, Purpose purpose) {
-    if (!inheritance.isOnLoan(record)) {
-      return Async.DONE;
-    }
-    return Refusals.harmless(
-        inheritance
-            .beforeUse(record)
-            .then(
-                _ ->
-                    purpose == Purpose.RESTORE
-                        ? Async.DONE
-                        : record.changeAtHome(
-                            record.head().toBuilder().clearBorrowedFrom().build())));
-  }
-
-  /** A restore replaces any object that it meets, or commits it again. */
-  private static Async<Done> settled(SeatRecord record, Purpose purpose) {
-    return purpose == Purpose.RESTORE
-        ? record.settle()
-        : Custody.secureIfShort(record).then(_ -> record.settle());
-  }
-
-  /** The true record of the name that a cluster request is about, waiting for no owner. */
-  public <T> Async<T> current(
-      ServedShard served, ClusterRequest request, Function<SeatRecord, Async<T>> work) {
-    return current(served, request.getSubject(), request.getId(), IfOwned.FAIL, work);
-  }
-
-  /** For an owner's calls. Objects are granted only by a seat's first holder, retired or not. */
-  public <T> Async<T> granted(
-      ServedShard served, int seat, String id, Function<SeatRecord, Async<T>> work) {
+  private int firstHolder(ServedShard served, int seat, String id) {
     // The shard's disk may have turned up after all, but the heir will not ask it about owners.
     if (configView.losses().forgot(seat, served.table(), id) && !isStillAsked(served, seat, id)) {
       throw new Refusal(ErrorCode.STALE_EPOCH, "the object's shard was lost and given up");
     }
-    return inTurn(
-        served,
-        new Key(Key.Kind.HOME, seat, 0, id),
-        Purpose.OWNER,
-        record -> record.settle().then(done -> work.apply(record)));
+    return 0;
   }
 
   /** Whether the seat has lost only damaged records, and has no standby to speak for it. */
@@ -320,42 +175,19 @@ public final class SeatRecords {
         && configView.losses().missing(served.table(), seat, id).atList(list) != Loss.SHARD;
   }
 
-  /** For a holder that has been superseded: the record just as it lies here. */
-  public <T> Async<T> left(ServedShard served, Key key, Function<SeatRecord, Async<T>> work) {
-    return inTurn(served, key, Purpose.OTHER_CALL, work);
+  SeatRecord read(ServedShard served, Key key, ByteString keyBytes, Access access) {
+    return new SeatRecord(configView, rpc, served, key, keyBytes, access);
   }
 
-  /** The result is handed out as soon as it is known, though the turn may last a little longer. */
-  private <T> Async<T> inTurn(
-      ServedShard served, Key key, Purpose purpose, Function<SeatRecord, Async<T>> work) {
-    ByteString bytes = key.bytes();
-    return served.lock(
-        bytes,
-        () -> {
-          SeatRecord record;
-          try {
-            record = new SeatRecord(configView, rpc, served, key, bytes, purpose);
-          } catch (Refusal unreadable) {
-            served.unlock(bytes);
-            return Async.refused(unreadable);
-          }
-          Async<T> outcome = Async.attempt(() -> work.apply(record));
-          outcome.always(
-              () -> {
-                if (record.lastChange().isDone()) {
-                  endTurn(record, bytes);
-                } else {
-                  record.lastChange().always(() -> endTurn(record, bytes));
-                }
-              });
-          return outcome;
-        });
+  Inheritance inheritance() {
+    return inheritance;
   }
 
-  private void endTurn(SeatRecord record, ByteString key) {
-    record.close().always(() -> record.served().unlock(key));
-    if (record.wasChanged()) {
-      changeListener.accept(record);
-    }
+  Doubt.Judge judge() {
+    return judge;
+  }
+
+  void changed(SeatRecord record) {
+    changeListener.accept(record);
   }
 }

@@ -126,13 +126,14 @@ public final class ServedShard {
 
   /** Runs the work when the key is free, and keeps the key until its result is in. */
   public <T> Async<T> withKeyLock(ByteString key, Supplier<Async<T>> work) {
-    return lock(
-        key,
+    var result = new Async<T>();
+    Runnable locked =
         () -> {
-          Async<T> result = Async.attempt(work);
-          result.always(() -> unlock(key));
-          return result;
-        });
+          Async<T> outcome = Async.attempt(work);
+          outcome.always(() -> unlock(key));
+          outcome.forwardTo(result);
+        };
+    return lock(key, locked) ? result : Async.refused(crowded());
   }
 
   /** Runs work on many keys at once, and keeps those that it takes until its result is in. */
@@ -151,22 +152,22 @@ public final class ServedShard {
     return true;
   }
 
-  /** Runs the work when the key is free. It must throw no refusal, and must {@link #unlock}. */
-  <T> Async<T> lock(ByteString key, Supplier<Async<T>> work) {
-    if (!locks.containsKey(key)) {
-      locks.put(key, null);
+  /**
+   * Runs the work when the key is free, unless the line for it is {@linkplain #crowded too long}.
+   * The work must throw no refusal, and must {@link #unlock}.
+   */
+  boolean lock(ByteString key, Runnable work) {
+    if (lockIfFree(key)) {
       // A record that must come from the device makes only its own key wait.
-      Async<Done> fetched = primary.fetch(key);
-      return fetched.isDone() ? work.get() : fetched.then(_ -> work.get());
+      primary.fetch(key).always(work);
+      return true;
     }
     var line = locks.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
-    if (line.size() >= MAX_WAITING_FOR_A_KEY) {
-      return Async.refused(
-          new Refusal(ErrorCode.OVERLOADED, "too many calls are queued for this object", 100));
-    }
-    var result = new Async<T>();
-    line.add(() -> work.get().forwardTo(result));
-    return result;
+    return line.size() < MAX_WAITING_FOR_A_KEY && line.add(work);
+  }
+
+  static Refusal crowded() {
+    return new Refusal(ErrorCode.OVERLOADED, "too many calls are queued for this object", 100);
   }
 
   /** Commits a change to a record that a backup may have to see first. */

@@ -1,0 +1,93 @@
+package io.tenure.core.record;
+
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why work {@linkplain SeatRecords#enter enters} a record. That picks every check that is made
+ * before, around and during its turn, so that no caller has to remember one.
+ *
+ * <p>Only an {@link Owner} and {@link Left} take the record as it lies. All others are for the
+ * seat's present holder, and meet the <b>true</b> record: inherited if need be, and committed on
+ * all its replicas and on a standby, if its list has any.
+ */
+public sealed interface Access {
+  /** The true record, waiting for no owner that a retired holder still has. */
+  Current CURRENT = Current.of(IfOwned.FAIL, null);
+
+  /**
+   * Null unless the work saves or shows a state on an owner's behalf. Then its host must be allowed
+   * to save, and the voters must countersign; this is its answer if they do not.
+   */
+  default @Nullable ErrorCode ifUnsigned() {
+    return null;
+  }
+
+  /** The era in which the work must still be when its turn comes. */
+  default @Nullable EraFence fence() {
+    return null;
+  }
+
+  /**
+   * Work that a client or another cluster waits for.
+   *
+   * @param claim what to do about an owner that a retired holder still has, and for whom
+   * @param onward a change that the turn would make next, which can share an inheritance's commit
+   */
+  record Current(Activate claim, UnaryOperator<Head> onward, @Nullable EraFence fence)
+      implements Access {
+    public static Current of(IfOwned ifOwned, @Nullable EraFence fence) {
+      Activate claim = Activate.newBuilder().setIfOwned(ifOwned).build();
+      return new Current(claim, UnaryOperator.identity(), fence);
+    }
+  }
+
+  /** A step that a host takes for an owner, with all the checks of a write. */
+  record Step(EraFence fence) implements Access {
+    @Override
+    public ErrorCode ifUnsigned() {
+      return ErrorCode.UNKNOWN;
+    }
+  }
+
+  /** An owner's call. Objects are granted only by a seat's first holder, retired or not. */
+  enum Owner implements Access {
+    SAVE,
+    READ,
+    RELEASE;
+
+    @Override
+    public @Nullable ErrorCode ifUnsigned() {
+      return switch (this) {
+        case SAVE -> ErrorCode.UNKNOWN;
+        case READ -> ErrorCode.UNAVAILABLE;
+        case RELEASE -> null;
+      };
+    }
+  }
+
+  /** Background work, whose cluster requests go in bundles. */
+  enum Sweep implements Access {
+    ORDINARY,
+    /** It has no use for the state, which may be damaged, or not yet at a standby. */
+    RESTORE
+  }
+
+  /** A survey, which sees for itself whatever a seat's lack of a record may hide. */
+  enum Look implements Access {
+    AT_VERDICT,
+    /** For a judge, who would wait for itself: a {@link SeatRecord#doubt} is left standing. */
+    AT_CANDIDATE
+  }
+
+  /**
+   * For a holder that may have been superseded.
+   *
+   * @param holderSince its first list
+   */
+  record Left(int holderSince) implements Access {}
+}
