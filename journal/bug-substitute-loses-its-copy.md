@@ -24,11 +24,38 @@ Replay must also notice a replica of which nothing is left: one that a roll call
 
 **A deleted log.** With `log-*` and `mark-*` deleted and the identity kept, replay found nothing to doubt, and real hosts again served 16 of 32 objects older.
 So within a second of its first mark a store makes an empty file, `store.begun`. Beside that file, having no mark is damage. Doubting every host that has an identity and no log would need no file,
-but a spare that never held a replica would then put a sound rebuild in doubt. A substitute whose whole folder is put back to before it stood in is not noticed: in a lone cluster on real hosts, all 32 objects were served older.
-Its disk is then that of a host which never stood in, so only doubting every rebuild with two survivors in a rack would catch it.
+but a spare that never held a replica would then put a sound rebuild in doubt.
+
+## Losses that leave no mark in the log
+
+Two ways were left. The substitute's whole folder was put back to before it stood in: 32 of 32 objects were served older on real hosts. Or release 0.3.1 found the damage, and compacted it away with no note.
+
+| Who could have been told of the term | |
+|---|---|
+| The rack-mate | No: it was off, which is why it had a substitute. One that is only slow follows the controller's log |
+| Another survivor | A voter or a running host has the log, and the usual check of terms holds. A rack of two has no other |
+| Another cluster | It hears within about 0.1 s, and the rebuild asks it. That held already, and now has a test |
+| The file system | Yes, if files were copied. The first verdict, that the disk is "that of a host which never stood in", overlooked that no program chooses a file's time of birth |
+| The release | A folder can show that only 0.4.0 has run on it |
+
+**Fix.** One number covers both. The identity has the time of the last copy that it has allowed for, and the disk says when it was last copied: the birth of `FORMAT`, or of any file that is younger than its last write.
+If the disk's is later, the host notes a loss as above. The number is stored only once the cluster's floor is 0.4.0, so until then every start notes one, even after a rollback and a second upgrade.
+
+The first version doubted too much. `OlderReleasesTest` upgrades four hosts with one voter dead, and every survivor was then forgetful. While most voters have their own logs no term is forgotten, so the note is now ignored then.
+
+| Not taken | Why |
+|---|---|
+| Inode numbers | ext4 gives the same ones out again after a delete |
+| The time of the last change to an inode | It would catch a copy over the old files too. But `chown` moves it, and some container platforms do that at each start |
+| Tell another cluster before the first save | A round trip between regions in every failover, and no help to a lone cluster |
+| Doubt every rebuild with two survivors in a rack | That is nearly every rebuild, and its only way out is `--keep-older` |
+
+**What no host can know.** Take a snapshot of the substitute's device at the moment that the rack-mate stops. In one run all power fails at that moment, and two racks never return.
+In the other the substitute stands in and saves, two racks are lost, and its device is rolled back to the snapshot. Every surviving byte, the file system's included, is the same in both runs, and a lone cluster has no other party.
+The first run must serve these states and the second must not. So both are refused until the operator says `--unchanged`, whose question now includes it. Files that are overwritten in place, with their times, count as such a rollback.
 
 **Cost.** One small write after such damage. If the damage is found only at a disaster, and the host has a surviving rack-mate, every class that it could hold is doubted, even if nobody was away.
-A sole survivor is exempt. A loss that release 0.3.1 found and compacted away is not noted.
+A sole survivor is exempt. The same holds for a faithful copy of a survivor's folder, and for a disaster before the upgrade to 0.4.0 has ended: `--keep-older` then opens copies that lack nothing.
 
 **Tests.** `ForgetfulSubstituteTest` and `LostReplicasTest`.
 On real hosts, once each, all 32 objects were refused after a bad first sector, a long bad stretch or ruined states, and all were served with no damage.

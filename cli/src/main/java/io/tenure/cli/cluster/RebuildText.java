@@ -19,7 +19,8 @@ final class RebuildText {
       That is: nobody added, replaced or retagged a host or changed a class, even for a while,
       and nobody made a version of the configuration %s.
       If the survivors were with the lost hosts until those failed, and no such change
-      was under way then, the answer is yes.
+      was under way then, the answer is yes. But it is always no if a survivor's disk
+      was put back from a snapshot.
       """;
 
   private RebuildText() {}

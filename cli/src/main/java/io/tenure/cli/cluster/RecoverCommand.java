@@ -45,7 +45,8 @@ final class RecoverCommand implements Runnable {
   @Option(
       names = "--unchanged",
       description =
-          "No host, tag, class or configuration was changed while the survivors were away.")
+          "No host, tag, class or configuration was changed while the survivors were away,"
+              + " and no survivor's disk was put back.")
   boolean unchanged;
 
   @Option(

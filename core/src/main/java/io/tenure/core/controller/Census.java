@@ -187,7 +187,7 @@ final class Census {
     }
     if (withContacts) {
       report.addAllUnsureTables(unsureTables.get());
-      report.setForgotBefore(identity.forgotBefore());
+      report.setForgotBefore(identity.forgotBefore()).setCopied(identity.isCopy());
       contacts.all().forEach(address -> report.addContacts(address.text()));
     }
     return report.build();

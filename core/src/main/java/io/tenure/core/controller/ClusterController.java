@@ -166,12 +166,14 @@ public final class ClusterController implements Controller {
     machines.onApplied(rebuild::announce);
     machines.onApplied(roster::announce);
     machines.onApplied(floor::announce);
-    roster.onChange(
+    Runnable dateLosses =
         () -> {
           if (roster.admitted()) {
-            identity.dateLostReplicas(machines.applied());
+            identity.dateLostReplicas(machines.applied(), floor.get());
           }
-        });
+        };
+    roster.onChange(dateLosses);
+    floor.onRise(dateLosses);
     link.onBeat(
         () -> {
           if (leading() && !floor.get().atLeast(roster.oldestRelease())) {

@@ -302,10 +302,18 @@ final class ClusterRecovery {
 
   /**
    * The survivors whose lost replicas may have been the only trace of a term. A sole survivor is
-   * left out, since no other has an older copy that could be taken for the latest.
+   * left out, since no other has an older copy that could be taken for the latest. Nor is a term
+   * forgotten while most of the voters that committed it have their own logs.
    */
   private List<RosterHost> forgetful(Census.Result found) {
-    if (found.hosts().size() == 1) {
+    List<String> voters = consensus.voterNames();
+    long remembering =
+        found.hosts().stream()
+            .filter(host -> voters.contains(host.getName()) && !host.getCopied())
+            .filter(host -> roster().hasDisk(host.getName(), host.getDisk()))
+            .filter(host -> host.getKnows().getIndex() != 0)
+            .count();
+    if (found.hosts().size() == 1 || remembering > voters.size() / 2) {
       return List.of();
     }
     return found.hosts().stream()

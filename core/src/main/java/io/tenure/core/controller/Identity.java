@@ -6,6 +6,7 @@ import io.tenure.core.controller.raft.Marks;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -65,7 +66,9 @@ final class Identity {
               .formatted(stored.getCluster(), stored.getName(), self));
     }
     messenger.stampCluster(clusterId());
-    if (!Objects.equals(first, second)) {
+    if (bytes != null && mayHaveLostReplicasUnnoted()) {
+      var _ = noteLostReplicas();
+    } else if (!Objects.equals(first, second)) {
       save(stored.toBuilder());
     }
   }
@@ -128,11 +131,31 @@ final class Identity {
     return save(stored.toBuilder().setForgotBefore(UNDATED));
   }
 
-  /** Given an entry no earlier than this process's admission, which followed all those terms. */
-  void dateLostReplicas(ControlMark admitted) {
+  /**
+   * @param admitted an entry no earlier than this process's admission, which followed those terms
+   * @param floor the oldest release that can still run on this folder
+   */
+  void dateLostReplicas(ControlMark admitted, Release floor) {
+    HostIdentity.Builder dated = stored.toBuilder();
     if (forgotBefore().equals(UNDATED)) {
-      save(stored.toBuilder().setForgotBefore(admitted));
+      dated.setForgotBefore(admitted);
     }
+    if (floor.atLeast(Release.V0_4) && mayHaveLostReplicasUnnoted()) {
+      dated.setCopiedAtMs(ports.disk().copiedAtMillis());
+    }
+    if (!dated.build().equals(stored)) {
+      save(dated);
+    }
+  }
+
+  /** Whether the folder was copied, and this host has not been admitted since. */
+  boolean isCopy() {
+    return stored.getCopiedAtMs() != 0 && mayHaveLostReplicasUnnoted();
+  }
+
+  /** Whether the folder may be an earlier copy, or release 0.3.1 may have been the last to run. */
+  private boolean mayHaveLostReplicasUnnoted() {
+    return stored.getCopiedAtMs() < ports.disk().copiedAtMillis();
   }
 
   private Async<Done> save(HostIdentity.Builder changed) {

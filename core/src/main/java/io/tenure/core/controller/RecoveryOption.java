@@ -5,7 +5,10 @@ public enum RecoveryOption {
   /** Rebuild a controller that works, so that the shards gather all copies that are left. */
   GATHER,
 
-  /** No host was added, and no tag or configuration changed, since the survivors last heard. */
+  /**
+   * No host was added, and no tag or configuration changed, since the survivors last heard. Nor was
+   * a survivor's disk put back.
+   */
   UNCHANGED,
 
   /** The lost hosts do not run, and never will again with their disks. */

@@ -41,6 +41,13 @@ public interface Disk {
    */
   long lock();
 
+  /**
+   * When the newest file that a copying program made here was made; or the folder itself, if that
+   * is later. So it rises when an earlier copy is put back, though not if the file system or the
+   * device is rolled back whole. Always positive.
+   */
+  long copiedAtMillis();
+
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();
 

@@ -72,8 +72,28 @@ final class Folder implements AutoCloseable {
   /** Of the lock's file, in this boot of this machine. Only Linux names its boots. */
   long lockId() throws IOException {
     String boot = Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
-    Object file = Files.readAttributes(root.resolve("LOCK"), BasicFileAttributes.class).fileKey();
+    Object file = attributes(root.resolve("LOCK")).fileKey();
     return UUID.nameUUIDFromBytes((boot + file).getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /**
+   * No program can choose when a file was born. A copy of the whole folder has a new marker. One
+   * that replaces only what differs must keep the files' times to know that, so it leaves files
+   * that were last written before they were born.
+   */
+  long copiedAtMillis() throws IOException {
+    long latest = attributes(root.resolve("FORMAT")).creationTime().toMillis();
+    for (Path path : contents()) {
+      BasicFileAttributes file = attributes(path);
+      if (file.creationTime().compareTo(file.lastModifiedTime()) > 0) {
+        latest = Math.max(latest, file.creationTime().toMillis());
+      }
+    }
+    return Math.max(1, latest);
+  }
+
+  private static BasicFileAttributes attributes(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class);
   }
 
   Path reserve() {

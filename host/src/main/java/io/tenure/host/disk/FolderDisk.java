@@ -36,6 +36,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Folder folder;
   private final FileStore fileSystem;
   private final long lock;
+  private final long copiedAtMillis;
   private final long quotaBytes;
   private final Lanes lanes;
   private final ColdReads coldReads;
@@ -58,6 +59,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
             fileSystem::getUsableSpace,
             Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
+    copiedAtMillis = folder.copiedAtMillis();
   }
 
   /**
@@ -131,6 +133,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long lock() {
     return lock;
+  }
+
+  @Override
+  public long copiedAtMillis() {
+    return copiedAtMillis;
   }
 
   @Override

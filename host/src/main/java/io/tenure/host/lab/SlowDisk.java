@@ -24,6 +24,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public long copiedAtMillis() {
+    return real.copiedAtMillis();
+  }
+
+  @Override
   public File open(String name) {
     return new SlowFile(real.open(name), syncs);
   }

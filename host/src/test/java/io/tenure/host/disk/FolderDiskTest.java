@@ -1,6 +1,8 @@
 package io.tenure.host.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,32 @@ class FolderDiskTest {
       var into = ByteBuffer.allocate(bytes.length + 10);
       disk.open("log").read(3, into);
       assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
+    }
+  }
+
+  @Test
+  void aFileThatIsCopiedBackShowsThoughUseDoesNot(@TempDir Path elsewhere) throws Exception {
+    Path vote = folder.resolve("files/vote");
+    long made;
+    try (FolderDisk disk = open()) {
+      made = disk.copiedAtMillis();
+      await(done -> disk.save("vote", VOTE, done));
+    }
+    Path copy = Files.copy(vote, elsewhere.resolve("vote"), COPY_ATTRIBUTES);
+    try (FolderDisk disk = open()) {
+      // Until the file system's coarse clock has moved on.
+      do {
+        await(done -> disk.save("vote", VOTE, done));
+      } while (Files.getLastModifiedTime(vote).equals(Files.getLastModifiedTime(copy)));
+    }
+    try (FolderDisk disk = open()) {
+      assertThat(disk.copiedAtMillis()).isEqualTo(made);
+    }
+
+    Files.copy(copy, vote, COPY_ATTRIBUTES, REPLACE_EXISTING);
+
+    try (FolderDisk disk = open()) {
+      assertThat(disk.copiedAtMillis()).isGreaterThan(made);
     }
   }
 

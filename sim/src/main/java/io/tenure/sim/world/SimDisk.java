@@ -71,6 +71,7 @@ public final class SimDisk {
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private long lock = 1;
+  private long copiedAtMillis = 1;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
   private boolean garbles;
@@ -166,7 +167,13 @@ public final class SimDisk {
     files = snapshot.copy();
   }
 
-  /** The same for the files with such names only. */
+  /** The same by copying files, which the file system shows. */
+  public void copyBack(Snapshot snapshot) {
+    restore(snapshot);
+    copiedAtMillis++;
+  }
+
+  /** Rolls back the files with such names only. */
   public void restore(Snapshot snapshot, Predicate<String> named) {
     Snapshot present = files;
     restore(snapshot);
@@ -482,6 +489,11 @@ public final class SimDisk {
     @Override
     public long lock() {
       return lock;
+    }
+
+    @Override
+    public long copiedAtMillis() {
+      return copiedAtMillis;
     }
 
     @Override

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.port.Release;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,18 +28,22 @@ class ForgetfulSubstituteTest {
   private static final int SEGMENT_BYTES = 256 << 10;
   private static final List<String> NAMES = List.of("p", "q", "r", "s", "t", "u");
 
-  private final Stage stage = Stage.of("a");
-  private final Machine<Node> voter = stage.group.host("a/h3");
-  private final Machine<Node> substitute = stage.group.addHost("a", Map.of("rack", "r3"));
-  private final List<Machine<Node>> lost =
-      List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+  private Stage stage;
+  private Machine<Node> voter;
+  private Machine<Node> substitute;
+  private List<Machine<Node>> lost;
+  private SimDisk.Snapshot beforeItStoodIn;
 
-  @BeforeEach
-  void saveWithoutTheVoter() {
+  private void saveWithoutTheVoter(Stage set) {
+    stage = set;
+    voter = stage.group.host("a/h3");
+    substitute = stage.group.addHost("a", Map.of("rack", "r3"));
+    lost = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
     substitute.disk().capacity(1024L * SEGMENT_BYTES);
     substitute.start();
     stage.run(30);
     NAMES.forEach(name -> stage.put("a", "inventory", name, "old"));
+    beforeItStoodIn = substitute.disk().snapshot();
     voter.powerOff();
     // Too short a while for the substitute to become a voter, which would remember its term.
     stage.run(3);
@@ -48,8 +54,9 @@ class ForgetfulSubstituteTest {
 
   @Test
   void aSoundSubstituteHasTheSave() {
+    saveWithoutTheVoter(Stage.of("a"));
     destroyTheOtherRacks();
-    rebuild();
+    rebuild(SWITCHED_OFF, UNCHANGED);
 
     assertThat(shown()).containsOnly("new");
   }
@@ -57,13 +64,14 @@ class ForgetfulSubstituteTest {
   @ParameterizedTest
   @EnumSource
   void oneThatLostItsCopyLetsNoOlderOneBeServedUnasked(Damage damage) {
+    saveWithoutTheVoter(Stage.of("a"));
     destroyTheOtherRacks();
     spoil(damage);
     // It compacts the damage away before the rebuild asks it anything.
     substitute.start();
     stage.run(10);
     substitute.powerOff();
-    rebuild();
+    rebuild(SWITCHED_OFF, UNCHANGED);
 
     assertThat(shown()).containsOnly("UNAVAILABLE");
     stage.group.change("a", new ConfigChange.KeepOlder("a", voter.get().controller().clusterId()));
@@ -72,15 +80,79 @@ class ForgetfulSubstituteTest {
 
   @Test
   void aLossThatTheControllerOutlivedCausesNoDoubt() {
+    saveWithoutTheVoter(Stage.of("a"));
     substitute.powerOff();
     spoil(Damage.FIRST_SECTOR);
     substitute.start();
     voter.start();
     stage.run(120);
     destroyTheOtherRacks();
-    rebuild();
+    rebuild(SWITCHED_OFF, UNCHANGED);
 
     assertThat(shown()).containsOnly("new");
+  }
+
+  @Test
+  void norDoesOneWhoseFolderWasCopiedBack() {
+    saveWithoutTheVoter(Stage.of("a"));
+    destroyTheOtherRacks();
+    substitute.disk().copyBack(beforeItStoodIn);
+    rebuild(SWITCHED_OFF, UNCHANGED);
+
+    assertThat(shown()).containsOnly("UNAVAILABLE");
+  }
+
+  @Test
+  void aCopyThatHasRejoinedCausesNoDoubtAtItsNextStart() {
+    saveWithoutTheVoter(Stage.of("a"));
+    substitute.powerOff();
+    substitute.disk().copyBack(beforeItStoodIn);
+    substitute.start();
+    voter.start();
+    stage.run(120);
+    destroyTheOtherRacks();
+    rebuild(SWITCHED_OFF, UNCHANGED);
+
+    assertThat(shown()).containsOnly("new");
+  }
+
+  @Test
+  void norDoesOneThatAnEarlierReleaseCompacted() {
+    saveWithoutTheVoter(
+        new Stage(
+            new World(1), 3, group -> group.host("a/h1").install(Release.V0_3_1), List.of("a")));
+    destroyTheOtherRacks();
+    spoil(Damage.FIRST_SECTOR);
+    substitute.start();
+    stage.run(10);
+    substitute.powerOff();
+    // That release notes nothing.
+    substitute.disk().restore(beforeItStoodIn, name -> name.startsWith("controller.identity"));
+    lost.getFirst().install(substitute.release());
+    rebuild(SWITCHED_OFF, UNCHANGED);
+
+    assertThat(shown()).containsOnly("UNAVAILABLE");
+  }
+
+  @Test
+  void anotherClusterKnowsThatADeviceWasRolledBack() {
+    saveWithoutTheVoter(Stage.of("a", "b", "c"));
+    destroyTheOtherRacks();
+    substitute.disk().restore(beforeItStoodIn);
+    rebuild(SWITCHED_OFF, UNCHANGED);
+
+    assertThat(shown()).containsOnly("UNAVAILABLE");
+  }
+
+  /** Both disks are then as a power cut just before the saves would have left them. */
+  @Test
+  void inALoneClusterOnlyTheOperatorKnowsThatSoNothingIsServedWithoutTheirWord() {
+    saveWithoutTheVoter(Stage.of("a"));
+    destroyTheOtherRacks();
+    substitute.disk().restore(beforeItStoodIn);
+    rebuild(SWITCHED_OFF);
+
+    assertThat(shown()).containsOnly("UNAVAILABLE");
   }
 
   private List<String> shown() {
@@ -106,17 +178,13 @@ class ForgetfulSubstituteTest {
     }
   }
 
-  private void rebuild() {
+  private void rebuild(RecoveryOption... words) {
     voter.start();
     substitute.start();
     stage.run(3);
     stage.await(
         stage.group.persist(
-            () ->
-                voter
-                    .get()
-                    .controller()
-                    .recover(List.of("h1", "h2"), true, SWITCHED_OFF, UNCHANGED)));
+            () -> voter.get().controller().recover(List.of("h1", "h2"), true, words)));
     lost.forEach(Machine::start);
     stage.client("a");
     stage.run(40);

@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -60,6 +61,11 @@ final class Stage {
 
   /** A world with another seed has a group with another id. */
   Stage(World world, int racks, List<String> joined, String... spare) {
+    this(world, racks, group -> {}, joined, spare);
+  }
+
+  /** The hosts are prepared before their first start. */
+  Stage(World world, int racks, Consumer<SimGroup> prepare, List<String> joined, String... spare) {
     this.world = world;
     Settings usual = Settings.DEFAULTS;
     group =
@@ -80,6 +86,7 @@ final class Stage {
           .filter(other -> !other.equals(cluster))
           .forEach(other -> world.network().roundTrip(cluster, other, ROUND_TRIP));
     }
+    prepare.accept(group);
     group.init(2);
     group.found(joined, List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
     all.forEach(this::client);

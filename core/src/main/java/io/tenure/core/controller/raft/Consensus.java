@@ -89,6 +89,11 @@ public final class Consensus {
     }
   }
 
+  /** The voters in this host's log, if it has one. */
+  public List<String> voterNames() {
+    return hasLog() ? Voter.of(log.voters()).stream().map(Voter::name).toList() : List.of();
+  }
+
   /** Where the voters in this host's log were last known to be. */
   public List<Address> voterAddresses() {
     return hasLog() ? Voter.of(log.voters()).stream().map(runs::addressOf).toList() : List.of();
