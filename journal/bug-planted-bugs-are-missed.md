@@ -45,4 +45,5 @@ The lead, a model, ran all 235 [planted bugs](../experiments/planted-bugs/README
 ## At 92300ecd
 
 A run of all 315 missed seven. Three tests had been blunted by other fixes, and two were not yet aimed at their bugs; those five are caught again.
-`leader-counts-its-own-pause` and `rebuilt-holder-ends-the-minute` are still missed.
+`leader-counts-its-own-pause` was missed because a pause of 5 s is within the grace that a stalled leader gives itself. A case of 30 s catches it.
+`rebuilt-holder-ends-the-minute` is still missed.
