@@ -5,6 +5,7 @@ import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
+import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -77,11 +78,11 @@ public record Activations(
         () -> null,
         (ifOwned, waited) ->
             records
-                .current(
+                .enter(
                     served,
                     seat,
                     claim.getId(),
-                    ifOwned,
+                    Access.Current.of(ifOwned, null),
                     record -> grant(record, claim, ifOwned, transfer, !known && !pending.outranked))
                 .map(grant -> grant.setContended(waited || queued)));
   }
