@@ -61,7 +61,23 @@ final class Link implements Connection.Listener {
       long waitNanos,
       int bytes,
       boolean bulky,
-      Consumer<Response> answer) {}
+      Request.CallCase call,
+      long writtenVersion,
+      Consumer<Response> answer) {
+
+    /** Success is never assumed: an answer must be of the call's own kind. */
+    boolean isAnsweredBy(Response response) {
+      return response.hasFailure()
+          || switch (call) {
+            case ACTIVATE, MINT -> response.hasGrant();
+            case WRITE -> response.hasWritten() && response.getWritten().getVersion() == writtenVersion;
+            case READ -> response.hasContents();
+            case OPEN_SESSION, RENEW -> response.hasLease();
+            case ROUTES -> response.hasRoutes();
+            default -> response.hasDone();
+          };
+    }
+  }
 
   private final ClientPorts ports;
   private final Home home;
@@ -208,7 +224,7 @@ final class Link implements Connection.Listener {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
     boolean bulky = bytes > 0 || request.hasActivate() || request.hasRead();
     attempts.put(
-        request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, answer));
+        request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, request.getCallCase(), request.getWrite().getVersion(), answer));
     bulkyUnanswered += bulky ? 1 : 0;
     keepTicking();
   }
@@ -236,6 +252,12 @@ final class Link implements Connection.Listener {
       close(response.getFailure().getMessage());
       return;
     }
+    Attempt attempt = attempts.get(response.getId());
+    Attempt asked = attempt != null ? attempt : overdue.get(response.getId());
+    if (asked != null && !asked.isAnsweredBy(response)) {
+      close("its answer does not fit the request");
+      return;
+    }
     noteSilence();
     strikes = 0;
     heardAt = ports.nowNanos();
@@ -243,7 +265,7 @@ final class Link implements Connection.Listener {
       notices.accept(response);
       return;
     }
-    Attempt attempt = attempts.remove(response.getId());
+    attempts.remove(response.getId());
     if (attempt == null || attempt.bulky()) {
       bulkyUnanswered = Math.max(0, bulkyUnanswered - 1);
     }

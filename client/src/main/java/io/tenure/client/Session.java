@@ -69,7 +69,7 @@ final class Session {
   }
 
   boolean valid() {
-    return !ended && leaseEnd - context.leaseNow() > 0;
+    return covers(false);
   }
 
   /** A class may be changed to {@code survive: cluster} while its objects are held. */
@@ -84,8 +84,20 @@ final class Session {
     return needsStanding && standing - lease < 0 ? standing : lease;
   }
 
-  /** Whether a grant is good now. Any thread may ask. */
+  /**
+   * Whether a grant is good now. Any thread may ask. A no is given only under the lock that an
+   * extension takes, so that no extension which is under way can undo it.
+   */
   boolean covers(boolean needsStanding) {
+    if (isGood(needsStanding)) {
+      return true;
+    }
+    synchronized (this) {
+      return isGood(needsStanding);
+    }
+  }
+
+  private boolean isGood(boolean needsStanding) {
     return !ended && goodUntil(needsStanding) - context.leaseNow() > 0;
   }
 
@@ -108,15 +120,17 @@ final class Session {
   }
 
   void renewed(Lease lease, long sentAt) {
-    noticeLapse();
+    boolean hadStanding = noticeLapse();
     // Revocations first: no thread may see the longer lease and still own what it revokes.
     for (Tenancy revoked : lease.getRevokedList()) {
       if (!ended) {
         slotOf(revoked).revoked(revoked.getEpoch());
       }
     }
+    while (!ended && !extendUnlessLapsed(lease, sentAt, hadStanding)) {
+      hadStanding = noticeLapse();
+    }
     if (!ended) {
-      extend(lease, sentAt);
       noticeLapse();
       lease.getWantedList().forEach(this::wanted);
       for (Tenancy doubted : lease.getDoubtedList()) {
@@ -143,6 +157,14 @@ final class Session {
     return slot(new ObjectName(tenancy.getClassName(), tenancy.getId()));
   }
 
+  private synchronized boolean extendUnlessLapsed(Lease lease, long sentAt, boolean hadStanding) {
+    boolean good = isGood(hadStanding);
+    if (good) {
+      extend(lease, sentAt);
+    }
+    return good;
+  }
+
   private void extend(Lease lease, long sentAt) {
     long newLeaseEnd = sentAt + TimeUnit.MILLISECONDS.toNanos(lease.getTtlMs());
     long newStandingEnd = sentAt + TimeUnit.MILLISECONDS.toNanos(lease.getStandingMs());
@@ -160,11 +182,16 @@ final class Session {
     }
   }
 
-  private void noticeLapse() {
-    if (!valid()) {
-      end();
-    } else if (!covers(true)) {
-      new ArrayList<>(slots.values()).forEach(Slot::standingEnded);
+  /** Ends what has lapsed, and says whether nothing had. */
+  private boolean noticeLapse() {
+    if (covers(true)) {
+      return true;
     }
+    if (valid()) {
+      new ArrayList<>(slots.values()).forEach(Slot::standingEnded);
+    } else {
+      end();
+    }
+    return false;
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.protocol.wire.Request.CallCase.ACTIVATE;
 import static io.tenure.protocol.wire.Request.CallCase.RELEASE;
 import static io.tenure.protocol.wire.Request.CallCase.RENEW;
@@ -81,6 +83,28 @@ class LeaseTest {
     rig.activate("p", Claim.FAIL);
     assertThat(rig.next(ACTIVATE).request().getActivate().getSession()).isEqualTo(2);
     assertThat(rig.closedSessions).containsExactly(1L);
+  }
+
+  /** A listener stands for any pause between the renewal's first look at the clock and its end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatLapsesWhileARenewalIsTakenInStaysLapsed(boolean onlyTheStanding) {
+    rig.lease.setTtlMs(onlyTheStanding ? 60_000 : 10_000).setStandingMs(10_000);
+    rig.lease.addStandingClasses("c");
+    rig.pass(30_000);
+    Holding holding = rig.hold("p", 1);
+    var seen = new ArrayList<Boolean>();
+    rig.hold("q", 2)
+        .onLost(
+            loss -> {
+              rig.freeze(9_900);
+              seen.add(holding.isOwned());
+            });
+    rig.renewing = false;
+    rig.next(RENEW).answer(Response.newBuilder().setLease(rig.lease.addRevoked(rig.tenancy("q", 2))));
+
+    seen.add(holding.isOwned());
+    assertThat(seen).containsExactly(false, false);
   }
 
   @Test

@@ -315,7 +315,10 @@ class SocketTest {
             response.setGrant(
                 Grant.newBuilder().setEpoch(1).setState(request.getActivate().getIdBytes()));
         case READ -> response.setContents(Contents.newBuilder().setState(saved));
-        case WRITE -> saved = request.getWrite().getState();
+        case WRITE -> {
+          saved = request.getWrite().getState();
+          response.getWrittenBuilder().setVersion(request.getWrite().getVersion());
+        }
         default -> response.setDone(Empty.getDefaultInstance()).setOrigin(Rig.OURS);
       }
       byte[] bytes = response.build().toByteArray();
