@@ -12,7 +12,15 @@ public interface Network {
   /** The largest body that can be sent. */
   int MAX_BODY_BYTES = 16 << 20;
 
+  /** What fits in such a body beside a field's tag and length. */
+  int MAX_FLAT_BYTES = MAX_BODY_BYTES - 5;
+
   void send(Address to, Packet packet);
+
+  /** Sends a {@code Flat} with that packet's stamps. The bytes are the caller's again on return. */
+  default void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
+    send(to, stamps.withFlat(bytes, offset, length));
+  }
 
   void listen(Receiver receiver);
 
@@ -38,6 +46,11 @@ public interface Network {
     @Nullable Parser<? extends Message> parser(int typeId);
 
     void receive(Peer from, Packet packet);
+
+    /** A {@code Flat} may come this way instead. Its bytes are good only during the call. */
+    default void receiveFlat(Peer from, Packet stamps, byte[] bytes, int offset, int length) {
+      receive(from, stamps.withFlat(bytes, offset, length));
+    }
 
     /** The connection was refused or reset. A silent peer causes no such call. */
     void disconnected(Address address);

@@ -1,5 +1,6 @@
 package io.tenure.core.rpc;
 
+import io.tenure.core.wire.Flat;
 import com.google.protobuf.Internal;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -68,6 +69,11 @@ public final class Messenger {
     @Nullable String objection(Packet packet);
   }
 
+  /** Takes a flat message. Its bytes are good only during the call. */
+  public interface FlatHandler {
+    void receive(Peer from, byte[] bytes, int offset, int length);
+  }
+
   /** A packet's sender, and the host that passed it on, if one did. */
   private record Origin(Peer peer, @Nullable Address via) {}
 
@@ -108,6 +114,7 @@ public final class Messenger {
   private Paths paths = new Paths() {};
   private NamedGroup namedGroup = new NamedGroup(null);
   private Screen screen = _ -> null;
+  private FlatHandler flatHandler = (_, _, _, _) -> {};
   private long lastCall;
   private long group;
   private long clusterId;
@@ -182,6 +189,12 @@ public final class Messenger {
     register(type, scope, (from, packet) -> handler.accept(from.peer(), type.cast(packet.body())));
   }
 
+  /** Handles all the flat messages of this cluster's hosts. */
+  public void onFlat(FlatHandler handler) {
+    flatHandler = handler;
+    on(Flat.class, Scope.CLUSTER, (from, flat) -> handler.receive(from, flat.getBytes().toByteArray(), 0, flat.getBytes().size()));
+  }
+
   /** Answers requests of a type. A refusal, thrown or returned, reaches the caller. */
   public <Q extends Message, R extends Message> void serve(
       Class<Q> type, Scope scope, BiFunction<Peer, Q, Async<R>> handler) {
@@ -198,6 +211,16 @@ public final class Messenger {
   public void send(Address to, Message body) {
     if (fits(body)) {
       transmit(to, null, 0, body);
+    }
+  }
+
+  /** Sends one way, to a host of this cluster. The bytes are the caller's again on return. */
+  public void sendFlat(Address to, byte[] bytes, int offset, int length) {
+    var stamps = new Packet(group, clusterId, version, 0, Flat.getDefaultInstance());
+    if (length > Network.MAX_FLAT_BYTES || to.equals(ports.self().address())) {
+      send(to, stamps.withFlat(bytes, offset, length).body());
+    } else {
+      ports.network().sendFlat(to, stamps, bytes, offset, length);
     }
   }
 
@@ -347,17 +370,25 @@ public final class Messenger {
     }
   }
 
-  private void dispatch(Origin origin, Packet packet) {
-    Peer from = origin.peer();
+  /** Says whether the packet may be of this group, and notes what its stamps tell. */
+  private boolean admit(Peer from, Packet packet) {
     if (differ(group, packet.group())) {
-      return;
+      return false;
     }
     if (group == 0 && namedGroup.rulesOut(packet.group())) {
       namedGroup.noteStranger(from, packet.group());
-      return;
+      return false;
     }
     if (packet.version() > version) {
       newerVersionListener.accept(from, packet.version());
+    }
+    return true;
+  }
+
+  private void dispatch(Origin origin, Packet packet) {
+    Peer from = origin.peer();
+    if (!admit(from, packet)) {
+      return;
     }
     if (packet.call() < 0) {
       Call call = calls.remove(-packet.call());
@@ -409,6 +440,13 @@ public final class Messenger {
     @Override
     public void receive(Peer from, Packet packet) {
       dispatch(new Origin(from, null), packet);
+    }
+
+    @Override
+    public void receiveFlat(Peer from, Packet stamps, byte[] bytes, int offset, int length) {
+      if (admit(from, stamps) && inThisCluster(from, stamps)) {
+        flatHandler.receive(from, bytes, offset, length);
+      }
     }
 
     @Override

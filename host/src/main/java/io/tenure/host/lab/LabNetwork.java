@@ -66,6 +66,15 @@ public final class LabNetwork implements Network {
   }
 
   @Override
+  public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
+    if (cuts.isEmpty()) {
+      real.sendFlat(to, stamps, bytes, offset, length);
+    } else {
+      Network.super.sendFlat(to, stamps, bytes, offset, length);
+    }
+  }
+
+  @Override
   public void listen(Receiver core) {
     real.listen(
         new Receiver() {
@@ -78,6 +87,16 @@ public final class LabNetwork implements Network {
           public void receive(Peer from, Packet packet) {
             heardFrom.put(from.address(), from);
             carry(from, () -> core.receive(from, packet));
+          }
+
+          @Override
+          public void receiveFlat(Peer from, Packet stamps, byte[] bytes, int offset, int length) {
+            if (cuts.isEmpty() && !lines.containsKey(from.cluster())) {
+              heardFrom.put(from.address(), from);
+              core.receiveFlat(from, stamps, bytes, offset, length);
+            } else {
+              Receiver.super.receiveFlat(from, stamps, bytes, offset, length);
+            }
           }
 
           @Override

@@ -60,6 +60,15 @@ public final class Sickness {
       }
 
       @Override
+      public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
+        if (sends.passesAtOnce()) {
+          network.sendFlat(to, stamps, bytes, offset, length);
+        } else {
+          Network.super.sendFlat(to, stamps, bytes, offset, length);
+        }
+      }
+
+      @Override
       public void listen(Receiver receiver) {
         network.listen(receiver);
       }

@@ -1,5 +1,8 @@
 package io.tenure.host.net;
 
+import io.tenure.core.wire.Flat;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Internal;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -23,6 +26,8 @@ final class Link extends Framed {
   static final String FORMAT = "TNH1";
   private static final int HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES;
   private static final int IDLE_SWEEPS = 3;
+  private static final int FLAT_TYPE = Network.typeId(Flat.getDefaultInstance());
+  private static final int FLAT_TAG = Flat.BYTES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   private static final ClassValue<Integer> TYPE_IDS =
       new ClassValue<>() {
@@ -90,26 +95,37 @@ final class Link extends Framed {
     outbox.attach(connected);
   }
 
-  /** False if the packet was dropped because the peer is too far behind. */
-  boolean send(Packet packet) {
-    if (outbox.isFull()) {
-      return false;
+  /** A peer that is this far behind is sent nothing more for now. */
+  boolean isFull() {
+    return outbox.isFull();
+  }
+
+  void send(Packet packet) {
+    outbox.addBody(startPacket(packet, packet.body().getSerializedSize()), packet.body());
+  }
+
+  void sendFlat(Packet stamps, byte[] bytes, int offset, int length) {
+    ByteBuf frame = startPacket(stamps, CodedOutputStream.computeUInt32SizeNoTag(length) + 1 + length);
+    frame.writeByte(FLAT_TAG);
+    int rest = length;
+    for (; rest >= 0x80; rest >>>= 7) {
+      frame.writeByte(rest | 0x80);
     }
+    frame.writeByte(rest).writeBytes(bytes, offset, length);
+  }
+
+  private ByteBuf startPacket(Packet packet, int bodyBytes) {
     unused = false;
     sentSinceReview = true;
     awaitsAnswer = true;
     idleSweeps = 0;
-    Message body = packet.body();
-    ByteBuf frame =
-        outbox
-            .startFrame(HEADER_BYTES + body.getSerializedSize())
-            .writeInt(TYPE_IDS.get(body.getClass()))
-            .writeLong(packet.group())
-            .writeLong(packet.clusterId())
-            .writeLong(packet.version())
-            .writeLong(packet.call());
-    outbox.addBody(frame, body);
-    return true;
+    return outbox
+        .startFrame(HEADER_BYTES + bodyBytes)
+        .writeInt(TYPE_IDS.get(packet.body().getClass()))
+        .writeLong(packet.group())
+        .writeLong(packet.clusterId())
+        .writeLong(packet.version())
+        .writeLong(packet.call());
   }
 
   /**
@@ -175,24 +191,52 @@ final class Link extends Framed {
         idleSweeps = 0;
         network.heardOn(this);
       }
-      Parser<? extends Message> parser = network.parser(frame.readInt());
-      if (parser != null) {
-        long group = frame.readLong();
-        long clusterId = frame.readLong();
-        long version = frame.readLong();
-        long call = frame.readLong();
-        Message body;
-        try {
-          body = outbox.scratch().parse(parser, frame);
-        } catch (InvalidProtocolBufferException unreadable) {
-          // The frame's length was sound, so the next one is too. A lost packet is sent again, but
-          // a closed link fails every open call and has its host marked down.
-          network.passOver(peer, unreadable);
-          return;
-        }
-        network.deliver(peer, new Packet(group, clusterId, version, call, body));
+      try {
+        readPacket(peer, frame);
+      } catch (InvalidProtocolBufferException unreadable) {
+        // The frame's length was sound, so the next one is too. A lost packet is sent again, but
+        // a closed link fails every open call and has its host marked down.
+        network.passOver(peer, unreadable);
       }
     }
+  }
+
+  private void readPacket(Peer from, ByteBuf frame) throws InvalidProtocolBufferException {
+    int type = frame.readInt();
+    Parser<? extends Message> parser = network.parser(type);
+    if (parser == null) {
+      return;
+    }
+    long group = frame.readLong();
+    long clusterId = frame.readLong();
+    long version = frame.readLong();
+    long call = frame.readLong();
+    if (type == FLAT_TYPE && skipFlatPrefix(frame)) {
+      var stamps = new Packet(group, clusterId, version, call, Flat.getDefaultInstance());
+      network.deliverFlat(from, stamps, outbox.scratch().lend(frame), frame.readableBytes());
+    } else {
+      network.deliver(from, new Packet(group, clusterId, version, call, outbox.scratch().parse(parser, frame)));
+    }
+  }
+
+  /** Passes the field's tag and length, if its bytes are all the rest of the frame. */
+  private static boolean skipFlatPrefix(ByteBuf frame) {
+    int at = frame.readerIndex();
+    if (!frame.isReadable() || frame.getByte(at++) != FLAT_TAG) {
+      return false;
+    }
+    int length = 0;
+    for (int shift = 0; shift < 28 && at < frame.writerIndex(); shift += 7) {
+      byte next = frame.getByte(at++);
+      length |= (next & 0x7f) << shift;
+      if (next >= 0 && length == frame.writerIndex() - at) {
+        frame.readerIndex(at);
+        return true;
+      } else if (next >= 0) {
+        break;
+      }
+    }
+    return false;
   }
 
   @Override

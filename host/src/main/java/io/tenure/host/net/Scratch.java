@@ -17,12 +17,26 @@ final class Scratch {
 
   private byte[] kept = new byte[0];
 
+  /** Apart, since whoever borrows it may send before they have read it all. */
+  private byte[] lent = new byte[0];
+
   /** Parses the rest of the frame. The message shares no bytes with it. */
   <M> M parse(Parser<M> parser, ByteBuf frame) throws InvalidProtocolBufferException {
     int size = frame.readableBytes();
     byte[] bytes = atLeast(size);
     frame.getBytes(frame.readerIndex(), bytes, 0, size);
     return parser.parseFrom(bytes, 0, size);
+  }
+
+  /** The rest of the frame, from index zero, in an array that only the next such call reuses. */
+  byte[] lend(ByteBuf frame) {
+    int size = frame.readableBytes();
+    if (size > lent.length && size <= MOST_KEPT_BYTES) {
+      lent = new byte[Math.min(MOST_KEPT_BYTES, 2 * size)];
+    }
+    byte[] bytes = size > lent.length ? new byte[size] : lent;
+    frame.getBytes(frame.readerIndex(), bytes, 0, size);
+    return bytes;
   }
 
   void write(MessageLite body, ByteBuf frame) {

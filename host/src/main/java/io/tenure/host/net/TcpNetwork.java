@@ -89,15 +89,31 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void send(Address to, Packet packet) {
-    Lane lane = Lane.of(packet.body());
+    Link link = linkWithRoom(to, Lane.of(packet.body()));
+    if (link != null) {
+      link.send(packet);
+    }
+  }
+
+  @Override
+  public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
+    Link link = linkWithRoom(to, Lane.DATA);
+    if (link != null) {
+      link.sendFlat(stamps, bytes, offset, length);
+    }
+  }
+
+  private @Nullable Link linkWithRoom(Address to, Lane lane) {
     Link link = routes(lane).get(to);
     if (link == null) {
       link = route(to, lane);
       dial(link, to);
     }
-    if (!link.send(packet)) {
+    if (link.isFull()) {
       probe.count("packet_dropped_for_slow_peer");
+      return null;
     }
+    return link;
   }
 
   @Nullable Parser<? extends Message> parser(int typeId) {
@@ -111,6 +127,10 @@ public final class TcpNetwork implements Network {
 
   void deliver(Peer from, Packet packet) {
     loop.guard(() -> receiver().receive(from, packet));
+  }
+
+  void deliverFlat(Peer from, Packet stamps, byte[] bytes, int length) {
+    loop.guard(() -> receiver().receiveFlat(from, stamps, bytes, 0, length));
   }
 
   /**

@@ -1,5 +1,9 @@
 package io.tenure.host.net;
 
+import io.tenure.core.wire.Flat;
+import java.util.Random;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +152,9 @@ class TcpNetworkTest {
       if (typeId == Network.typeId(HostBeat.getDefaultInstance())) {
         return HostBeat.parser();
       }
+      if (typeId == Network.typeId(Flat.getDefaultInstance())) {
+        return Flat.parser();
+      }
       return typeId == Network.typeId(Contents.getDefaultInstance()) ? Contents.parser() : null;
     }
 
@@ -168,6 +175,28 @@ class TcpNetworkTest {
     ends.forEach(end -> end.clients.close());
     ends.forEach(end -> end.loop.close());
     assertThat(bugs).isEmpty();
+  }
+
+  @Test
+  void flatBytesArriveAsTheyWereWhenSentWhicheverWayTheyGo() throws Exception {
+    var a = new End();
+    var b = new End();
+    var stamps = new Packet(1, 2, 3, 0, Flat.getDefaultInstance());
+    for (int length : new int[] {0, 1, 127, 128, 70_000, 3 << 20, Network.MAX_FLAT_BYTES}) {
+      var bytes = new byte[length + 2];
+      new Random(length).nextBytes(bytes);
+      Packet packet = stamps.withFlat(bytes, 1, length);
+      a.run(
+          () -> {
+            a.network.sendFlat(b.self.address(), stamps, bytes, 1, length);
+            Arrays.fill(bytes, (byte) 0);
+            a.network.send(b.self.address(), packet);
+          });
+
+      for (int way = 0; way < 2; way++) {
+        assertThat(new Got(a.self, packet).equals(b.events.poll(30, TimeUnit.SECONDS))).as("%d bytes", length).isTrue();
+      }
+    }
   }
 
   @Test
