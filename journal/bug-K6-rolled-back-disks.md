@@ -33,7 +33,7 @@ Trying to break that on real hosts found three more.
 |---|---|---|
 | A retired cluster reported only at a cold start, but its owners have a minute to save. One was put back 8 s after such a save, and its heir granted the older state | Its leader reports at every renewal, and logs milestones while any other cluster is joined. At first those reports counted as requests for standing, which held up a rebuild of the retired cluster (`MinuteToSaveTest`), so they name no version | `PutBackAmongOthersTest.anOwnersLastSave…` |
 | Half of three clusters is one other. That one, 4 ms away, had been down during the save. The older state was shown until the one 300 ms away had answered | After a cold start, standing waits until every report has been answered or has failed, and none may object. That adds about 2 s to a cold start while a cluster is dark. Demanding both answers would stop such a cluster altogether | `aNearCluster…`, `aDarkCluster…` |
-| Of a lone cluster's four snapshots, a voter's was 3 s later. Its receipts made 2 of 8 shards lost, through `--gather` and `--keep-older`. The runbook ended in giving up 8 of 32 objects that had not changed since before any snapshot | The runbook deletes the receipts, as only the operator knows that older states are wanted. Having a rebuild doubt everything once a receipt has shown a disk up would close a large cluster for one shard. It would be better if `--keep-older` waived receipts, which is not built | `RolledBackShardTest.snapshotsOfSeveralMoments…` |
+| Of a lone cluster's four snapshots, a voter's was 3 s later. Its receipts made 2 of 8 shards lost, through `--gather` and `--keep-older`. The runbook ended in giving up 8 of 32 objects that had not changed since before any snapshot | `--keep-older` waives the receipts, as only the operator knows that older states are wanted. The shard then forgets its last term, as after any rollback, and its class counts as kept, so a name that it lacks is `LOST`. The word holds for that rebuild alone. At first the runbook deleted the receipts' file, which let such a name pass for a new one. Having a rebuild doubt everything once a receipt has shown a disk up would close a large cluster for one shard. | `RolledBackShardTest.snapshotsOfSeveralMoments…` |
 
 The check itself left no way out for the last cluster of a group of three or more. After a restart it could never be exported, which 0.3.1 allowed, and `--current` was refused.
 That word now ends the check in a group of any size, though it gives no standing there (`theLastClusterLeft…`). Letting exports pass unchecked would have shown older states with no word from anyone.
@@ -67,5 +67,10 @@ A choice by disk waits for the slowest member that is up. A cluster request that
 
 **Other tests.** `RolledBackShardTest`, `RolledBackTest.soDoCommits…` and `SuccessionTest.aThirdDiskThatIsUp…`.
 
-**Still open: a snapshot from a cluster's first seconds.** On real hosts, a cluster was put back to a snapshot from its first 3 s or so, and its heir granted the older state in four runs of five.
-With a cluster that was 8 s old, neither of two did. The likely cause, from reading: before the first milestone, `Rollbacks.position` falls back on the log's end, which a restart moves.
+## A snapshot from a cluster's first seconds
+
+Before its first milestone a cluster reports the end of its log, which is all that it can report while a host runs 0.3.1. A snapshot from then had no milestone, so its restart alone moved its report past
+the milestone that the others remembered. On real hosts the older state was granted in three runs of three.
+
+A milestone is now reported as its position plus 2^62, so no log's end reaches it. Reporting zero until the first one would not do: a cluster that has just been upgraded would be behind its own earlier reports.
+The test is `RolledBackTest.norDoesASnapshotFromBeforeItsFirstMilestone`.

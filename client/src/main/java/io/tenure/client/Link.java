@@ -70,7 +70,8 @@ final class Link implements Connection.Listener {
       return response.hasFailure()
           || switch (call) {
             case ACTIVATE, MINT -> response.hasGrant();
-            case WRITE -> response.hasWritten() && response.getWritten().getVersion() == writtenVersion;
+            case WRITE ->
+                response.hasWritten() && response.getWritten().getVersion() == writtenVersion;
             case READ -> response.hasContents();
             case OPEN_SESSION, RENEW -> response.hasLease();
             case ROUTES -> response.hasRoutes();
@@ -224,7 +225,16 @@ final class Link implements Connection.Listener {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
     boolean bulky = bytes > 0 || request.hasActivate() || request.hasRead();
     attempts.put(
-        request.getId(), new Attempt(now, now + timeoutNanos, waitNanos, bytes, bulky, request.getCallCase(), request.getWrite().getVersion(), answer));
+        request.getId(),
+        new Attempt(
+            now,
+            now + timeoutNanos,
+            waitNanos,
+            bytes,
+            bulky,
+            request.getCallCase(),
+            request.getWrite().getVersion(),
+            answer));
     bulkyUnanswered += bulky ? 1 : 0;
     keepTicking();
   }

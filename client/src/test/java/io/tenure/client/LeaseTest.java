@@ -1,7 +1,5 @@
 package io.tenure.client;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.protocol.wire.Request.CallCase.ACTIVATE;
 import static io.tenure.protocol.wire.Request.CallCase.RELEASE;
 import static io.tenure.protocol.wire.Request.CallCase.RENEW;
@@ -13,6 +11,8 @@ import io.tenure.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest {
   private final Rig rig = new Rig();
@@ -101,7 +101,8 @@ class LeaseTest {
               seen.add(holding.isOwned());
             });
     rig.renewing = false;
-    rig.next(RENEW).answer(Response.newBuilder().setLease(rig.lease.addRevoked(rig.tenancy("q", 2))));
+    rig.next(RENEW)
+        .answer(Response.newBuilder().setLease(rig.lease.addRevoked(rig.tenancy("q", 2))));
 
     seen.add(holding.isOwned());
     assertThat(seen).containsExactly(false, false);

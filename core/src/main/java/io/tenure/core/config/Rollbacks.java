@@ -21,6 +21,9 @@ import java.util.function.Function;
  * cluster that was put back would soon pass what it had reported.
  */
 final class Rollbacks {
+  /** Added to a milestone's position, so that no log's end can stand in for one. */
+  private static final long PAST_EVERY_LOG = 1L << 62;
+
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final MilestoneMachine logged = new MilestoneMachine();
@@ -47,9 +50,11 @@ final class Rollbacks {
                 MilestoneState.getDefaultInstance());
   }
 
-  /** The position to report. A cluster has no milestone until all its hosts can log one. */
+  /** The position to report. It is the log's end until the cluster has logged a milestone. */
   long position() {
-    return logged.position() == 0 ? parts.controller().position() : logged.position();
+    return logged.position() == 0
+        ? parts.controller().position()
+        : PAST_EVERY_LOG + logged.position();
   }
 
   /** By the wall clock; zero if there has been none. */

@@ -13,6 +13,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Terms;
@@ -228,9 +229,22 @@ public final class Aftermath {
     long version = group.configuration().getVersion();
     return orders(
         state ->
-            state.getMayBeOlder()
-                && state.getGivenUpIn() < version
-                && (!isDoubted(state) || (state.getMayBeGivenUp() && !mayBeGivenUp(state))));
+            state.getGivenUpIn() < version && (hasLessDoubt(state) || isKeptThoughPutBack(state)));
+  }
+
+  private boolean hasLessDoubt(ShardState state) {
+    return state.getMayBeOlder()
+        && (!isDoubted(state) || (state.getMayBeGivenUp() && !mayBeGivenUp(state)));
+  }
+
+  /** The word about an earlier rebuild does not do, as the disks may have been put back since. */
+  private boolean isKeptThoughPutBack(ShardState state) {
+    if (!Outage.mayBeKept(state)) {
+      return false;
+    }
+    Rebuild last =
+        Rebuilds.begunIn(group.configuration(), controller.clusterId(), controller.era());
+    return last != null && last.getKeptTablesList().contains(table(state));
   }
 
   private List<ShardRebuilt> orders(Predicate<ShardState> due) {
@@ -244,6 +258,7 @@ public final class Aftermath {
                     .setVersion(version)
                     .setMayBeOlder(isDoubted(state))
                     .setMayBeGivenUp(mayBeGivenUp(state))
+                    .setKeepPutBack(isKeptThoughPutBack(state))
                     .build())
         .toList();
   }

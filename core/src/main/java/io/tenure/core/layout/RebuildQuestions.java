@@ -69,6 +69,18 @@ public final class RebuildQuestions {
     return group.operator().change(new ChangeRequest(change, null, "", author, false));
   }
 
+  /** An operator's word to go on from the survivors' copies. */
+  public Async<ChangeOutcome> keepOlder(String author) {
+    List<Integer> putBack =
+        map.states().stream()
+            .filter(Outage::mayBeKept)
+            .map(state -> state.getPlacement().getTable())
+            .distinct()
+            .toList();
+    var change = new ConfigChange.KeepOlder(cluster, controller.clusterId(), putBack);
+    return group.operator().change(new ChangeRequest(change, null, "", author, false));
+  }
+
   RebuildFacts facts() {
     Configuration configuration = group.configuration();
     if (configuration.getVersion() == 0) {

@@ -1,8 +1,8 @@
 package io.tenure.core.port;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.wire.Flat;
 import com.google.protobuf.Message;
+import io.tenure.core.wire.Flat;
 
 /**
  * One message between hosts.

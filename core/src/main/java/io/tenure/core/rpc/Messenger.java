@@ -1,6 +1,5 @@
 package io.tenure.core.rpc;
 
-import io.tenure.core.wire.Flat;
 import com.google.protobuf.Internal;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -11,6 +10,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.protocol.Ids;
@@ -192,7 +192,11 @@ public final class Messenger {
   /** Handles all the flat messages of this cluster's hosts. */
   public void onFlat(FlatHandler handler) {
     flatHandler = handler;
-    on(Flat.class, Scope.CLUSTER, (from, flat) -> handler.receive(from, flat.getBytes().toByteArray(), 0, flat.getBytes().size()));
+    on(
+        Flat.class,
+        Scope.CLUSTER,
+        (from, flat) ->
+            handler.receive(from, flat.getBytes().toByteArray(), 0, flat.getBytes().size()));
   }
 
   /** Answers requests of a type. A refusal, thrown or returned, reaches the caller. */

@@ -33,6 +33,9 @@ public record Outage(ShardId shard, boolean lost, String reason) {
           + (mayBeGathered(state)
               ? ", or try `tenure cluster recover --gather` once, as the other disks may have them together"
               : "")
+          + (mayBeKept(state)
+              ? ", or serve its older states with `tenure cluster recover --keep-older`"
+              : "")
           + ". Failing that, see `tenure config give-up`";
     }
     if (Terms.running(Terms.primary(state), roster) != null) {
@@ -85,6 +88,14 @@ public record Outage(ShardId shard, boolean lost, String reason) {
         && state.getClosedFor() == 0
         && state.getPlacement().getTable() != ShardId.DIRECTORY
         && (state.getPrimaryFilling() || Terms.lastSaving(state) < state.getOpen().getNumber());
+  }
+
+  /** Whether a rebuild has found only copies that were put back, which an operator may want. */
+  public static boolean mayBeKept(ShardState state) {
+    return state.getLost()
+        && state.getPutBack()
+        && state.getRecovering()
+        && state.getClosedFor() == 0;
   }
 
   private static String returnOrRecover() {

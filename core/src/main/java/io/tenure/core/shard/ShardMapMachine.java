@@ -250,13 +250,14 @@ public final class ShardMapMachine
       return state;
     }
     if (!issue.hasTerm()) {
-      return state.toBuilder().setLost(true).build();
+      return state.toBuilder().setLost(true).setPutBack(issue.getPutBack()).build();
     }
     var former = new TreeSet<>(state.getFormerList());
     former.addAll(issue.getHoldersList());
     ShardTerm term = issue.getTerm().toBuilder().setNumber(position).build();
     return (term.getEarly() ? state.toBuilder().setEarly(term) : state.toBuilder())
         .clearLost()
+        .clearPutBack()
         .setNext(term)
         .setMaybeOccupied(state.getMaybeOccupied() || issue.getMaybeOccupied())
         .clearFormer()
@@ -298,9 +299,9 @@ public final class ShardMapMachine
     }
     ShardState.Builder noted = state.toBuilder().setGivenUpIn(order.getVersion()).clearLost();
     PendingRebuild pending = controller.rebuild().pending();
-    if (pending != null && pending.getRolledBack()) {
+    if (order.getKeepPutBack() || (pending != null && pending.getRolledBack())) {
       // The members of the last term that it knows of were put back too, and vouch for nothing.
-      noted.clearOpen().clearComplete();
+      noted.clearOpen().clearComplete().clearPutBack();
     }
     return noted
         .setMayBeOlder(order.getMayBeOlder())

@@ -5,9 +5,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.ColdStart;
-import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.layout.RebuildQuestions;
@@ -106,7 +104,7 @@ public final class ClusterRoutes implements RouteSet {
         "/v1/cluster/keep-older",
         Role.OPERATOR,
         Consent.class,
-        (call, body) -> keepOlder(node, call.principal()));
+        (call, body) -> questions.keepOlder(call.principal()).map(Kept::of));
     router.post(
         "/v1/cluster/ignore-silent",
         Role.OPERATOR,
@@ -120,14 +118,5 @@ public final class ClusterRoutes implements RouteSet {
             coldStart
                 .declareCurrent()
                 .map(_ -> new Current(node.group().configuration().getVersion())));
-  }
-
-  private static Async<Kept> keepOlder(Node node, String author) {
-    var change =
-        new ConfigChange.KeepOlder(node.ports().self().cluster(), node.controller().clusterId());
-    return node.group()
-        .operator()
-        .change(new ChangeRequest(change, null, "", author, false))
-        .map(Kept::of);
   }
 }

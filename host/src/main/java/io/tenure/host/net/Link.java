@@ -1,12 +1,11 @@
 package io.tenure.host.net;
 
-import io.tenure.core.wire.Flat;
-import com.google.protobuf.WireFormat;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Internal;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +14,7 @@ import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
+import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.LinkHello;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -27,7 +27,8 @@ final class Link extends Framed {
   private static final int HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES;
   private static final int IDLE_SWEEPS = 3;
   private static final int FLAT_TYPE = Network.typeId(Flat.getDefaultInstance());
-  private static final int FLAT_TAG = Flat.BYTES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int FLAT_TAG =
+      Flat.BYTES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   private static final ClassValue<Integer> TYPE_IDS =
       new ClassValue<>() {
@@ -105,7 +106,8 @@ final class Link extends Framed {
   }
 
   void sendFlat(Packet stamps, byte[] bytes, int offset, int length) {
-    ByteBuf frame = startPacket(stamps, CodedOutputStream.computeUInt32SizeNoTag(length) + 1 + length);
+    ByteBuf frame =
+        startPacket(stamps, CodedOutputStream.computeUInt32SizeNoTag(length) + 1 + length);
     frame.writeByte(FLAT_TAG);
     int rest = length;
     for (; rest >= 0x80; rest >>>= 7) {
@@ -215,7 +217,8 @@ final class Link extends Framed {
       var stamps = new Packet(group, clusterId, version, call, Flat.getDefaultInstance());
       network.deliverFlat(from, stamps, outbox.scratch().lend(frame), frame.readableBytes());
     } else {
-      network.deliver(from, new Packet(group, clusterId, version, call, outbox.scratch().parse(parser, frame)));
+      network.deliver(
+          from, new Packet(group, clusterId, version, call, outbox.scratch().parse(parser, frame)));
     }
   }
 

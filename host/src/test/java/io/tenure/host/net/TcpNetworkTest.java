@@ -1,9 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.core.wire.Flat;
-import java.util.Random;
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +15,7 @@ import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.protocol.Limits;
@@ -39,6 +36,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -194,7 +192,9 @@ class TcpNetworkTest {
           });
 
       for (int way = 0; way < 2; way++) {
-        assertThat(new Got(a.self, packet).equals(b.events.poll(30, TimeUnit.SECONDS))).as("%d bytes", length).isTrue();
+        assertThat(new Got(a.self, packet).equals(b.events.poll(30, TimeUnit.SECONDS)))
+            .as("%d bytes", length)
+            .isTrue();
       }
     }
   }

@@ -9,9 +9,11 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -38,9 +40,7 @@ class RolledBackShardTest {
     group.found(List.of("a"), List.of(new ClassSpec("inventory", replicas, false, List.of())));
     save("old");
     world.runFor(Duration.ofSeconds(3));
-    var state = Objects.requireNonNull(group.node("a").shards().map().state(new ShardId(1, 0)));
-    List<Machine<Node>> members =
-        Terms.hosts(state.getOpen()).stream().map(name -> group.host("a/" + name)).toList();
+    List<Machine<Node>> members = members();
     List<SimDisk.Snapshot> earlier = disks(members);
     save("new");
     members.forEach(Machine::kill);
@@ -84,7 +84,7 @@ class RolledBackShardTest {
 
   /** The runbook's way out, where one voter's snapshot is later than those of the members. */
   @Test
-  void snapshotsOfSeveralMomentsOpenWithoutTheirReceipts() {
+  void snapshotsOfSeveralMomentsOpenOnAnOperatorsWord() {
     group.addCluster("a", 3, 3);
     group.init(1);
     group.found(List.of("a"), List.of(new ClassSpec("inventory", 2, false, List.of())));
@@ -95,6 +95,9 @@ class RolledBackShardTest {
     List<Machine<Node>> hosts = group.hosts();
     var snapshots = new ArrayList<>(disks(hosts));
     save("new");
+    SimClient creator = group.client("a");
+    world.await(
+        creator.write(world.await(creator.activate("inventory", "q", Claim.FAIL.orCreate())), "x"));
     world.runFor(Duration.ofSeconds(3));
     hosts.stream()
         .filter(host -> !Terms.hosts(state.getOpen()).contains(host.name()))
@@ -102,17 +105,40 @@ class RolledBackShardTest {
     restart(hosts, snapshots);
     assertThat(group.node("a").shards().unavailable()).anyMatch(Outage::lost);
 
-    for (Machine<Node> host : hosts) {
-      host.kill();
-      host.disk().restore(snapshots.get(hosts.indexOf(host)));
-      host.disk().wipe("controller.receipts"::equals);
-    }
-    hosts.forEach(Machine::start);
-    world.runFor(Duration.ofSeconds(10));
+    gather();
+    assertThatThrownBy(this::granted).hasMessageContainingAll("LOST", "--keep-older");
+    keepOlder();
+    assertThat(granted()).isEqualTo("old");
+    // It was saved after the members' snapshots, so it must not pass for a name that never was.
+    assertThatThrownBy(() -> world.await(group.client("a").activate("inventory", "q", Claim.FAIL)))
+        .isInstanceOfSatisfying(
+            Refusal.class, lost -> assertThat(lost.code()).isEqualTo(ErrorCode.LOST));
+
+    // That word does not reach disks that are put back later.
+    List<Machine<Node>> members = members();
+    world.runFor(Duration.ofSeconds(3));
+    List<SimDisk.Snapshot> earlier = disks(members);
+    world.await(
+        group.client("a").activate("inventory", "r", Claim.FAIL.orCreate().acceptingLoss()));
+    world.runFor(Duration.ofSeconds(3));
+    restart(members, earlier);
+    gather();
+    assertThat(group.node("a").shards().unavailable()).anyMatch(Outage::lost);
+  }
+
+  private List<Machine<Node>> members() {
+    var state = Objects.requireNonNull(group.node("a").shards().map().state(new ShardId(1, 0)));
+    return Terms.hosts(state.getOpen()).stream().map(name -> group.host("a/" + name)).toList();
+  }
+
+  private void gather() {
     world.await(group.node("a").controller().recover(List.of(), false, RecoveryOption.GATHER));
     world.runFor(Duration.ofSeconds(30));
+  }
 
-    assertThat(granted()).isEqualTo("old");
+  private void keepOlder() {
+    world.await(group.node("a").aftermath().questions().keepOlder("test"));
+    world.runFor(Duration.ofSeconds(10));
   }
 
   @Test

@@ -112,6 +112,24 @@ class RolledBackTest {
   }
 
   @Test
+  void norDoesASnapshotFromBeforeItsFirstMilestone() {
+    SimClient owner = group.client("b");
+    Holding holding = world.await(owner.activate("inventory", "p", Claim.FAIL));
+    SimDisk.Snapshot before = host.disk().snapshot();
+    world.await(owner.write(holding, "new"));
+    world.runFor(Duration.ofSeconds(5));
+    SimNetwork.Fault cut = world.network().cut(group.site("a"), group.site("b"));
+    putBack(before);
+    host.restart();
+    world.runFor(Duration.ofSeconds(15));
+
+    cut.heal();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertStopped();
+  }
+
+  @Test
   void norIsAnOlderConfigurationActedOn() {
     group.change("a", new ConfigChange.Retire(List.of("b"), false, null));
     save("a", "new");

@@ -93,8 +93,16 @@ public sealed interface ConfigChange {
    */
   record Unchanged(String cluster, long clusterId, long controllerEra) implements ConfigChange {}
 
-  /** Has a rebuilt cluster go on from the only copies that it has, though they may be older. */
-  record KeepOlder(String cluster, long clusterId) implements ConfigChange {}
+  /**
+   * Has a rebuilt cluster go on from the only copies that it has, though they may be older.
+   *
+   * @param putBack the tables of which the last rebuild has found only older copies of some shard
+   */
+  record KeepOlder(String cluster, long clusterId, List<Integer> putBack) implements ConfigChange {
+    public KeepOlder(String cluster, long clusterId) {
+      this(cluster, clusterId, List.of());
+    }
+  }
 
   /** Closes the group to game servers, and begins an era above both its own and {@code era}. */
   record BeginRestore(Restore restore, int era) implements ConfigChange {}

@@ -75,14 +75,24 @@ final class Rebuilding {
       rebuild.setTrustedIn(next.getVersion()).clearOlderTables();
       for (int table : doubted) {
         List<KeeperList> lists = listsOf(next, table, rebuild);
-        if (lists.stream().anyMatch(list -> list.getMembersCount() == 1)) {
+        if (keepsSomeAlone(lists)) {
           rebuild.addKeptTables(table);
         } else if (!lists.isEmpty()) {
           rebuild.addOlderTables(table);
         }
       }
     }
+    Rebuild.Builder last = rebuilds.getLast();
+    for (int table : change.putBack()) {
+      if (!last.getKeptTablesList().contains(table) && keepsSomeAlone(listsOf(next, table, last))) {
+        last.addKeptTables(table);
+      }
+    }
     return "keep the older copies of " + change.cluster();
+  }
+
+  private static boolean keepsSomeAlone(List<KeeperList> lists) {
+    return lists.stream().anyMatch(list -> list.getMembersCount() == 1);
   }
 
   private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {

@@ -246,7 +246,10 @@ public final class TermIssuer implements Succession.Hosts {
             issue.setMaybeOccupied(true);
           }
         });
-    String chosen = Succession.latestDisk(state, asked, receipts.discount(state, answers), this);
+    Map<String, DiskReport> sound = receipts.discount(state, answers);
+    // An earlier release's shard map would not note it, and all hosts must have the same.
+    issue.setPutBack(!sound.equals(answers) && controller.clusterRuns(Release.V0_4));
+    String chosen = Succession.latestDisk(state, asked, sound, this);
     if (chosen != null) {
       ports.probe().count("shard_primary_chosen_by_disk");
     }
