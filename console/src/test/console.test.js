@@ -176,6 +176,8 @@ test("shows a dead host, a dark cluster, and then that its own host is gone", as
   const voters = await page.locator(".host.voter").allTextContents();
   const bystander = ["h2", "h3", "h4"].filter((host) => !voters.includes(host))[0];
   const voter = voters.filter((host) => host !== "h1")[0];
+  // A host that was set aside has no shard's only copy until some have moved back.
+  await lab.hasAnOnlyCopy(DESK, bystander);
   lab.run("kill", `use/${bystander}`);
   await page.locator(".host.bad", { hasText: bystander }).waitFor();
   await shows("attention", /use: \d+ shards? unavailable/);

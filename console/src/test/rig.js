@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const ROOT = join(import.meta.dirname, "../../..");
@@ -35,6 +36,15 @@ export class Lab {
   /** @param {string} host */
   log(host) {
     return readFileSync(join(this.dir, "hosts", host, "host.log"), "utf8");
+  }
+
+  /** Waits until a host of the asked one's cluster has. @param {string} asked @param {string} name */
+  async hasAnOnlyCopy(asked, name) {
+    for (const end = Date.now() + 60_000; Date.now() < end; await setTimeout(200)) {
+      const answer = await fetch(`${this.url(asked)}/v1/safe-to-stop/${name}`);
+      if ((await answer.text()).includes("no complete copy")) return;
+    }
+    throw new Error(`${name} got no shard back`);
   }
 
   /** @param {string} host @param {string} path @param {object} body @returns {Promise<any>} */
