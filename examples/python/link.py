@@ -7,8 +7,10 @@ import math
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import Any
 
 import client_pb2 as wire
 from google.protobuf.message import DecodeError
@@ -22,6 +24,14 @@ CONNECT_SECONDS = 1.0
 PING_SECONDS = 2.0
 GIVE_UP_SECONDS = 8.0
 FRAME_BYTES = (4 << 20) + (64 << 10)
+
+
+async def resolve(host: str, port: str) -> Sequence[tuple[Any, ...]]:
+    """On a thread of its own: the game may have filled the loop's pool."""
+    thread = ThreadPoolExecutor(1, "tenure-resolver")
+    found = thread.submit(socket.getaddrinfo, host, port, 0, socket.SOCK_STREAM)
+    thread.shutdown(wait=False)
+    return await asyncio.wrap_future(found)
 
 
 def failure(code: wire.ErrorCode, message: str) -> wire.Response:
@@ -213,12 +223,12 @@ class Link:
         """A slow resolver gets all the time that it needs, and then each address a second."""
         host, _, port = self._address.rpartition(":")
         host = host.strip("[]")
-        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        found = await resolve(host, port)
         trouble = OSError(f"{host} has no address")
         self._one_of_several = len(found) > 1
         # The last may be a sick host's. Its place is looked for, as resolvers turn the order too.
         turn = next((at + 1 for at, each in enumerate(found) if each == self._began_at), 0)
-        found = found[turn:] + found[:turn]
+        found = [*found[turn:], *found[:turn]]
         self._began_at = found[0] if found else None
         for *_, (ip, number, *_) in found:
             try:

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import socket
 import sys
+import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import client_pb2 as wire
@@ -177,6 +179,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertFalse(bob.is_owned())
             await tenure.activate("c", "cy")
             self.assertEqual(host.count("open_session"), 2)
+
+    async def test_it_connects_while_the_games_threads_are_all_busy(self) -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        done = threading.Event()
+        busy = loop.run_in_executor(None, done.wait)
+        try:
+            async with Tenure(self.seeds[0].replace("127.0.0.1", "localhost")):
+                self.assertEqual(self.hosts[0].count("open_session"), 1)
+        finally:
+            done.set()
+            await busy
 
     async def test_a_slow_resolver_is_waited_for(self) -> None:
         resolve = socket.getaddrinfo
