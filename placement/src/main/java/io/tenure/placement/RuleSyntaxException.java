@@ -17,7 +17,11 @@ public final class RuleSyntaxException extends IllegalArgumentException {
     super(
         "bad rule at column %s: %s\n  %s\n  %s^\n%s"
             .formatted(
-                offset + 1, problem, rule.replaceAll("\\p{Cc}", " "), " ".repeat(offset), FORMS));
+                offset + 1,
+                problem + Invisible.remark(rule),
+                rule.replaceAll("\\p{Cc}", " "),
+                " ".repeat(offset),
+                FORMS));
     this.column = offset + 1;
   }
 

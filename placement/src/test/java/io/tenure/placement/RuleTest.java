@@ -149,6 +149,12 @@ class RuleTest {
         .hasMessageContaining("at most N per TAG");
   }
 
+  @Test
+  void aRefusalNamesASpaceThatIsNotPlain() {
+    assertThatThrownBy(() -> Rule.parse("at most\u00a01 per rack"))
+        .hasMessageContaining("no-break space (U+00A0)");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "10.0.1.300-",

@@ -129,6 +129,9 @@ final class BackupReader {
     try (JsonParser parser = MAPPER.createParser(in)) {
       while (parser.nextToken() != null) {
         line = parser.currentTokenLocation().getLineNr();
+        if (parser.isExpectedStartArrayToken()) {
+          return new End(line, "expected one object a line, not a list; `jq -c '.[]'` converts it");
+        }
         Saved object = MAPPER.readValue(parser, Saved.class);
         if (object == null) {
           return new End(line, "expected an object with id and state");

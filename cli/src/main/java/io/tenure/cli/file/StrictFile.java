@@ -1,7 +1,10 @@
 package io.tenure.cli.file;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tenure.cli.CommandFailure;
 import io.tenure.host.json.Json;
+import io.tenure.placement.Invisible;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -59,7 +62,7 @@ public final class StrictFile {
       JacksonException bad = misspeltKeyOr(first, file, text, type);
       List<String> path = Json.path(bad);
       int line = bad.getLocation() == null ? 1 : Math.max(1, bad.getLocation().getLineNr());
-      throw failure(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
+      throw refusal(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
     }
   }
 
@@ -122,6 +125,13 @@ public final class StrictFile {
     } catch (JacksonException other) {
       return other instanceof UnrecognizedPropertyException ? other : first;
     }
+  }
+
+  /** YAML reads a key with no plain space after it as text, and may object only a line later. */
+  private static CommandFailure refusal(Path file, int line, String cause) {
+    String near = text(file).lines().limit(line).skip(Math.max(0, line - 2)).collect(joining());
+    String remark = Invisible.remark(near);
+    return failure(file, line, cause.contains(remark) ? cause : cause + remark);
   }
 
   private static CommandFailure failure(Path file, int line, String cause) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -29,6 +30,13 @@ class BackupReaderTest {
         Arguments.of("", "\r", StandardCharsets.UTF_8),
         Arguments.of("\uFEFF", "\r\n", StandardCharsets.UTF_16LE),
         Arguments.of("", "\n", StandardCharsets.UTF_16BE));
+  }
+
+  @Test
+  void aFileThatIsOneListIsNamedAsSuch() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.json"), "[{\"id\": \"a\", \"state\": \"\"}]");
+    assertThatThrownBy(() -> BackupReader.read(file, (_, _) -> {}))
+        .hasMessageContaining("a.json:1: expected one object a line, not a list");
   }
 
   @ParameterizedTest

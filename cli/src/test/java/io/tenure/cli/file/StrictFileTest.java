@@ -35,6 +35,15 @@ class StrictFileTest {
 
   @TempDir Path folder;
 
+  @ParameterizedTest
+  @CsvSource({"'host-lease: '", "'  a: '", "'hosts: '"})
+  void namesANoBreakSpaceThatSpoilsALine(String key) throws IOException {
+    String pasted = GOOD.replace(key, key.stripTrailing() + "\u00a0");
+    Path file = Files.writeString(folder.resolve("f.yaml"), pasted);
+    assertThatThrownBy(() -> StrictFile.read(file, Sample.class))
+        .hasMessageContaining("no-break space (U+00A0)");
+  }
+
   @Test
   void readsTheSameHoweverItWasSaved() throws IOException {
     Path file = folder.resolve("f.yaml");
