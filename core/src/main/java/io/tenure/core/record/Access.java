@@ -23,13 +23,19 @@ public sealed interface Access {
    * Null unless the work saves or shows a state on an owner's behalf. Then its host must be allowed
    * to save, and the voters must countersign; this is its answer if they do not.
    */
-  default @Nullable ErrorCode ifUnsigned() {
-    return null;
+  static @Nullable ErrorCode ifUnsigned(Access access) {
+    if (access == Owner.READ) {
+      return ErrorCode.UNAVAILABLE;
+    }
+    return access == Owner.SAVE || access instanceof Step ? ErrorCode.UNKNOWN : null;
   }
 
-  /** The era in which the work must still be when its turn comes. */
-  default @Nullable EraFence fence() {
-    return null;
+  /** The era in which the work must still be when its turn comes, if any. */
+  static @Nullable EraFence fence(Access access) {
+    if (access instanceof Current current) {
+      return current.fence();
+    }
+    return access instanceof Step step ? step.fence() : null;
   }
 
   /**
@@ -47,27 +53,13 @@ public sealed interface Access {
   }
 
   /** A step that a host takes for an owner, with all the checks of a write. */
-  record Step(EraFence fence) implements Access {
-    @Override
-    public ErrorCode ifUnsigned() {
-      return ErrorCode.UNKNOWN;
-    }
-  }
+  record Step(EraFence fence) implements Access {}
 
   /** An owner's call. Objects are granted only by a seat's first holder, retired or not. */
   enum Owner implements Access {
     SAVE,
     READ,
-    RELEASE;
-
-    @Override
-    public @Nullable ErrorCode ifUnsigned() {
-      return switch (this) {
-        case SAVE -> ErrorCode.UNKNOWN;
-        case READ -> ErrorCode.UNAVAILABLE;
-        case RELEASE -> null;
-      };
-    }
+    RELEASE
   }
 
   /** Background work, whose cluster requests go in bundles. */

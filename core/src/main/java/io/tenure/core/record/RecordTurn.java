@@ -122,7 +122,7 @@ final class RecordTurn<T> {
     if (!(access instanceof Access.Left || access instanceof Access.Owner)) {
       record.list();
     }
-    EraFence fence = access.fence();
+    EraFence fence = Access.fence(access);
     if (fence != null) {
       fence.check();
     }

@@ -260,7 +260,7 @@ public final class SeatRecord {
   }
 
   private void requireMaySave() {
-    if (access.ifUnsigned() != null && !configView.group().maySave()) {
+    if (Access.ifUnsigned(access) != null && !configView.group().maySave()) {
       throw Refusals.unavailable(
           "this host reads and saves nothing until its cluster is back in touch with the others");
     }

@@ -66,7 +66,7 @@ public final class SeatRecords {
   public <T> Async<T> enter(
       ServedShard served, int seat, String id, Access access, Function<SeatRecord, Async<T>> work) {
     var turn = new RecordTurn<>(this, served, seat, id, access, work);
-    ErrorCode ifUnsigned = access.ifUnsigned();
+    ErrorCode ifUnsigned = Access.ifUnsigned(access);
     return ifUnsigned == null ? turn.begin() : countersigns.with(ifUnsigned, turn::begin);
   }
 
