@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -56,27 +57,50 @@ final class FrameCodec {
   /** Writes at the buffer's position, and moves it on. */
   static void encode(Frame frame, int tag, ByteBuffer out) {
     ShardEntry entry = frame.entry();
-    if (entry.getKey().size() > Character.MAX_VALUE) {
-      throw new IllegalArgumentException("A key of " + entry.getKey().size() + " bytes");
+    int at = out.position();
+    begin(
+        out,
+        frame.op(),
+        entry.getKindValue() | (frame.bodyLost() ? BODY_LOST : 0),
+        frame.replica(),
+        entry.getPosition(),
+        entry.getKey(),
+        entry.getHead(),
+        entry.getBody());
+    place(out, at, tag, frame.previous(), frame.committed());
+  }
+
+  /** The same for all that does not depend on the frame's {@link #place}. */
+  static void begin(
+      ByteBuffer out,
+      Frame.Op op,
+      int flags,
+      long replica,
+      long position,
+      ByteString key,
+      ByteString head,
+      ByteString body) {
+    if (key.size() > Character.MAX_VALUE) {
+      throw new IllegalArgumentException("A key of " + key.size() + " bytes");
     }
     int at = out.position();
-    int front = frontBytes(entry);
-    int flags = entry.getKindValue() | (frame.bodyLost() ? BODY_LOST : 0);
     out.position(at + HEADER_BYTES);
-    entry.getKey().copyTo(out);
-    entry.getHead().copyTo(out);
-    entry.getBody().copyTo(out);
-    out.putInt(at + TAG, tag)
-        .putLong(at + REPLICA, frame.replica())
-        .putLong(at + PREVIOUS, frame.previous())
-        .putLong(at + COMMITTED, frame.committed())
-        .putLong(at + POSITION, entry.getPosition())
-        .putInt(at + BODY_CHECKSUM, checksum(out, at + front, entry.getBody().size()))
-        .putInt(at + BODY_LENGTH, entry.getBody().size())
-        .putInt(at + HEAD_LENGTH, entry.getHead().size())
-        .putChar(at + KEY_LENGTH, (char) entry.getKey().size())
-        .put(at + OP, (byte) frame.op().code)
+    key.copyTo(out);
+    head.copyTo(out);
+    body.copyTo(out);
+    out.putLong(at + REPLICA, replica)
+        .putLong(at + POSITION, position)
+        .putInt(at + BODY_CHECKSUM, checksum(out, out.position() - body.size(), body.size()))
+        .putInt(at + BODY_LENGTH, body.size())
+        .putInt(at + HEAD_LENGTH, head.size())
+        .putChar(at + KEY_LENGTH, (char) key.size())
+        .put(at + OP, (byte) op.code)
         .put(at + FLAGS, (byte) flags);
+  }
+
+  /** Fills in what is one log's own. */
+  static void place(ByteBuffer out, int at, int tag, long previous, long committed) {
+    out.putInt(at + TAG, tag).putLong(at + PREVIOUS, previous).putLong(at + COMMITTED, committed);
     seal(out, at);
   }
 
@@ -115,41 +139,90 @@ final class FrameCodec {
     return Byte.toUnsignedInt(in.get(at + FLAGS)) >> BEHIND_SHIFT;
   }
 
-  /** Null unless the buffer holds all of the body, and it passes its checksum. */
-  static @Nullable ByteString body(ByteBuffer in, int at) {
+  /** Whether it is an {@code APPEND} of a known kind, that no log has marked. */
+  static boolean isPlainEntry(ByteBuffer in, int at) {
+    int flags = Byte.toUnsignedInt(in.get(at + FLAGS));
+    return in.get(at + OP) == Frame.Op.APPEND.code
+        && (flags & ~(KIND_MASK | BODY_LOST)) == 0
+        && ShardEntry.Kind.forNumber(flags & KIND_MASK) != null;
+  }
+
+  static long replica(ByteBuffer in, int at) {
+    return in.getLong(at + REPLICA);
+  }
+
+  static long position(ByteBuffer in, int at) {
+    return in.getLong(at + POSITION);
+  }
+
+  static ShardEntry.Kind kind(ByteBuffer in, int at) {
+    return ShardEntry.Kind.forNumber(in.get(at + FLAGS) & KIND_MASK);
+  }
+
+  static boolean bodyLost(ByteBuffer in, int at) {
+    return (in.get(at + FLAGS) & BODY_LOST) != 0;
+  }
+
+  static int keyBytes(ByteBuffer in, int at) {
+    return in.getChar(at + KEY_LENGTH);
+  }
+
+  static int bodyBytes(ByteBuffer in, int at) {
+    return in.getInt(at + BODY_LENGTH);
+  }
+
+  static ByteString key(ByteBuffer in, int at) {
+    return copy(in, at + HEADER_BYTES, keyBytes(in, at));
+  }
+
+  static ByteString head(ByteBuffer in, int at) {
+    return copy(in, at + HEADER_BYTES + keyBytes(in, at), in.getInt(at + HEAD_LENGTH));
+  }
+
+  /** Whether the buffer holds all of the body, and it passes its checksum. */
+  static boolean hasSoundBody(ByteBuffer in, int at) {
     int from = at + (int) frontBytesAt(in, at);
-    int length = in.getInt(at + BODY_LENGTH);
-    return length <= in.limit() - from
-            && in.getInt(at + BODY_CHECKSUM) == checksum(in, from, length)
-        ? copy(in, from, length)
-        : null;
+    int length = bodyBytes(in, at);
+    return length >= 0
+        && length <= in.limit() - from
+        && in.getInt(at + BODY_CHECKSUM) == checksum(in, from, length);
+  }
+
+  /** Null unless it {@linkplain #hasSoundBody is sound}. */
+  static @Nullable ByteString body(ByteBuffer in, int at) {
+    return hasSoundBody(in, at) ? uncheckedBody(in, at) : null;
+  }
+
+  static ByteString uncheckedBody(ByteBuffer in, int at) {
+    return copy(in, at + (int) frontBytesAt(in, at), bodyBytes(in, at));
   }
 
   /** The frame, given what {@link #body} made of its body. */
   static Frame decode(ByteBuffer in, int at, @Nullable ByteString body) {
-    int flags = in.get(at + FLAGS);
-    int keyLength = in.getChar(at + KEY_LENGTH);
-    int key = at + HEADER_BYTES;
     ShardEntry entry =
         ShardEntry.newBuilder()
-            .setPosition(in.getLong(at + POSITION))
-            .setKindValue(flags & KIND_MASK)
-            .setKey(copy(in, key, keyLength))
-            .setHead(copy(in, key + keyLength, in.getInt(at + HEAD_LENGTH)))
+            .setPosition(position(in, at))
+            .setKindValue(in.get(at + FLAGS) & KIND_MASK)
+            .setKey(key(in, at))
+            .setHead(head(in, at))
             .setBody(body == null ? ByteString.EMPTY : body)
             .build();
     return new Frame(
         op(in.get(at + OP)),
-        in.getLong(at + REPLICA),
+        replica(in, at),
         in.getLong(at + PREVIOUS),
         in.getLong(at + COMMITTED),
         entry,
-        body == null || (flags & BODY_LOST) != 0);
+        body == null || bodyLost(in, at));
   }
 
   static int checksum(ByteBuffer in, int from, int length) {
     var crc = new CRC32C();
-    crc.update(in.array(), in.arrayOffset() + from, length);
+    if (in.hasArray()) {
+      crc.update(in.array(), in.arrayOffset() + from, length);
+    } else {
+      crc.update(in.slice(from, length));
+    }
     return (int) crc.getValue();
   }
 
@@ -158,7 +231,9 @@ final class FrameCodec {
   }
 
   private static ByteString copy(ByteBuffer in, int from, int length) {
-    return ByteString.copyFrom(in.array(), in.arrayOffset() + from, length);
+    var bytes = new byte[length];
+    in.get(from, bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   static long frontBytesAt(ByteBuffer in, int at) {

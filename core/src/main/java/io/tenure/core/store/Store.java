@@ -1,12 +1,15 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ReplicaMeta;
 import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.wire.ErrorCode;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -67,6 +70,15 @@ public interface Store {
    */
   default void seal(Runnable sealed) {
     sealed.run();
+  }
+
+  /** A {@link #sync} and then a {@link #seal}. */
+  default void syncSealed(Runnable synced, Runnable sealed) {
+    sync(
+        () -> {
+          synced.run();
+          seal(sealed);
+        });
   }
 
   /**
@@ -138,6 +150,19 @@ public interface Store {
 
     void setMeta(ByteString meta);
 
+    /**
+     * As {@link #setMeta}, of a {@link ReplicaMeta} in which only {@code unvouched_from} changes.
+     * It takes a write even if that is no news.
+     */
+    default void vouch(long unvouchedFrom) {
+      try {
+        var meta = ReplicaMeta.parseFrom(meta()).toBuilder();
+        setMeta(meta.setUnvouchedFrom(unvouchedFrom).build().toByteString());
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("Replica " + id() + " has metadata of another kind", e);
+      }
+    }
+
     /** The position that the tail follows. */
     long committed();
 
@@ -149,6 +174,11 @@ public interface Store {
      * #merge}, a {@code PUT} with {@code body_lost} makes a damaged record.
      */
     void append(ShardEntry entry);
+
+    /** The same for one of {@link Frames}, which is copied. */
+    default void append(ByteBuffer frames, int at) {
+      append(Frames.entry(frames, at));
+    }
 
     /**
      * Applies the tail up to a position, which is at most {@link #last}; does nothing for one that
