@@ -24,14 +24,14 @@ public final class Replicas {
       byId.values().forEach(Replica::doubt);
     }
     if (store.mayLackLastWrite()) {
-      byId.values().forEach(Replica::doubtLastWord);
+      byId.values().forEach(each -> each.vouch().doubt());
     }
   }
 
   /** Those in which this disk cannot tell whether its last records were acknowledged. */
   public List<Integer> unsureTables() {
     return all().stream()
-        .filter(Replica::mayLackWord)
+        .filter(each -> each.vouch().mayBeLost())
         .map(each -> each.id.table())
         .distinct()
         .toList();

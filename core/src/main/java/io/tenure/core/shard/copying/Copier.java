@@ -206,7 +206,7 @@ public final class Copier {
     pool.running.add(replica);
     List<Peer> sources = sources(state);
     boolean allInReach = candidates(state).allMatch(Roster.Host::up);
-    List<Long> sought = replica.damaged();
+    List<Long> sought = replica.damage().positions();
     Async<Copy.Outcome> filled =
         new Copy(
                 messenger,
@@ -231,7 +231,7 @@ public final class Copier {
           }
           if (filled.now() == Copy.Outcome.FRUITLESS) {
             backOff(replica, state, sources);
-            replica.soughtInVain(allInReach ? sought : List.of());
+            replica.damage().soughtInVain(allInReach ? sought : List.of());
           }
           onCopied.accept(replica);
           startSoon();

@@ -4,6 +4,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.PageSink;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
@@ -27,6 +28,7 @@ final class Copy {
   private final Messenger messenger;
   private final CopySteps steps;
   private final Replica replica;
+  private final PageSink sink;
   private final Queue<Address> sources;
   private final HostPolicy.Reservation reservation;
   private final BooleanSupplier wanted;
@@ -43,6 +45,7 @@ final class Copy {
     this.messenger = messenger;
     this.steps = steps;
     this.replica = replica;
+    sink = new PageSink(replica);
     this.sources = new ArrayDeque<>(sources);
     this.reservation = reservation;
     this.wanted = wanted;
@@ -61,7 +64,7 @@ final class Copy {
       result.complete(wanted.getAsBoolean() ? ifSourcesRunOut : Outcome.INTERRUPTED);
       return;
     }
-    CopyRequest request = replica.copyRequest();
+    CopyRequest request = sink.request();
     messenger
         .call(source, request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
         .then(page -> steps.store(replica.id, page, () -> store(request, page)))
@@ -78,20 +81,20 @@ final class Copy {
   }
 
   private boolean store(CopyRequest request, CopyPage page) {
-    return wanted.getAsBoolean() && replica.take(request, page, () -> stored(request, page));
+    return wanted.getAsBoolean() && sink.take(request, page, () -> stored(request, page));
   }
 
   private void stored(CopyRequest request, CopyPage page) {
     if (!wanted.getAsBoolean()) {
       result.complete(Outcome.INTERRUPTED);
-    } else if (replica.copyRequest().getMissingList().equals(request.getMissingList())
+    } else if (sink.request().getMissingList().equals(request.getMissingList())
         && page.getRecordsCount() == 0
         && !page.hasRuin()) {
       // The source has already replaced the damaged record that was asked for.
       nextSource();
     } else {
       ifSourcesRunOut = Outcome.INTERRUPTED;
-      boolean finished = replica.missing().isEmpty();
+      boolean finished = replica.coverage().missing().isEmpty();
       Async<?> paced = reservation.pace(page.getSerializedSize());
       if (finished) {
         result.complete(Outcome.FINISHED);

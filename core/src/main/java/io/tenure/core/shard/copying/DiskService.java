@@ -3,6 +3,7 @@ package io.tenure.core.shard.copying;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.PageSource;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
@@ -46,18 +47,19 @@ public final class DiskService {
     if (replica == null) {
       return CopyPage.getDefaultInstance();
     }
+    var source = new PageSource(replica);
     long committed = replica.disk().committed();
-    if (replica.agreement(request) > committed) {
+    if (source.agreement(request) > committed) {
       if (primaries.leads(request.getShard())
           && request.getHistoryList().getLast().getTerm() <= replica.term()) {
         // The asker heard of a commit that this disk forgot in a restart. The term will make it
         // again.
-        return replica.offer(request.toBuilder().setCommitted(committed).build(), PAGE_BYTES);
+        return source.offer(request.toBuilder().setCommitted(committed).build(), PAGE_BYTES);
       }
       // A later term has committed part of this tail, so this host is not the primary any more.
       primaries.resign(request.getShard());
     }
-    return replica.offer(request, PAGE_BYTES);
+    return source.offer(request, PAGE_BYTES);
   }
 
   private DiskReports reports(DiskInquiry inquiry) {
@@ -70,7 +72,7 @@ public final class DiskService {
                 .setShard(shard)
                 .setTerm(replica.term())
                 .setLast(replica.disk().last())
-                .addAllGaps(replica.gaps().list())
+                .addAllGaps(replica.coverage().gaps().list())
                 .setInDoubt(replica.inDoubt()));
       }
     }

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PageSink;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Ranges;
 import io.tenure.core.shard.Replica;
@@ -66,8 +67,8 @@ public record Gathering(
       this.term = term;
       this.replica = replica;
       this.over = over;
-      horizon = replica.horizon();
-      unheard = replica.unheard();
+      horizon = replica.coverage().horizon();
+      unheard = replica.coverage().unheard();
       unheardEvenSo = unheard;
       ShardState state = map.state(replica.id);
       roster.hosts().stream()
@@ -78,25 +79,25 @@ public record Gathering(
 
     void next() {
       Roster.Host source = sources.poll();
-      if (!isWanted() || !replica.hasGaps()) {
+      if (!isWanted() || !replica.coverage().hasGaps()) {
         over.complete(Done.DONE);
       } else if (source != null) {
         sourceHasRuins = false;
         fetch(source, Ranges.NONE.plus(0, replica.disk().committed()));
-      } else if (horizon != replica.horizon() || (interrupted && !unheard.isEmpty())) {
+      } else if (horizon != replica.coverage().horizon() || (interrupted && !unheard.isEmpty())) {
         ports.scheduler().after(RETRY_NANOS, () -> new Round(term, replica, over).next());
       } else {
         if (unheard.isEmpty()) {
-          replica.forgoGaps(List.of());
+          replica.coverage().forgoGaps(List.of());
         } else if (unheardEvenSo.isEmpty()) {
-          replica.forgoGaps(List.copyOf(ruins.values()));
+          replica.coverage().forgoGaps(List.copyOf(ruins.values()));
         }
         over.complete(Done.DONE);
       }
     }
 
     private void fetch(Roster.Host source, Ranges left) {
-      CopyRequest request = replica.requestForAll(left);
+      CopyRequest request = new PageSink(replica).requestForAll(left);
       messenger
           .call(source.peer().address(), request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
           .whenDone(page -> take(source, left, request, page), this::passOver);
@@ -119,7 +120,7 @@ public record Gathering(
           ruins.put(page.getRuin().getPosition(), page.getRuin());
         }
         Ranges rest = left.minus(Ranges.NONE.plus(page.getRange()));
-        if (!replica.takeAll(request, page, () -> fetch(source, rest))) {
+        if (!new PageSink(replica).takeAll(request, page, () -> fetch(source, rest))) {
           next();
         }
       }

@@ -155,9 +155,9 @@ public final class Backup {
     }
     disk.commit(run.getCommitted());
     if (run.getUnvouchedFrom() > 0) {
-      replica.writeWord(run.getUnvouchedFrom());
+      replica.vouch().write(run.getUnvouchedFrom());
     }
-    replica.raiseHorizon(run.getHorizon());
+    replica.coverage().raiseHorizon(run.getHorizon());
     MemoryState memory = placementCheck.memory();
     long has = asksFirst(run) ? disk.last() : 0;
     if (has == 0 && replica.complete() && memory == MemoryState.MEMORY_ROOMY) {
@@ -172,7 +172,7 @@ public final class Backup {
 
   /** A disk with no gaps has the body that a head belongs to. Any other may have an older one. */
   private static ShardEntry withoutState(Replica replica, ShardEntry entry) {
-    return entry.getKind() == ShardEntry.Kind.HEAD && !replica.hasGaps()
+    return entry.getKind() == ShardEntry.Kind.HEAD && !replica.coverage().hasGaps()
         ? entry.toBuilder().clearBodyLost().build()
         : entry.toBuilder().setKind(ShardEntry.Kind.PUT).build();
   }

@@ -41,7 +41,7 @@ final class BackupProgress {
     }
 
     void repeatOpenQuestion() {
-      if (!isVoid() && question > backup.answered) {
+      if (!isVoid() && question > backup.machine.answered(backup.number)) {
         backup.wake();
       }
     }
@@ -54,6 +54,8 @@ final class BackupProgress {
 
   final ShardMember member;
   final Primary primary;
+  private final CommitMachine machine;
+  private final int number;
   private final Link link;
   private final long shard;
   private final long term;
@@ -66,13 +68,11 @@ final class BackupProgress {
 
   private long sent;
   private long unsentWork;
-  private long synced = -1;
-  private long answered;
+
   private long toldCommitted;
   private long committedAtTick;
   private long toldHorizon;
   private long toldUnvouched;
-  private long unvouchedFrom;
   private long latestBatch;
   private boolean complete;
   private String objection = "";
@@ -81,42 +81,32 @@ final class BackupProgress {
   private boolean retired;
 
   /**
+   * @param number its place among the term's members
    * @param asksFirst whether to send no entry until the member has said which it has
    */
-  BackupProgress(
-      Primary primary, Link link, ShardMember member, TermStart start, boolean asksFirst) {
+  BackupProgress(Primary primary, Link link, int number, TermStart start, boolean asksFirst) {
     this.primary = primary;
     this.link = link;
-    this.member = member;
+    this.number = number;
+    member = primary.term().getMembers(number);
+    machine = primary.machine;
     this.start = start;
     this.asksFirst = asksFirst;
     term = primary.term().getNumber();
-    shard = primary.replica().id.packed();
+    shard = primary.replica.id.packed();
     sent = start.getCommitted();
     toldHorizon = start.getHorizon();
-    // The start's word does not count for its tail. The member may take both in one write, and if
-    // that were lost, no record would be left to show that a word may be missing.
-    unvouchedFrom = Math.min(start.getUnvouchedFrom(), start.getCommitted() + 1);
-    toldUnvouched = unvouchedFrom;
+    toldUnvouched = machine.vouched(number);
     link.retain();
     wake();
   }
 
-  boolean joined() {
-    return synced >= start.getLast();
+  private boolean joined() {
+    return synced() >= start.getLast();
   }
 
-  long synced() {
-    return synced;
-  }
-
-  /** For each entry before it, the member has synced the word in a later write than the entry. */
-  long unvouchedFrom() {
-    return unvouchedFrom;
-  }
-
-  long answered() {
-    return answered;
+  private long synced() {
+    return machine.synced(number);
   }
 
   boolean complete() {
@@ -168,11 +158,11 @@ final class BackupProgress {
   void tick() {
     // A busy shard's next entry will carry the commit mark.
     boolean untoldForATick = toldCommitted < committedAtTick;
-    committedAtTick = primary.tail().committed();
+    committedAtTick = primary.tail.committed();
     if (untoldForATick
         || !started
-        || sent < primary.tail().last()
-        || toldHorizon < primary.replica().horizon()
+        || sent < primary.tail.last()
+        || toldHorizon < primary.replica.coverage().horizon()
         || isOwedWord()
         || !complete
         || !objection.isEmpty()
@@ -182,29 +172,29 @@ final class BackupProgress {
   }
 
   private boolean isOwedWord() {
-    return joined() && toldUnvouched < primary.replica().unvouchedFrom();
+    return joined() && toldUnvouched < machine.vouch();
   }
 
   /** Fills in the next run, up to about so many bytes. */
   Sent write(ShardRun.Builder run, int room) {
     queued = false;
-    Tail tail = primary.tail();
+    Tail tail = primary.tail;
     toldCommitted = tail.committed();
     run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
     if (!started) {
       run.setStart(start);
       started = true;
     }
-    if (toldHorizon < primary.replica().horizon()) {
-      toldHorizon = primary.replica().horizon();
+    if (toldHorizon < primary.replica.coverage().horizon()) {
+      toldHorizon = primary.replica.coverage().horizon();
       run.setHorizon(toldHorizon);
     }
     if (isOwedWord()) {
-      toldUnvouched = primary.replica().unvouchedFrom();
+      toldUnvouched = machine.vouch();
       run.setUnvouchedFrom(toldUnvouched);
     }
     long after = sent;
-    long last = asksFirst && synced < 0 ? after : tail.last();
+    long last = asksFirst && synced() < 0 ? after : tail.last();
     int bytes = addEntries(run, after, last, complete, room);
     sent += run.getEntriesCount();
     long work = unsentWork;
@@ -224,7 +214,7 @@ final class BackupProgress {
         through,
         run.getUnvouchedFrom(),
         complete,
-        primary.questions(),
+        machine.questions(),
         work);
   }
 
@@ -234,19 +224,19 @@ final class BackupProgress {
     if (earlier.isVoid()) {
       return run.build();
     }
-    run.setCommitted(primary.tail().committed()).setHorizon(toldHorizon);
+    run.setCommitted(primary.tail.committed()).setHorizon(toldHorizon);
     run.setUnvouchedFrom(earlier.unvouchedFrom());
     if (earlier.starts()) {
       run.setStart(start);
     }
-    long after = Math.max(earlier.after(), synced);
+    long after = Math.max(earlier.after(), synced());
     addEntries(run, after, earlier.through(), earlier.toComplete(), Integer.MAX_VALUE);
     if (after + run.getEntriesCount() < earlier.through()) {
       // Later runs would be turned away for good, and block the link for every other shard.
       attempt++;
-      started = synced >= 0;
-      toldUnvouched = unvouchedFrom;
-      sent = Math.max(synced, start.getCommitted());
+      started = synced() >= 0;
+      toldUnvouched = machine.vouched(number);
+      sent = Math.max(synced(), start.getCommitted());
     }
     return run.build();
   }
@@ -260,11 +250,11 @@ final class BackupProgress {
     Store.Tail onDisk = null;
     int bytes = 0;
     for (long position = after + 1; position <= through && bytes < room; position++) {
-      Tail.Change change = primary.tail().at(position);
+      Pending change = primary.tail.at(position);
       boolean whole = !toComplete && (change.needsBody || position <= start.getLast());
-      ShardEntry entry = change.entry();
+      ShardEntry entry = change.entry;
       if (entry == null || (whole && entry.getKind() == ShardEntry.Kind.HEAD)) {
-        onDisk = onDisk == null ? primary.replica().disk().tail() : onDisk;
+        onDisk = onDisk == null ? primary.replica.disk().tail() : onDisk;
         try {
           entry = whole ? onDisk.whole(position) : onDisk.entry(position);
         } catch (Refusal damaged) {
@@ -281,7 +271,7 @@ final class BackupProgress {
     return bytes;
   }
 
-  /** The caller then advances the leader. */
+  /** The caller then advances the primary. */
   void acknowledge(long batch, Sent run, RunRemark remark) {
     if (run.isVoid()) {
       return;
@@ -292,14 +282,14 @@ final class BackupProgress {
     }
     boolean wasJoined = joined();
     boolean wasComplete = complete;
-    boolean wasHeard = synced >= 0;
-    synced = Math.max(synced, Math.max(run.through(), remark.getLast()));
-    sent = Math.max(sent, synced);
-    if ((!wasHeard && sent < primary.tail().last()) || isOwedWord()) {
+    boolean wasHeard = synced() >= 0;
+    machine.heard(
+        number, Math.max(run.through(), remark.getLast()), run.unvouchedFrom(), run.question());
+    sent = Math.max(sent, synced());
+    if ((!wasHeard && sent < primary.tail.last()) || isOwedWord()) {
       wake();
     }
-    unvouchedFrom = Math.max(unvouchedFrom, run.unvouchedFrom());
-    answered = Math.max(answered, run.question());
+
     if (batch >= latestBatch) {
       latestBatch = batch;
       complete = !remark.getIncomplete();

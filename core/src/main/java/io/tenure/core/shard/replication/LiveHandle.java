@@ -5,6 +5,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
+import io.tenure.core.shard.Need;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
@@ -26,6 +27,9 @@ final class LiveHandle implements PrimaryHandle {
   /** About what a record takes besides its body. */
   private static final int RECORD_BYTES = 256;
 
+  /** About what an entry takes besides its key, head and body. */
+  private static final int ENTRY_BYTES = 12;
+
   private final Primary primary;
   private final long number;
   private final List<Runnable> endListeners = new ArrayList<>();
@@ -46,7 +50,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public ShardId shard() {
-    return primary.replica().id;
+    return primary.replica.id;
   }
 
   @Override
@@ -96,14 +100,14 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public @Nullable Refusal whyMisplaced() {
-    return primary.whyMisplaced();
+    return primary.members().whyMisplaced();
   }
 
   @Override
   public void requireRules() {
-    Refusal refusal = serving ? primary.whyCannotSave() : ended();
+    Refusal refusal = serving ? primary.members().whyCannotSave() : ended();
     if (refusal == null) {
-      refusal = primary.whyCannotGrow(MemoryState.MEMORY_TIGHT);
+      refusal = primary.members().whyCannotGrow(MemoryState.MEMORY_TIGHT);
     }
     if (refusal != null) {
       throw refusal;
@@ -116,22 +120,48 @@ final class LiveHandle implements PrimaryHandle {
     if (refusal != null) {
       return Async.refused(refusal);
     }
-    if (primary.tail().full()) {
+    if (primary.tail.full()) {
       return Async.refused(primary.overloaded());
     }
-    List<Change.Single> parts =
-        switch (change) {
-          case Change.Single single -> List.of(single);
-          case Change.Batch batch -> batch.changes();
-        };
+    int bytes;
     try {
-      var proposals = new ArrayList<Tail.Proposal>(parts.size());
-      for (Change.Single part : parts) {
-        proposals.add(propose(part, primary.tail().last() + 1 + proposals.size()));
-      }
-      return primary.append(proposals, change.need());
+      bytes = Math.clamp(bytesOf(change), 0, Integer.MAX_VALUE);
     } catch (Refusal damaged) {
       return Async.refused(damaged);
+    }
+    Refusal noRoom = change.need() == Need.RULES ? primary.loans.whyCannotCover(bytes) : null;
+    if (noRoom != null) {
+      primary.count("shard_save_without_room");
+      return Async.refused(noRoom);
+    }
+    append(change);
+    return primary.await(bytes, change.need());
+  }
+
+  /**
+   * With the body that an incomplete member needs, since a head alone would outrank the record that
+   * is being copied, and hide its body. That is read again as it is sent, but damage found here
+   * costs only this change.
+   */
+  private long bytesOf(Change change) {
+    return switch (change) {
+      case Change.Single single ->
+          ENTRY_BYTES
+              + single.key().size()
+              + single.head().size()
+              + (needsBody(single) ? disk().body(single.key()) : single.body()).size();
+      case Change.Batch batch -> batch.changes().stream().mapToLong(this::bytesOf).sum();
+    };
+  }
+
+  private boolean needsBody(Change.Single change) {
+    return change.kind() == ShardEntry.Kind.HEAD && primary.needsBody(change.key());
+  }
+
+  private void append(Change change) {
+    switch (change) {
+      case Change.Single single -> primary.append(single, needsBody(single));
+      case Change.Batch batch -> batch.changes().forEach(this::append);
     }
   }
 
@@ -140,11 +170,11 @@ final class LiveHandle implements PrimaryHandle {
       case Change.Amend _, Change.Mark _, Change.Remove _ -> null;
       case Change.Preserve copy -> whyCannotPreserve(RECORD_BYTES + copy.body().size());
       case Change.Save _, Change.SaveHead _, Change.Note _, Change.Batch _ -> {
-        Refusal unmet = primary.whyCannotMeet(change.need());
+        Refusal unmet = primary.members().whyCannotMeet(change.need());
         if (unmet != null) {
           yield unmet;
         }
-        Refusal full = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
+        Refusal full = primary.members().whyCannotGrow(MemoryState.MEMORY_FULL);
         yield full != null && addsRecord(change) ? full : null;
       }
     };
@@ -158,12 +188,12 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   private @Nullable Refusal whyCannotPreserve(int bytes) {
-    Refusal shortage = primary.whyCannotGrow(MemoryState.MEMORY_FULL);
-    shortage = shortage == null ? primary.whyAMemberObjects() : shortage;
+    Refusal shortage = primary.members().whyCannotGrow(MemoryState.MEMORY_FULL);
+    shortage = shortage == null ? primary.members().whyOneObjects() : shortage;
     if (shortage != null && preservedInShortage > MOST_PRESERVED_IN_SHORTAGE) {
       return shortage;
     }
-    Refusal noRoom = shortage == null ? primary.whyHasNoRoomFor(bytes) : null;
+    Refusal noRoom = shortage == null ? primary.loans.whyCannotCover(bytes) : null;
     if (noRoom == null) {
       preservedInShortage = shortage == null ? 0 : preservedInShortage + bytes;
     }
@@ -182,17 +212,17 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean isFullyReplicated() {
-    return serving && primary.isFullyReplicated();
+    return serving && primary.savesFromACompleteCopy() && primary.members().backupsComplete();
   }
 
   @Override
   public boolean isFullyReplicated(ByteString key) {
-    return serving && primary.isFullyReplicated(key);
+    return serving && primary.savesFromACompleteCopy() && !primary.needsBody(key);
   }
 
   @Override
   public boolean isShort(ByteString key) {
-    return primary.replica().shortRecords().contains(key);
+    return primary.replica.shortRecords().contains(key);
   }
 
   @Override
@@ -207,7 +237,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean hasUnreadable() {
-    return headsOfDamaged().size() < primary.replica().damaged().size();
+    return headsOfDamaged().size() < primary.replica.damage().positions().size();
   }
 
   @Override
@@ -231,32 +261,14 @@ final class LiveHandle implements PrimaryHandle {
       if (!serving) {
         throw ended();
       }
-      primary.replica().requireAllKnown();
+      primary.replica.damage().requireAllKnown();
       return keys.fronts(limit);
     };
   }
 
-  /**
-   * Alone, a head would outrank the record that is being copied, and hide its body. That is read
-   * again as it is sent, but damage found here costs only this change.
-   */
-  private Tail.Proposal propose(Change.Single change, long position) {
-    ShardEntry entry =
-        ShardEntry.newBuilder()
-            .setPosition(position)
-            .setKind(change.kind())
-            .setKey(change.key())
-            .setHead(change.head())
-            .setBody(change.body())
-            .build();
-    boolean needsBody =
-        entry.getKind() == ShardEntry.Kind.HEAD && primary.needsBody(entry.getKey());
-    return new Tail.Proposal(entry, needsBody, needsBody ? disk().body(entry.getKey()).size() : 0);
-  }
-
   private Store.Replica diskFor(ByteString key) {
     Store.Replica disk = disk();
-    primary.replica().requireKnown(key);
+    primary.replica.damage().requireKnown(key);
     return disk;
   }
 
@@ -265,7 +277,7 @@ final class LiveHandle implements PrimaryHandle {
     if (!serving) {
       throw ended();
     }
-    return primary.replica().disk();
+    return primary.replica.disk();
   }
 
   private Refusal ended() {

@@ -75,7 +75,7 @@ public final class Outbox {
     flushSoon();
   }
 
-  /** A leader has a new entry, and has asked for a sync. */
+  /** A primary has a new entry, and has asked for a sync. */
   void owe(long work) {
     unsyncedWork += work;
     ownArrears.owe(work);
@@ -124,11 +124,11 @@ public final class Outbox {
       store.sync(
           () -> {
             ownArrears.clear(lot);
-            marks.forEach(Primary.SyncMark::logged);
-            // On a backup, damage to a write and its mark looks like a power cut's. Not so here.
+            marks.forEach(Primary.SyncMark::synced);
+            primaries.forEach(Primary::advance);
             store.seal(
                 () -> {
-                  marks.forEach(Primary.SyncMark::reached);
+                  marks.forEach(Primary.SyncMark::sealed);
                   Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
                 });
           });

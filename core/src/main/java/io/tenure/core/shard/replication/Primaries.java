@@ -81,7 +81,7 @@ public final class Primaries {
     this.declines = declines;
     this.loans = loans;
     this.gathering = gathering;
-    reports = new Reports(ports.scheduler(), map);
+    reports = new Reports(ports.scheduler(), map, this::mustNotSettle);
     controller.reportUnsureTables(replicas::unsureTables);
   }
 
@@ -133,7 +133,7 @@ public final class Primaries {
         if (state.getGivenUpIn() > 0 && isGathering(replica, term.getNumber())) {
           return;
         }
-        replica.dropUnvouched();
+        replica.vouch().dropUnvouched();
       }
       // A rebuilt map may have forgotten terms, and an early one commits without having opened.
       if (state.hasNext() && !state.getRecovering() && !state.hasEarly()) {
@@ -214,7 +214,7 @@ public final class Primaries {
   }
 
   /** An older host would settle the term all the same, and its map would differ. */
-  boolean mustNotSettle(ShardState state, ShardTerm term) {
+  private boolean mustNotSettle(ShardState state, ShardTerm term) {
     return controller.clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);
   }
 

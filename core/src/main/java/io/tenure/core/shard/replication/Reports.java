@@ -3,15 +3,20 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.shard.Backlog;
+import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the shard map up to date with this host's primaries. A term that can open is reported at
@@ -24,20 +29,22 @@ final class Reports {
 
   private final Scheduler scheduler;
   private final ShardMapMachine map;
+  private final BiPredicate<ShardState, ShardTerm> fallsShort;
   private final Backlog<Primary> due;
   private final Set<Primary> gathering = new LinkedHashSet<>();
   private final Coalesced afterCopies;
 
-  Reports(Scheduler scheduler, ShardMapMachine map) {
+  Reports(Scheduler scheduler, ShardMapMachine map, BiPredicate<ShardState, ShardTerm> fallsShort) {
+    this.fallsShort = fallsShort;
     this.scheduler = scheduler;
     this.map = map;
     due = new Backlog<>(scheduler, this::send);
     afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
   }
 
-  /** The leader may have news. */
+  /** The primary may have news. */
   void check(Primary primary) {
-    if (primary.open()) {
+    if (primary.machine.isOpen()) {
       afterCopies.request();
       gathering.add(primary);
     } else {
@@ -65,8 +72,8 @@ final class Reports {
     var reports = new ArrayList<TermProgress>();
     var reporting = new ArrayList<Primary>();
     for (Primary primary : primaries) {
-      ShardState state = map.state(primary.replica().id);
-      TermProgress news = state == null ? null : primary.news(state);
+      ShardState state = map.state(primary.replica.id);
+      TermProgress news = state == null ? null : news(primary, state);
       if (news != null) {
         reports.add(news);
         reporting.add(primary);
@@ -78,5 +85,42 @@ final class Reports {
     Runnable checkAgain = () -> reporting.forEach(this::check);
     map.report(reports)
         .whenDone(done -> checkAgain.run(), refusal -> scheduler.after(RETRY_NANOS, checkAgain));
+  }
+
+  /**
+   * What the controller should hear, if it has not: that the term may open, and who is complete.
+   */
+  private @Nullable TermProgress news(Primary primary, ShardState state) {
+    ShardTerm term = primary.term();
+    if (primary.hasResigned()
+        || !primary.machine.allJoined()
+        || Terms.latest(state).getNumber() != term.getNumber()
+        || (state.hasNext() && ShardMapMachine.overruled(term, state.getPlacement()))) {
+      return null;
+    }
+    Replica replica = primary.replica;
+    TermProgress.Builder progress =
+        TermProgress.newBuilder()
+            .setShard(replica.id.packed())
+            .setTerm(term.getNumber())
+            .setPrimaryFilling(replica.coverage().hasGaps())
+            .setFallsShort(fallsShort.test(state, term));
+    if (replica.complete()) {
+      progress.addComplete(term.getMembers(0).getHost());
+    }
+    primary.members().backups.stream()
+        .filter(BackupProgress::complete)
+        .forEach(backup -> progress.addComplete(backup.member.getHost()));
+    List<Long> ruined = replica.damage().beyondRepair();
+    progress.addAllRuined(ruined).addAllDigests(replica.damage().digests(ruined));
+    boolean known =
+        !state.hasNext()
+            && (state.getSettledTerm() == term.getNumber()
+                || !ShardMapMachine.settles(term, progress))
+            && state.getRuinedList().equals(progress.getRuinedList())
+            && state.getCompleteList().equals(progress.getCompleteList())
+            && state.getPrimaryFilling() == progress.getPrimaryFilling()
+            && (!state.getLost() || progress.getPrimaryFilling());
+    return known ? null : progress.build();
   }
 }

@@ -18,17 +18,16 @@ final class ShardLookahead {
   }
 
   void forAdvancing(List<Primary> primaries) {
-    members(primaries);
-    var due = new ArrayList<Primary>(primaries.size());
     for (Primary primary : primaries) {
-      if (primary.canCommit()) {
-        due.add(primary);
+      fetch.read(primary.machine.questions() + primary.tail.committed());
+    }
+    var due = new ArrayList<Store.Replica>(primaries.size());
+    for (Primary primary : primaries) {
+      if (primary.machine.mayCommit()) {
+        due.add(primary.replica.disk());
       }
     }
-    for (Primary primary : due) {
-      fetch.read(primary.tail().peek());
-    }
-    store.prefetchCommits(disks(due));
+    store.prefetchCommits(due);
   }
 
   /** For a backup that appends each run, and commits what came before. */
@@ -46,25 +45,5 @@ final class ShardLookahead {
       disks.add(replica.disk());
     }
     store.prefetchCommits(disks);
-  }
-
-  private void members(List<Primary> primaries) {
-    for (Primary primary : primaries) {
-      fetch.read(primary.questions());
-    }
-    for (Primary primary : primaries) {
-      fetch.read(primary.backupCount() + primary.tail().committed());
-    }
-    for (Primary primary : primaries) {
-      fetch.read(primary.syncedEverywhere());
-    }
-  }
-
-  private static List<Store.Replica> disks(List<Primary> primaries) {
-    var disks = new ArrayList<Store.Replica>(primaries.size());
-    for (Primary primary : primaries) {
-      disks.add(primary.replica().disk());
-    }
-    return disks;
   }
 }

@@ -3,12 +3,12 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Need;
-import io.tenure.core.wire.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A primary's uncommitted entries, with whoever waits for each. */
+/** A primary's uncommitted entries, in a ring by position. */
 final class Tail {
   /** Counts the changes that callers wait for. The limits keep a full queue to a short wait. */
   static final class Budget {
@@ -35,65 +35,28 @@ final class Tail {
       return entries >= maxEntries || bytes >= maxBytes;
     }
 
-    private void add(int sign, Change change) {
+    private void add(int sign, Pending change) {
       entries += sign;
-      bytes += (long) sign * change.size;
+      bytes += (long) sign * change.bytes;
     }
   }
 
-  /**
-   * A new entry.
-   *
-   * @param keptBytes of the body that an incomplete member must be sent with this head
-   */
-  record Proposal(ShardEntry entry, boolean needsBody, int keptBytes) {
-    int bytes() {
-      return entry.getSerializedSize() + keptBytes;
-    }
-  }
+  private static final int SMALL_RING = 8;
 
-  /** One uncommitted entry. */
-  static final class Change {
-    /** Whether a member that is incomplete must be sent the whole record, and not just a head. */
-    final boolean needsBody;
-
-    /** Whether any member may have it as a whole record. */
-    final boolean mayBeWhole;
-
-    private final int size;
-    private final Need need;
-    private @Nullable Async<Done> result;
-
-    /** Null once no budget counts it. The disk has it. */
-    private @Nullable ShardEntry entry;
-
-    private Change(@Nullable ShardEntry entry, boolean needsBody, int size, Need need) {
-      this.entry = entry;
-      this.needsBody = needsBody;
-      mayBeWhole = entry == null || needsBody || entry.getKind() == ShardEntry.Kind.PUT;
-      this.need = need;
-      this.size = size;
-    }
-
-    @Nullable ShardEntry entry() {
-      return entry;
-    }
-
-    /** What a caller waits to hear that it has committed on. */
-    Need awaited() {
-      return result == null ? Need.MEMBERS : need;
-    }
-  }
+  /** A ring that has grown past this is given back once it is empty. */
+  private static final int LARGE_RING = 256;
 
   private final Budget own = new Budget(4096, 16 << 20);
   private final Budget shared;
-  private final List<Change> changes = new ArrayList<>();
+  private @Nullable Pending[] ring = new Pending[SMALL_RING];
   private long committed;
+  private long last;
   private long bytes;
 
   Tail(Budget shared, long committed) {
     this.shared = shared;
     this.committed = committed;
+    last = committed;
   }
 
   long committed() {
@@ -101,7 +64,7 @@ final class Tail {
   }
 
   long last() {
-    return committed + changes.size();
+    return last;
   }
 
   /** Of the entries that this primary appended, awaited or not. */
@@ -113,46 +76,48 @@ final class Tail {
     return own.spent() || shared.spent();
   }
 
-  Change at(long position) {
-    return changes.get((int) (position - committed - 1));
+  Pending at(long position) {
+    return Objects.requireNonNull(ring[slot(position, ring)]);
   }
 
-  /** The caller waits for the last entry, which is charged for all. */
-  Async<Done> add(List<Proposal> proposals, int bytes, Need need) {
-    for (Proposal each : proposals.subList(0, proposals.size() - 1)) {
-      changes.add(new Change(each.entry(), each.needsBody(), 0, Need.MEMBERS));
+  void add(Pending entry) {
+    if (last - committed == ring.length) {
+      var larger = new Pending[2 * ring.length];
+      for (long position = committed + 1; position <= last; position++) {
+        larger[slot(position, larger)] = at(position);
+      }
+      ring = larger;
     }
-    Proposal last = proposals.getLast();
-    return await(new Change(last.entry(), last.needsBody(), bytes, need));
+    ring[slot(++last, ring)] = entry;
   }
 
-  private Async<Done> await(Change change) {
-    var result = new Async<Done>();
-    change.result = result;
-    changes.add(change);
-    bytes += change.size;
-    own.add(1, change);
-    shared.add(1, change);
-    return result;
+  /** A caller waits for the last entry, which is charged for all that it brought. */
+  Async<Done> awaitLast(int size, Need need) {
+    Pending entry = at(last);
+    entry.bytes = size;
+    bytes += size;
+    charge(1, entry);
+    return entry.await(need);
   }
 
   /** Makes room for entries that are only on the disk. */
   void extendTo(long position) {
-    while (last() < position) {
-      changes.add(new Change(null, true, 0, Need.MEMBERS));
+    while (last < position) {
+      add(Pending.onDisk());
     }
   }
 
-  /** For {@link ShardLookahead}. */
-  int peek() {
-    return changes.isEmpty() ? 0 : changes.getFirst().size;
-  }
-
-  /** Returns what the first entry's caller waits on, if anyone still does. */
-  @Nullable Async<Done> commitFirst() {
-    committed++;
-    bytes -= peek();
-    return takeResult(changes.removeFirst());
+  void removeFirst() {
+    Pending first = at(++committed);
+    ring[slot(committed, ring)] = null;
+    first.entry = null;
+    bytes -= first.bytes;
+    if (first.isAwaited()) {
+      charge(-1, first);
+    }
+    if (committed == last && ring.length > LARGE_RING) {
+      ring = new Pending[SMALL_RING];
+    }
   }
 
   /**
@@ -161,23 +126,24 @@ final class Tail {
    */
   List<Async<Done>> takeResults() {
     var results = new ArrayList<Async<Done>>();
-    for (Change change : changes) {
+    for (long position = committed + 1; position <= last; position++) {
+      Pending change = at(position);
       change.entry = null;
-      Async<Done> result = takeResult(change);
+      Async<Done> result = change.takeResult();
       if (result != null) {
+        charge(-1, change);
         results.add(result);
       }
     }
     return results;
   }
 
-  private @Nullable Async<Done> takeResult(Change change) {
-    Async<Done> result = change.result;
-    if (result != null) {
-      change.result = null;
-      own.add(-1, change);
-      shared.add(-1, change);
-    }
-    return result;
+  private void charge(int sign, Pending change) {
+    own.add(sign, change);
+    shared.add(sign, change);
+  }
+
+  private static int slot(long position, @Nullable Pending[] ring) {
+    return (int) position & (ring.length - 1);
   }
 }

@@ -1,0 +1,252 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Need;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Queue;
+
+/**
+ * One shard's commit rule. It is told how far each member has got, and has no disk, link or clock.
+ * Nothing moves until the term is open. An entry then passes these stages, in the log's order:
+ *
+ * <ol>
+ *   <li><b>Appended</b> to the {@link Tail}.
+ *   <li><b>Synced</b> by every member. The primary's disk has sealed it too, since on the others
+ *       damage to a write and its mark looks like a power cut's.
+ *   <li><b>Vouched</b>, if it may be a whole record: every member has synced, in a later write, the
+ *       word that all have it. See {@link io.tenure.core.shard.Vouch}.
+ *   <li><b>Committed</b>. Reads show it, and a change that needs only the members is answered.
+ *   <li><b>Confirmed</b>: every member, asked after that, still follows the term, and so has heard
+ *       of the commit. Otherwise the backups might go on without the primary, and take it for a
+ *       {@linkplain io.tenure.core.shard.ShortRecords short record}. A read has only this stage.
+ * </ol>
+ */
+final class CommitMachine {
+  /** Members are numbered in the term's order. */
+  static final int PRIMARY = 0;
+
+  /** What the machine has its shard do. Each may call the machine in turn. */
+  interface Effects {
+    /** Has every member sync the word that all have the entries before the position. */
+    void vouch(long before);
+
+    /** Shows the tail's first entry, which is then taken off. */
+    void commit(long position, Pending entry);
+
+    /** Puts the latest question to every backup, with how far the shard has committed. */
+    void ask();
+  }
+
+  // A member's three numbers lie side by side, as every step reads them all.
+  private static final int SYNCED = 0;
+  private static final int VOUCHED = 1;
+  private static final int ANSWERED = 2;
+  private static final int NUMBERS = 3;
+
+  private final Tail tail;
+  private final Effects effects;
+  private final Queue<Pending> unconfirmed = new ArrayDeque<>(2);
+  private long[] progress = {};
+  private long sealed;
+  private long startsAfter;
+  private long vouch;
+  private long questions;
+  private boolean open;
+
+  CommitMachine(Tail tail, Effects effects) {
+    this.tail = tail;
+    this.effects = effects;
+  }
+
+  /**
+   * Begins a term with all of the tail. What any member said in an earlier one no longer counts.
+   *
+   * @param unvouchedFrom as the term's start has it; 0 if the shard does not vouch
+   */
+  void beginTerm(int members, long unvouchedFrom) {
+    open = false;
+    startsAfter = tail.last();
+    vouch = unvouchedFrom;
+    sealed = -1;
+    progress = new long[members * NUMBERS];
+    for (int member = 0; member < members; member++) {
+      progress[member * NUMBERS + SYNCED] = -1;
+      // The start's word does not count for its tail. A member may take both in one write, and if
+      // that were lost, no record would be left to show that a word may be missing.
+      progress[member * NUMBERS + VOUCHED] = Math.min(unvouchedFrom, tail.committed() + 1);
+    }
+    progress[PRIMARY * NUMBERS + ANSWERED] = Long.MAX_VALUE;
+  }
+
+  /** The controller has recorded the term as open. */
+  void open() {
+    open = true;
+  }
+
+  void close() {
+    open = false;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  /** The last position of the term's starting tail. */
+  long startsAfter() {
+    return startsAfter;
+  }
+
+  /** Whether every member has all of the starting tail, so that the term may open. */
+  boolean allJoined() {
+    return durable() >= startsAfter;
+  }
+
+  /** What the members have been asked to sync, as in {@link Effects#vouch}; 0 if nothing. */
+  long vouch() {
+    return vouch;
+  }
+
+  /** The number of the latest question. */
+  long questions() {
+    return questions;
+  }
+
+  /** How many changes and reads wait to be confirmed. */
+  int unconfirmed() {
+    return unconfirmed.size();
+  }
+
+  /** Grows whenever anything is committed or confirmed. */
+  long steps() {
+    return tail.committed() + questions - unconfirmed.size();
+  }
+
+  boolean isIdle() {
+    return tail.last() == tail.committed() && unconfirmed.isEmpty();
+  }
+
+  /** -1 until the member has synced the term's start. */
+  long synced(int member) {
+    return progress[member * NUMBERS + SYNCED];
+  }
+
+  long vouched(int member) {
+    return progress[member * NUMBERS + VOUCHED];
+  }
+
+  long answered(int member) {
+    return progress[member * NUMBERS + ANSWERED];
+  }
+
+  /**
+   * A member's word in this term, which may be late or repeated. {@link #advance} acts on it.
+   *
+   * @param synced it has synced the entries up to here
+   * @param vouched it has synced this vouch, in a later write than the entries before it
+   * @param answered it still followed the term once this question had been asked
+   */
+  void heard(int member, long synced, long vouched, long answered) {
+    int at = member * NUMBERS;
+    progress[at + SYNCED] = Math.max(progress[at + SYNCED], synced);
+    progress[at + VOUCHED] = Math.max(progress[at + VOUCHED], vouched);
+    progress[at + ANSWERED] = Math.max(progress[at + ANSWERED], answered);
+  }
+
+  /** The primary's disk has sealed the entries up to here. */
+  void sealed(long through) {
+    sealed = Math.max(sealed, through);
+  }
+
+  /** Completes if the members, asked after this call, still follow the term. */
+  Async<Done> confirm() {
+    if (open && isAlone()) {
+      return Async.DONE;
+    }
+    var result = new Async<Done>();
+    ask(Pending.read(result));
+    return result;
+  }
+
+  /** Whether every member has the first entry, though it may have yet to be vouched for. */
+  boolean mayCommit() {
+    return open && tail.committed() < durable();
+  }
+
+  /** Takes every step that the members' words allow. */
+  void advance() {
+    while (mayCommit() && !waitsForVouch(tail.committed() + 1)) {
+      commitFirst();
+    }
+    long synced = least(SYNCED);
+    if (open
+        && tail.committed() < synced
+        && waitsForVouch(tail.committed() + 1)
+        && vouch <= synced) {
+      vouch = synced + 1;
+      effects.vouch(vouch);
+    }
+    while (open && !unconfirmed.isEmpty() && questions - unconfirmed.size() < least(ANSWERED)) {
+      unconfirmed.remove().answer();
+    }
+  }
+
+  /**
+   * Lets go of every caller, and gives what tells them so. Their entries stay in the tail, and may
+   * yet commit.
+   */
+  Runnable abandon(String why) {
+    var results = new ArrayList<>(tail.takeResults());
+    var asked = new ArrayList<>(unconfirmed);
+    unconfirmed.clear();
+    return () -> {
+      results.forEach(result -> result.refuse(new Refusal(ErrorCode.UNKNOWN, why, 20)));
+      asked.forEach(
+          each ->
+              each.refuse(
+                  new Refusal(each.isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN, why, 20)));
+    };
+  }
+
+  private void commitFirst() {
+    Pending entry = tail.at(tail.committed() + 1);
+    effects.commit(tail.committed() + 1, entry);
+    tail.removeFirst();
+    if (entry.awaited() == Need.MEMBERS || isAlone()) {
+      entry.answer();
+    } else {
+      ask(entry);
+    }
+  }
+
+  private void ask(Pending caller) {
+    unconfirmed.add(caller);
+    questions++;
+    effects.ask();
+  }
+
+  private boolean waitsForVouch(long position) {
+    return vouch > 0
+        && (position <= startsAfter || tail.at(position).mayBeWhole)
+        && position >= least(VOUCHED);
+  }
+
+  private long durable() {
+    return Math.min(sealed, least(SYNCED));
+  }
+
+  private boolean isAlone() {
+    return progress.length == NUMBERS;
+  }
+
+  private long least(int number) {
+    long least = Long.MAX_VALUE;
+    for (int at = number; at < progress.length; at += NUMBERS) {
+      least = Math.min(least, progress[at]);
+    }
+    return least;
+  }
+}
