@@ -15,6 +15,7 @@ import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.shard.terms.GiveUps;
 import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,10 @@ public final class Node {
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
+    var publisher = new ViewPublisher(ports.scheduler(), controller, roster);
+    publisher.follow(group, sessions);
     store = new LogStore(ports, work, controller::noteLostReplicas);
-    shards = new ShardService(ports, messenger, work, controller, roster, store);
+    shards = new ShardService(ports, messenger, work, controller, roster, publisher, store);
     shards.receipts().onHeard(group::noteShardCommit);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
@@ -74,6 +77,8 @@ public final class Node {
             settings,
             messenger,
             work,
+            publisher.views(),
+            new LocalControl(controller, group, shards.map(), sessions),
             controller,
             roster,
             group,

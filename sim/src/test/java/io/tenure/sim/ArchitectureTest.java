@@ -29,6 +29,7 @@ class ArchitectureTest {
           List.of("controller"),
           List.of("gossip", "config"),
           List.of("session"),
+          List.of("view"),
           List.of("shard"),
           List.of("layout"),
           List.of("record"),

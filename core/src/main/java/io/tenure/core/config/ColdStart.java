@@ -90,12 +90,7 @@ public final class ColdStart {
     return check;
   }
 
-  /** Why this host's cluster waits, as a clause; null if it does not. */
-  @Nullable String reason() {
-    return waits() ? reason(parts.held().get(), parts.ports().self().cluster()) : null;
-  }
-
-  /** The same of any cluster that says that it waits. */
+  /** Why a cluster that says that it waits has no standing, as a clause. */
   static String reason(Configuration configuration, String cluster) {
     return ("every host of %1$s has restarted, and it cannot tell whether its disks were put back"
             + " until %2$s answers. If %2$s stays dark, run `tenure cluster recover` in %1$s")

@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.tenure.core.Settings;
@@ -13,6 +12,7 @@ import io.tenure.core.gossip.Envoy;
 import io.tenure.core.gossip.Gossip;
 import io.tenure.core.gossip.Headway;
 import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.gossip.Reach;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.gossip.Seeds;
 import io.tenure.core.port.Address;
@@ -57,6 +57,9 @@ public final class GroupMember implements Group {
   private final Denials denials;
   private final GroupSurveyor surveyor;
   private final Operator operator;
+  private GroupView.Held held;
+  private Reach reach;
+  private long reachFrom;
 
   /** The seeds are addresses of hosts in any cluster. */
   public GroupMember(
@@ -99,6 +102,59 @@ public final class GroupMember implements Group {
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
         new Operator(parts, surveyor, settlement, proposer, new Belonging(parts, acceptor, poll));
+    held = freezeHeld();
+    reach = freezeReach();
+  }
+
+  /** Costs little, as it shares with the last one all that is large. */
+  public GroupView view() {
+    if (reachFrom != parts.clusterId()) {
+      reach = freezeReach();
+    }
+    return new GroupView(
+        cluster(),
+        held,
+        seat(),
+        lease.deadlines(),
+        coldStart.needsBoth(configuration()),
+        protections.knownFromNanos(),
+        reach);
+  }
+
+  /** Told when the {@link #view} may have changed, but for what the controller's log changes. */
+  public void onViewChange(Runnable listener) {
+    Runnable reachChanged =
+        () -> {
+          reach = freezeReach();
+          listener.run();
+        };
+    knowledge
+        .held()
+        .onChange(
+            () -> {
+              held = freezeHeld();
+              reachChanged.run();
+            });
+    knowledge.onNews(
+        news -> {
+          if (news.getFactsCount() > 0) {
+            held = freezeHeld();
+          }
+          reachChanged.run();
+        });
+    contacts.onChange(reachChanged);
+    // Which is also often enough for a shunned contact to be tried again.
+    lease.onRenewal(reachChanged);
+  }
+
+  private GroupView.Held freezeHeld() {
+    return new GroupView.Held(
+        configuration(), knowledge.facts().copy(), knowledge.held().heldSinceNanos());
+  }
+
+  private Reach freezeReach() {
+    reachFrom = parts.clusterId();
+    return new Reach(reachFrom, parts.ports().self().address(), knowledge, contacts, headway);
   }
 
   public void start() {
@@ -214,7 +270,7 @@ public final class GroupMember implements Group {
 
   @Override
   public String whyInactive() {
-    return requireNonNullElseGet(coldStart.reason(), lease::whyInactive);
+    return view().whyInactive(parts.nowNanos());
   }
 
   @Override
@@ -239,7 +295,7 @@ public final class GroupMember implements Group {
 
   @Override
   public boolean ownersNeedStanding(int table) {
-    return protections.ownersKnow(table);
+    return view().ownersNeedStanding(table, parts.nowNanos());
   }
 
   @Override
@@ -249,7 +305,7 @@ public final class GroupMember implements Group {
 
   @Override
   public boolean maySave() {
-    return lease.maySave();
+    return lease.deadlines().maySave(parts.nowNanos());
   }
 
   @Override
@@ -287,7 +343,7 @@ public final class GroupMember implements Group {
 
   @Override
   public long sinceHeadwayNanos(Seat seat) {
-    return headway.sinceNanos(seat.getClusterId());
+    return reach.sinceHeadwayNanos(seat, parts.nowNanos());
   }
 
   @Override

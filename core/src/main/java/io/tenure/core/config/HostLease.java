@@ -52,6 +52,7 @@ final class HostLease {
 
   private boolean wasActive;
   private long endNanos;
+  private Runnable listener = () -> {};
 
   HostLease(
       Parts parts,
@@ -63,7 +64,14 @@ final class HostLease {
     this.acceptor = acceptor;
     this.contacts = contacts;
     pastStanding =
-        new PastStanding(parts, roster, rollbacks, ownersStanding, parting, partedSeats::contains);
+        new PastStanding(
+            parts,
+            roster,
+            rollbacks,
+            ownersStanding,
+            parting,
+            partedSeats::contains,
+            () -> listener.run());
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
@@ -85,8 +93,7 @@ final class HostLease {
   }
 
   boolean active() {
-    Seat own = seat();
-    return own != null && isHeld() && standingLeftNanos(own.getId()) > 0;
+    return deadlines().active(seat(), parts.nowNanos());
   }
 
   boolean isHeld() {
@@ -132,13 +139,24 @@ final class HostLease {
         .leftWithGraceNanos(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
   }
 
-  /**
-   * A host that is cut from its controller may be declared lost, and its shards given up. It does
-   * not see sessions end, so it stops by itself once those that it knew to be live could all have.
-   */
-  boolean maySave() {
-    return savingLeftNanos() > 0
-        && endNanos + parts.settings().sessionTtl().toNanos() - parts.nowNanos() > 0;
+  /** Told when the {@link #deadlines} may have moved. */
+  void onRenewal(Runnable listener) {
+    this.listener = listener;
+  }
+
+  LeaseDeadlines deadlines() {
+    long now = parts.nowNanos();
+    // A host that is cut from its controller may be declared lost, and its shards given up. It does
+    // not see sessions end, so it stops by itself once those that it knew to be live could all
+    // have.
+    long sessionsLeft = endNanos + parts.settings().sessionTtl().toNanos() - now;
+    return new LeaseDeadlines(
+        endNanos,
+        standing.seat(),
+        now + standingLeftNanos(standing.seat()),
+        now + Math.min(savingLeftNanos(), sessionsLeft),
+        knowsOfStanding(),
+        Set.copyOf(partedSeats));
   }
 
   /** Others would outwait this host by the wrong lease, so it must not go on as a member. */
@@ -200,6 +218,7 @@ final class HostLease {
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
+    listener.run();
     logChange();
     if (version == parts.held().version() && (active() || seat() == null)) {
       long period = leaseNanos / Timings.RENEWALS_PER_LEASE;
@@ -231,12 +250,6 @@ final class HostLease {
   }
 
   String whyInactive() {
-    if (seat() == null) {
-      return "its cluster is not joined";
-    }
-
-    return isHeld()
-        ? "its cluster has no standing, for want of an answer from half of the joined clusters"
-        : "it has no lease from its cluster's controller";
+    return deadlines().whyInactive(seat(), parts.nowNanos());
   }
 }

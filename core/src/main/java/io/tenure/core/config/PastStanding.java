@@ -29,6 +29,7 @@ final class PastStanding {
   private final SeatLeases standing;
   private final SeatLeases parting;
   private final IntPredicate hasParted;
+  private final Runnable learned;
   private long asked;
 
   PastStanding(
@@ -37,7 +38,9 @@ final class PastStanding {
       Rollbacks rollbacks,
       SeatLeases standing,
       SeatLeases parting,
-      IntPredicate hasParted) {
+      IntPredicate hasParted,
+      Runnable learned) {
+    this.learned = learned;
     this.parts = parts;
     this.roster = roster;
     this.rollbacks = rollbacks;
@@ -91,6 +94,7 @@ final class PastStanding {
     if (reply.getSeat() != 0 && !rollbacks.isBehind(reply.getEra(), reply.getPosition())) {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
+      learned.run();
     }
   }
 

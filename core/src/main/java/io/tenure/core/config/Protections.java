@@ -16,8 +16,7 @@ final class Protections {
   private final Parts parts;
   private final VersionAcceptor acceptor;
 
-  /** By table, when this process first saw it protected in the controller's log. */
-  private final Map<Integer, Long> loggedAtNanos = new HashMap<>();
+  private final Map<Integer, Long> knownFromNanos = new HashMap<>();
 
   Protections(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
@@ -25,7 +24,12 @@ final class Protections {
     acceptor.onChange(
         () ->
             protectedAmong(acceptor.configuration().getClassesList())
-                .forEach(type -> loggedAtNanos.putIfAbsent(type.getTable(), parts.nowNanos())));
+                .forEach(
+                    type ->
+                        knownFromNanos.putIfAbsent(
+                            type.getTable(),
+                            parts.nowNanos()
+                                + Settings.outwaitNanos(parts.settings().sessionTtl()))));
   }
 
   List<ObjectClass> classes() {
@@ -36,10 +40,9 @@ final class Protections {
         .toList();
   }
 
-  boolean ownersKnow(int table) {
-    Long since = loggedAtNanos.get(table);
-    return since != null
-        && parts.nowNanos() - since >= Settings.outwaitNanos(parts.settings().sessionTtl());
+  /** By table: from when every lease that still runs lists the class as needing standing. */
+  Map<Integer, Long> knownFromNanos() {
+    return Map.copyOf(knownFromNanos);
   }
 
   private static Stream<ObjectClass> protectedAmong(List<ObjectClass> classes) {

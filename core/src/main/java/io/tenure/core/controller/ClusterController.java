@@ -116,6 +116,7 @@ public final class ClusterController implements Controller {
   private final RebuildMachine rebuild = new RebuildMachine();
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
   private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
+  private Runnable advanceListener = () -> {};
 
   /**
    * Throws a refusal if the disk is another host's, or of an unknown format.
@@ -161,6 +162,9 @@ public final class ClusterController implements Controller {
     var noRebuild = PendingRebuild.getDefaultInstance();
     noteRebuild = register(RebuildMachine.NAME, rebuild, noRebuild, noRebuild, noRebuild);
     Runnable checkRelease = () -> upgrade.stopIfTooEarly(link.followed());
+    identity.onChange(() -> advanceListener.run());
+    link.onChange(() -> advanceListener.run());
+    machines.onApplied(() -> advanceListener.run());
     link.onChange(checkRelease);
     machines.onApplied(checkRelease);
     machines.onApplied(rebuild::announce);
@@ -446,6 +450,16 @@ public final class ClusterController implements Controller {
   @Override
   public long position() {
     return machines.position();
+  }
+
+  @Override
+  public void onAdvance(Runnable listener) {
+    advanceListener = listener;
+  }
+
+  @Override
+  public boolean isApplying() {
+    return machines.isApplying();
   }
 
   @Override

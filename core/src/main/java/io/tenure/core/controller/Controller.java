@@ -106,6 +106,16 @@ public interface Controller {
   /** The last position that this host has applied. */
   long position();
 
+  /**
+   * Called after each entry or image, before anybody else hears of it, and whenever the {@link
+   * #leader}, the {@link #clusterId} or {@link #isLeftBehind} may have changed. There is one
+   * listener.
+   */
+  void onAdvance(Runnable listener);
+
+  /** Whether an entry or image is partly applied, so that the state machines may disagree. */
+  boolean isApplying();
+
   /** Completes once this host has applied the position, or is refused after a short while. */
   Async<Done> catchUp(long position);
 

@@ -34,6 +34,7 @@ final class Identity {
   private final Messenger messenger;
   private HostIdentity stored;
   private Async<Done> joined = Async.DONE;
+  private Runnable listener = () -> {};
 
   /** Refuses another host's folder, and one that can no longer say whose it is. */
   Identity(Ports ports, Messenger messenger) {
@@ -73,6 +74,11 @@ final class Identity {
     }
   }
 
+  /** Told when the cluster or the era has changed. */
+  void onChange(Runnable listener) {
+    this.listener = listener;
+  }
+
   long clusterId() {
     return stored.getClusterId();
   }
@@ -99,6 +105,7 @@ final class Identity {
     if (era > era()) {
       messenger.stampCluster(clusterId);
       joined = save(stored.toBuilder().setClusterId(clusterId).setEra(era));
+      listener.run();
     }
     return joined;
   }
@@ -111,6 +118,7 @@ final class Identity {
     if (stored.getLeadersCount() == 0) {
       stored = stored.toBuilder().clearClusterId().clearEra().build();
       messenger.stampCluster(0);
+      listener.run();
     }
   }
 

@@ -1,13 +1,12 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts of this cluster, as of this host's {@link Controller#position}. */
-public interface Roster {
+public interface Roster extends Hosts {
   /**
    * A host's latest incarnation.
    *
@@ -27,12 +26,6 @@ public interface Roster {
    */
   record DiskReading(long freeBytes, long capacityBytes, long heapBytes) {}
 
-  /** Sorted by name. */
-  List<Host> hosts();
-
-  /** Null for a host that never joined, or that an operator has declared lost for good. */
-  @Nullable Host host(String name);
-
   /**
    * Whether an operator declared this host's disk lost for good, so that nothing need wait for it.
    * That disk is never admitted again; an empty one under the same name ends the loss.
@@ -48,11 +41,11 @@ public interface Roster {
   /** Whether the roster has this very process. A clone of a running host is never admitted. */
   boolean admitted();
 
-  /** The release that a host was last known to run. It may be too low just after an upgrade. */
-  Release release(String name);
-
   /** Known to the leader only. */
   @Nullable DiskReading disk(String name);
+
+  /** The hosts as they are now, for good. It is the same object until one of them changes. */
+  Hosts frozen();
 
   FailureDomains domains();
 

@@ -1,8 +1,8 @@
 package io.tenure.core.controller;
 
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 
+import io.tenure.core.controller.HostTable.Entry;
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roster, as a state machine. The leader's {@link HostWatch} decides what goes into it. */
@@ -30,31 +29,16 @@ final class RosterMachine
     implements Roster, StateMachine<RosterCommand, RosterResult, RosterSnapshot> {
   static final String NAME = "roster";
 
-  private record Entry(Host host, long disk, long lock, Release release) {
-    RosterHost.Builder stored() {
-      Peer peer = host.peer();
-      return RosterHost.newBuilder()
-          .setName(peer.name())
-          .setIncarnation(peer.incarnation())
-          .setAddress(peer.address().text())
-          .putAllTags(host.tags())
-          .setDisk(disk)
-          .setLock(lock)
-          .setRelease(release.number())
-          .setUp(host.up());
-    }
-  }
-
   private final Peer self;
-  private final Map<String, Entry> entries = new HashMap<>();
   private final Set<Long> lostDisks = new TreeSet<>();
   private final Set<String> lostNames = new TreeSet<>();
   private final Set<String> lostAddresses = new TreeSet<>();
   private final Map<String, DiskReading> readings = new HashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final FailureDomains domains = new FailureDomains();
+  private HostTable table = new HostTable(LongMap.empty());
   private List<String> voters = List.of();
-  private @Nullable List<Host> sorted;
+
   private @Nullable String refusal;
   private boolean changed;
 
@@ -94,7 +78,7 @@ final class RosterMachine
     switch (command.getChangeCase()) {
       case ADMIT -> admit(command.getAdmit());
       case DOWN -> {
-        Entry entry = entries.get(command.getDown().getName());
+        Entry entry = table.entry(command.getDown().getName());
         if (entry != null
             && entry.host().peer().incarnation() == command.getDown().getIncarnation()) {
           put(entry.stored().setUp(false).build());
@@ -115,13 +99,14 @@ final class RosterMachine
   }
 
   private void lose(String name) {
-    Entry entry = entries.remove(name);
+    Entry entry = table.entry(name);
     if (entry != null) {
+      table = table.without(name);
       lostDisks.add(entry.disk());
       lostNames.add(name);
       lostAddresses.add(entry.host().peer().address().text());
       readings.remove(name);
-      touch();
+      changed = true;
     }
   }
 
@@ -130,18 +115,13 @@ final class RosterMachine
         new Peer(
             self.cluster(), host.getName(), host.getIncarnation(), new Address(host.getAddress()));
     var tags = Collections.unmodifiableMap(new TreeMap<>(host.getTagsMap()));
-    entries.put(
-        host.getName(),
-        new Entry(
-            new Host(peer, tags, host.getUp()),
-            host.getDisk(),
-            host.getLock(),
-            new Release(host.getRelease())));
-    touch();
-  }
-
-  private void touch() {
-    sorted = null;
+    table =
+        table.with(
+            new Entry(
+                new Host(peer, tags, host.getUp()),
+                host.getDisk(),
+                host.getLock(),
+                new Release(host.getRelease())));
     changed = true;
   }
 
@@ -163,14 +143,14 @@ final class RosterMachine
             .addAllLostNames(lostNames)
             .addAllLostAddresses(lostAddresses)
             .addAllVoters(voters);
-    byName().forEach(entry -> snapshot.addHosts(entry.stored()));
+    table.byName().forEach(entry -> snapshot.addHosts(entry.stored()));
     return snapshot.build();
   }
 
   @Override
   public void restore(RosterSnapshot snapshot) {
-    entries.clear();
-    touch();
+    table = new HostTable(LongMap.empty());
+    changed = true;
     snapshot.getHostsList().forEach(this::put);
     lostNames.clear();
     lostNames.addAll(snapshot.getLostNamesList());
@@ -184,48 +164,44 @@ final class RosterMachine
   @Override
   public void recovered(long position) {
     voters = List.of();
-    touch();
+    changed = true;
   }
 
   @Override
   public List<Host> hosts() {
-    if (sorted == null) {
-      sorted = byName().map(Entry::host).toList();
-    }
-    return sorted;
+    return table.hosts();
   }
 
-  private Stream<Entry> byName() {
-    return entries.values().stream().sorted(comparing(entry -> entry.host().peer().name()));
+  @Override
+  public Hosts frozen() {
+    return table;
   }
 
   @Override
   public @Nullable Host host(String name) {
-    Entry entry = entries.get(name);
-    return entry == null ? null : entry.host();
+    return table.host(name);
   }
 
   @Override
   public Release release(String name) {
-    Entry entry = entries.get(name);
-    return entry == null ? Release.V0_2 : entry.release();
+    return table.release(name);
   }
 
   /** Zero if it is not known. */
   long lock(String name) {
-    Entry entry = entries.get(name);
+    Entry entry = table.entry(name);
     return entry == null ? 0 : entry.lock();
   }
 
   /** As the roster has it; only the name, if it does not. */
   RosterHost stored(String name) {
-    Entry entry = entries.get(name);
+    Entry entry = table.entry(name);
     return (entry == null ? RosterHost.newBuilder().setName(name) : entry.stored()).build();
   }
 
   /** The oldest release of any host, up or down. */
   Release oldestRelease() {
-    return entries.values().stream().map(Entry::release).min(naturalOrder()).orElse(Release.V0_2);
+    return table.entries().map(Entry::release).min(naturalOrder()).orElse(Release.V0_2);
   }
 
   /** Whether the roster has this very process. */
@@ -272,7 +248,7 @@ final class RosterMachine
   }
 
   boolean hasDisk(String name, long disk) {
-    Entry entry = entries.get(name);
+    Entry entry = table.entry(name);
     return entry != null && entry.disk() == disk;
   }
 

@@ -57,6 +57,7 @@ final class StateMachines implements Machine {
   private long index;
   private long position;
   private int shardCount;
+  private boolean applying;
 
   StateMachines(Scheduler scheduler, ReleaseFloor floor) {
     this.floor = floor;
@@ -80,6 +81,10 @@ final class StateMachines implements Machine {
   /** Called after each entry or image. */
   void onApplied(Runnable listener) {
     listeners.add(listener);
+  }
+
+  boolean isApplying() {
+    return applying;
   }
 
   long era() {
@@ -135,6 +140,7 @@ final class StateMachines implements Machine {
     if (entry.getIndex() <= index) {
       return null;
     }
+    applying = true;
     recent.add(entry);
     index = entry.getIndex();
     ControlBatch batch = entry.getBatch();
@@ -185,6 +191,7 @@ final class StateMachines implements Machine {
   @Override
   public void install(ControlImage image) {
     if (image.getMark().getIndex() > index) {
+      applying = true;
       era = image.getMark().getEra();
       term = image.getMark().getTerm();
       index = image.getMark().getIndex();
@@ -209,6 +216,7 @@ final class StateMachines implements Machine {
   }
 
   private void advanced() {
+    applying = false;
     listeners.forEach(Runnable::run);
     while (!waiters.isEmpty() && waiters.firstKey() <= position) {
       waiters.pollFirstEntry().getValue().forEach(waiter -> waiter.complete(Done.DONE));

@@ -58,6 +58,8 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.view.Control;
+import io.tenure.core.view.Views;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
@@ -80,6 +82,8 @@ public final class ObjectService {
       Settings settings,
       Messenger messenger,
       WorkScheduler work,
+      Views views,
+      Control control,
       Controller controller,
       Roster roster,
       GroupMember group,
@@ -87,8 +91,8 @@ public final class ObjectService {
       Shards shards,
       ShardMap map,
       Layout layout) {
-    var configView = new ConfigView(group, controller, ports.self().cluster());
-    var servedShards = new ServedShards(ports, messenger, controller, group, shards);
+    var configView = new ConfigView(views, control, group);
+    var servedShards = new ServedShards(ports, messenger, configView, shards);
     var intake = new Intake(work, ports.probe());
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var lending = new Lending(ports.probe(), configView, rpc);

@@ -37,6 +37,15 @@ public final class ChainIndex {
   /** Null if the configuration has no such table, seat or slot. */
   public @Nullable ListChain find(int table, int subject) {
     ListChain chain = chains.get(key(table, subject));
+    if (chain == null && (chain = unfold(table, subject)) != null) {
+      chains.put(key(table, subject), chain);
+    }
+    return chain;
+  }
+
+  /** The same, but that it remembers nothing, and so threads may share this index. */
+  @Nullable ListChain peek(int table, int subject) {
+    ListChain chain = chains.get(key(table, subject));
     return chain != null ? chain : unfold(table, subject);
   }
 
@@ -67,14 +76,11 @@ public final class ChainIndex {
   private @Nullable ListChain unfold(int table, int seat) {
     for (FoldedChains folded : bySeat.getOrDefault(seat, List.of())) {
       if (hasBit(folded.getTables(), table)) {
-        ListChain chain =
-            ListChain.newBuilder()
-                .setTable(table)
-                .setSubject(seat)
-                .addLists(folded.getList())
-                .build();
-        chains.put(key(table, seat), chain);
-        return chain;
+        return ListChain.newBuilder()
+            .setTable(table)
+            .setSubject(seat)
+            .addLists(folded.getList())
+            .build();
       }
     }
     return null;

@@ -31,6 +31,7 @@ public final class Contacts {
   private final Map<Address, Long> failedAtNanos = new HashMap<>();
   private final Set<Long> dark = new HashSet<>();
   private long revision;
+  private Runnable listener = () -> {};
 
   public Contacts(Scheduler scheduler, Messenger messenger, Cards cards) {
     this.scheduler = scheduler;
@@ -65,10 +66,14 @@ public final class Contacts {
 
   public void contacted(long cluster, Address contact, boolean answered) {
     if (answered) {
-      failedAtNanos.remove(contact);
-      if (dark.remove(cluster)) {
+      boolean wasShunned = failedAtNanos.remove(contact) != null;
+      boolean wasDark = dark.remove(cluster);
+      if (wasDark) {
         // The leader may never hear it, and sends its outlook only to a host that has another.
         revision = 0;
+      }
+      if (wasShunned || wasDark) {
+        listener.run();
       }
     } else {
       failed(contact);
@@ -77,6 +82,11 @@ public final class Contacts {
 
   public boolean seemsDark(long cluster) {
     return dark.contains(cluster);
+  }
+
+  /** Told when a contact or a cluster has been found silent, or has answered again. */
+  public void onChange(Runnable listener) {
+    this.listener = listener;
   }
 
   public long outlookRevision() {
@@ -96,6 +106,7 @@ public final class Contacts {
         dealt.put(cluster.getId(), cluster.getContactsList().stream().map(Address::new).toList());
       }
     }
+    listener.run();
   }
 
   boolean anyDark() {
@@ -110,6 +121,7 @@ public final class Contacts {
     long now = scheduler.nowNanos();
     failedAtNanos.values().removeIf(then -> now - then >= SHUN_NANOS);
     failedAtNanos.put(address, now);
+    listener.run();
   }
 
   private long shunnedForNanos(Address address, long now) {

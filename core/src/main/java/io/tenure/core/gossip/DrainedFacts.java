@@ -73,8 +73,10 @@ public final class DrainedFacts {
   /** Shares nothing that changes. */
   public DrainedFacts copy() {
     var copy = new DrainedFacts();
-    copy.follow(configuration);
-    all().forEach(copy::add);
+    copy.configuration = configuration;
+    copy.chains = chains;
+    copy.hash = hash;
+    facts.forEach((key, known) -> copy.facts.put(key, new ArrayList<>(known)));
     return copy;
   }
 
@@ -129,7 +131,7 @@ public final class DrainedFacts {
   }
 
   private List<KeeperList> lists(ChainId key) {
-    ListChain chain = chains.find(key.table(), key.subject());
+    ListChain chain = chains.peek(key.table(), key.subject());
     return chain == null ? List.of() : chain.getListsList();
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.wire.ClusterCard;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each cluster last said on its card that its handover is getting on. A cluster that is stuck,
@@ -23,10 +24,10 @@ public final class Headway {
     knowledge.onNews(news -> news.getCardsList().forEach(this::note));
   }
 
-  /** By this host's clock; {@code Long.MAX_VALUE} if it has never said so. */
-  public long sinceNanos(long cluster) {
+  /** By this host's clock; null if it has never said so. */
+  @Nullable Long lastNanos(long cluster) {
     Seen last = seen.get(cluster);
-    return last == null ? Long.MAX_VALUE : scheduler.nowNanos() - last.atNanos();
+    return last == null ? null : last.atNanos();
   }
 
   private void note(ClusterCard card) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -62,6 +63,11 @@ public final class HeldConfiguration {
   public long heldForNanos(long version) {
     Map.Entry<Long, Long> since = heldSinceNanos.ceilingEntry(version);
     return since == null ? -1 : ports.scheduler().nowNanos() - since.getValue();
+  }
+
+  /** A copy of when this process first had each of its latest versions. */
+  public NavigableMap<Long, Long> heldSinceNanos() {
+    return new TreeMap<>(heldSinceNanos);
   }
 
   /** Takes a decided configuration, if it is later. The first one binds this host to its group. */

@@ -2,10 +2,14 @@ package io.tenure.core.record;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.gossip.ChainIndex;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.view.ClusterView;
+import io.tenure.core.view.Control;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -30,24 +34,28 @@ public final class ConfigView {
   private static final int RECENT_SEATS = 16;
 
   private final Group group;
-  private final Controller controller;
-  private final String cluster;
+  private final Views views;
+  private final Control control;
   private final Map<Integer, List<Seat>> lastInherited = new HashMap<>();
   private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
   private final Losses losses = new Losses(this);
   private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
   private List<Seat> joined = List.of();
-  private long oursAsCluster;
   private @Nullable List<Superseded> ours;
 
   /** An earlier list, with its chain. */
   public record Superseded(ListChain chain, KeeperList list) {}
 
-  public ConfigView(Group group, Controller controller, String cluster) {
+  public ConfigView(Views views, Control control, Group group) {
     this.group = group;
-    this.controller = controller;
-    this.cluster = cluster;
-    group.onChange(this::forgetUnfinished);
+    this.views = views;
+    this.control = control;
+    views.onChange(
+        (last, next) -> {
+          if (next.clusterId() != last.clusterId() || !next.group().hasSameLists(last.group())) {
+            forgetUnfinished();
+          }
+        });
   }
 
   public static KeeperList current(ListChain chain) {
@@ -81,16 +89,37 @@ public final class ConfigView {
     return group;
   }
 
+  public Views views() {
+    return views;
+  }
+
+  public ClusterView view() {
+    return views.current();
+  }
+
+  public long nowNanos() {
+    return views.nowNanos();
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  /** See {@link Control#checkDisks}. */
+  public Async<Done> disksChecked() {
+    return view().group().knowsOfStanding() ? Async.DONE : control.checkDisks();
+  }
+
   public Losses losses() {
     return losses;
   }
 
   public long version() {
-    return group.configuration().getVersion();
+    return view().group().configuration().getVersion();
   }
 
   public ObjectClass objectClass(String name) {
-    for (ObjectClass candidate : group.configuration().getClassesList()) {
+    for (ObjectClass candidate : view().group().configuration().getClassesList()) {
       if (candidate.getName().equals(name)) {
         return candidate;
       }
@@ -102,35 +131,35 @@ public final class ConfigView {
   }
 
   public ObjectClass objectClass(int table) {
-    return group.configuration().getClassesList().stream()
+    return view().group().configuration().getClassesList().stream()
         .filter(candidate -> candidate.getTable() == table)
         .findAny()
         .orElseThrow(Refusals::superseded);
   }
 
   public String mintPrefix(long session) {
-    return Ids.mintPrefix(group.configuration().getGroup(), session);
+    return Ids.mintPrefix(view().group().configuration().getGroup(), session);
   }
 
   /** Empty for a name, which is any id that this group did not mint. */
   public Optional<Ids.Minted> minted(String id) {
-    return Ids.minted(group.configuration().getGroup(), id);
+    return Ids.minted(view().group().configuration().getGroup(), id);
   }
 
   public int seatCount() {
-    return group.configuration().getSeatsCount();
+    return view().group().configuration().getSeatsCount();
   }
 
   public Seat seat(int id) {
     if (id < 1 || id > seatCount()) {
       throw Refusals.unavailable("this host's configuration has no seat " + id);
     }
-    return group.configuration().getSeats(id - 1);
+    return view().group().configuration().getSeats(id - 1);
   }
 
   /** This cluster's seat; refuses while it has none. */
   public int ownSeat() {
-    Seat seat = group.seat();
+    Seat seat = view().group().seat();
     if (seat == null) {
       throw notJoined();
     }
@@ -143,7 +172,7 @@ public final class ConfigView {
 
   /** Refuses while a restore may have dropped objects that it has yet to put back. */
   public void requireNoRewriting() {
-    Configuration configuration = group.configuration();
+    Configuration configuration = view().group().configuration();
     if (configuration.hasRestore()
         && !configuration.getRestore().getBackup().endsWith(ONLY_LOOKS)) {
       throw Refusals.restoring();
@@ -153,7 +182,8 @@ public final class ConfigView {
   /** Whether a seat, present or past, is this very cluster's. */
   public boolean isOurs(int id) {
     Seat seat = seat(id);
-    return seat.getClusterId() == controller.clusterId() && seat.getCluster().equals(cluster);
+    return seat.getClusterId() == view().clusterId()
+        && seat.getCluster().equals(view().group().cluster());
   }
 
   /** Null for a class or a seat that this host's configuration does not have. */
@@ -211,16 +241,15 @@ public final class ConfigView {
         _ ->
             chain.getListsList().reversed().stream()
                 .skip(1)
-                .filter(list -> list.getAbandoned() || !group.finished(chain, list))
+                .filter(list -> list.getAbandoned() || !view().group().finished(chain, list))
                 .toList());
   }
 
   /** The unfinished lists that this cluster is on, and has not given up. */
   public List<Superseded> unfinishedOfOurs() {
-    if (ours == null || oursAsCluster != controller.clusterId()) {
-      oursAsCluster = controller.clusterId();
+    if (ours == null) {
       ours = new ArrayList<>();
-      for (ListChain chain : group.configuration().getChainsList()) {
+      for (ListChain chain : view().group().configuration().getChainsList()) {
         for (KeeperList list : unfinished(chain)) {
           if (!list.getAbandoned() && list.getMembersList().stream().anyMatch(this::isOurs)) {
             ours.add(new Superseded(chain, list));
@@ -238,13 +267,14 @@ public final class ConfigView {
 
   private Refusal notJoined() {
     return new Refusal(
-            ErrorCode.NOT_JOINED, "cluster " + cluster + " is not joined; use a cluster that is")
+            ErrorCode.NOT_JOINED,
+            "cluster " + view().group().cluster() + " is not joined; use a cluster that is")
         .restingOn(version());
   }
 
   private List<Seat> findLastInherited(int heir) {
-    List<Seat> holders = Seats.holders(group.configuration());
-    return group.configuration().getSeatsList().stream()
+    List<Seat> holders = Seats.holders(view().group().configuration());
+    return view().group().configuration().getSeatsList().stream()
         .filter(seat -> seat.getId() != heir && holders.get(seat.getId() - 1).getId() == heir)
         .sorted(Comparator.comparingLong(Seat::getRemovedVersion).reversed())
         .limit(RECENT_SEATS)
@@ -252,7 +282,7 @@ public final class ConfigView {
   }
 
   private void index() {
-    Configuration configuration = group.configuration();
+    Configuration configuration = view().group().configuration();
     if (configuration.getVersion() != chains.version()) {
       chains = new ChainIndex(configuration);
       lastInherited.clear();

@@ -1,8 +1,6 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.Message;
-import io.tenure.core.config.Group;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -23,21 +21,18 @@ import org.jspecify.annotations.Nullable;
 public final class ServedShards {
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
-  private final Group group;
+  private final ConfigView configView;
   private final Shards shards;
   private final RuinedPins ruinedPins;
   private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
   private Consumer<ServedShard> openListener = _ -> {};
 
-  public ServedShards(
-      Ports ports, Messenger messenger, Controller controller, Group group, Shards shards) {
+  public ServedShards(Ports ports, Messenger messenger, ConfigView configView, Shards shards) {
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
-    this.group = group;
+    this.configView = configView;
     this.shards = shards;
-    ruinedPins = new RuinedPins(new ConfigView(group, controller, ports.self().cluster()));
+    ruinedPins = new RuinedPins(configView);
   }
 
   /** Told of each shard before anything is done with it here. It may refuse, as a read may. */
@@ -46,7 +41,7 @@ public final class ServedShards {
   }
 
   public ShardId shardOf(int table, long hash) {
-    return new ShardId(table, Ids.shard(hash, controller.shardCount()));
+    return new ShardId(table, Ids.shard(hash, configView.view().shardCount()));
   }
 
   /** Where a shard's range of hashes begins, and so where that of the one before it ends. */
@@ -61,10 +56,10 @@ public final class ServedShards {
 
   /** Refuses until this host has caught up with its controller, or work would cover no shard. */
   public int shardCount() {
-    if (controller.shardCount() == 0) {
+    if (configView.view().shardCount() == 0) {
       throw Refusals.unavailable("the host has yet to catch up with its controller");
     }
-    return controller.shardCount();
+    return configView.view().shardCount();
   }
 
   /** See {@link Shards#failover}. */
@@ -87,16 +82,16 @@ public final class ServedShards {
       primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
       served = opened;
     }
-    if (controller.isLeftBehind()) {
+    if (configView.view().leftBehind()) {
       throw Refusals.unavailable("this host's cluster is being rebuilt, or was rebuilt without it");
     }
-    if (!group.disksChecked().succeeded()) {
+    if (!configView.disksChecked().succeeded()) {
       throw Refusals.unavailable(
           "%s has restarted, and waits for other clusters to confirm that its cluster's disks were not put back. If they stay dark, and its hosts run on the very disks that they last ran on, run `tenure cluster recover --current` there"
               .formatted(ports.self()));
     }
-    if (served.leastVersion() > group.configuration().getVersion()) {
-      group.catchUp(served.leastVersion());
+    if (served.leastVersion() > configView.version()) {
+      configView.control().catchUpWithGroup(served.leastVersion());
       throw Refusals.unavailable("this host is catching up with the configuration");
     }
     return served;

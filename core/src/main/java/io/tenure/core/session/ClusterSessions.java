@@ -92,7 +92,11 @@ public final class ClusterSessions implements Sessions {
 
   /** Live sessions, as of this host's table. */
   public int count() {
-    return table.ids().size();
+    return frozen().count();
+  }
+
+  public LiveSessions frozen() {
+    return table.frozen();
   }
 
   /** Completes once the controller knows that a sweep has met grants of these in the table. */
@@ -245,8 +249,7 @@ public final class ClusterSessions implements Sessions {
 
   @Override
   public boolean mayHaveOwners(IntPredicate seat) {
-    return table.recoveredAt() != 0
-        || table.all().stream().anyMatch(each -> seat.test(Ids.seatOf(each.id())));
+    return frozen().mayHaveOwners(seat);
   }
 
   @Override
@@ -414,12 +417,8 @@ public final class ClusterSessions implements Sessions {
     }
   }
 
-  /** Whether the id is certainly no position in this controller's log. */
   private boolean foreign(long session) {
-    Seat seat = seatOf(session);
-    return seat == null
-        ? Ids.seatOf(session) < 1
-        : controller.clusterId() != 0 && seat.getClusterId() != controller.clusterId();
+    return LiveSessions.isForeign(session, group.configuration(), controller.clusterId());
   }
 
   private @Nullable Seat seatOf(long session) {

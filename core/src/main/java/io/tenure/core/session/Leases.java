@@ -92,7 +92,7 @@ final class Leases {
 
   private void sweep() {
     long now = ports.scheduler().nowNanos();
-    expired.retainAll(table.ids());
+    expired.removeIf((long session) -> table.get(session) == null);
     wanted.forgetOld(now);
     long untilNextExpiry = expire();
     forgetRevocations(now);
@@ -105,7 +105,8 @@ final class Leases {
   private long expire() {
     var overdue = new ArrayList<Long>();
     long untilNext = outwaitNanos;
-    for (long session : table.ids().toLongArray()) {
+    for (Sessions.Session each : table.all()) {
+      long session = each.id();
       long left = leftNanos(session);
       untilNext = Math.min(untilNext, left);
       if (left <= 0) {

@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import io.tenure.core.controller.LongMap;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.session.Sessions.Session;
 import io.tenure.core.wire.SessionCommand;
@@ -10,7 +11,6 @@ import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,13 +31,13 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private static final SessionResult DONE = SessionResult.getDefaultInstance();
   private static final SessionResult FULL = SessionResult.newBuilder().setFull(true).build();
 
-  private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Map<Tenancy, Long>> revocations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final LongSet dismissed = new LongLinkedOpenHashSet();
   private final List<Runnable> deathListeners = new ArrayList<>();
   private final LastHeard lastHeard;
   private Consumer<Tenancy> revocationListener = _ -> {};
+  private LongMap<Session> sessions = LongMap.empty();
   private long recoveredAt;
 
   SessionTable(LastHeard lastHeard) {
@@ -49,11 +49,11 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   }
 
   List<Session> all() {
-    return List.copyOf(sessions.values());
+    return sessions.values();
   }
 
-  LongSet ids() {
-    return sessions.keySet();
+  LiveSessions frozen() {
+    return new LiveSessions(sessions, recoveredAt);
   }
 
   Set<Tenancy> revoked(long session) {
@@ -123,23 +123,23 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   @Override
   public void restore(SessionSnapshot snapshot) {
-    LongSet before = new LongOpenHashSet(ids());
-    sessions.clear();
+    List<Session> before = all();
+    sessions = LongMap.empty();
     revocations.clear();
     dismissed.clear();
     for (SessionSnapshot.Entry entry : snapshot.getSessionsList()) {
-      sessions.put(
-          entry.getId(),
-          new Session(
+      sessions =
+          sessions.with(
               entry.getId(),
-              entry.getLabel(),
-              entry.getPrincipal(),
-              entry.getStandingTables(),
-              entry.getUnmetTables()));
+              new Session(
+                  entry.getId(),
+                  entry.getLabel(),
+                  entry.getPrincipal(),
+                  entry.getStandingTables(),
+                  entry.getUnmetTables()));
     }
-    ids().forEach(lastHeard::opened);
-    before.removeAll(ids());
-    before.forEach(lastHeard::ended);
+    all().forEach(session -> lastHeard.opened(session.id()));
+    before.stream().map(Session::id).filter(id -> get(id) == null).forEach(lastHeard::ended);
     for (SessionSnapshot.Revocation entry : snapshot.getRevocationsList()) {
       revocationsOf(entry.getTenancy().getSession()).put(entry.getTenancy(), entry.getPosition());
     }
@@ -154,8 +154,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
    */
   @Override
   public void recovered(long position) {
-    ids().forEach(lastHeard::ended);
-    sessions.clear();
+    all().forEach(session -> lastHeard.ended(session.id()));
+    sessions = LongMap.empty();
     revocations.clear();
     dismissed.clear();
     recoveredAt = position;
@@ -166,21 +166,22 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       return FULL;
     }
     long id = Ids.session(open.getSeat(), position);
-    sessions.put(
-        id,
-        new Session(
+    sessions =
+        sessions.with(
             id,
-            open.getLabel(),
-            open.getPrincipal(),
-            open.getStandingTables(),
-            open.getUnmetTables()));
+            new Session(
+                id,
+                open.getLabel(),
+                open.getPrincipal(),
+                open.getStandingTables(),
+                open.getUnmetTables()));
     lastHeard.opened(id);
     return SessionResult.newBuilder().setSession(id).build();
   }
 
   private SessionResult end(SessionCommand.End end) {
     for (long id : end.getSessionsList()) {
-      sessions.remove(id);
+      sessions = sessions.without(id);
       revocations.remove(id);
       dismissed.remove(id);
       lastHeard.ended(id);
@@ -190,7 +191,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   }
 
   private SessionResult dismiss(long session) {
-    if (sessions.containsKey(session)) {
+    if (get(session) != null) {
       dismissed.add(session);
     }
     return DONE;
@@ -200,7 +201,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     for (long id : met.getSessionsList()) {
       Session session = sessions.get(id);
       if (session != null) {
-        sessions.put(id, session.metIn(met.getTable()));
+        sessions = sessions.with(id, session.metIn(met.getTable()));
       }
     }
     return DONE;
@@ -209,14 +210,14 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private SessionResult swept(SessionCommand.Swept swept) {
     for (Session session : all()) {
       if (Ids.seatOf(session.id()) == swept.getSeat()) {
-        sessions.put(session.id(), session.swept(swept.getTables()));
+        sessions = sessions.with(session.id(), session.swept(swept.getTables()));
       }
     }
     return DONE;
   }
 
   private SessionResult revoke(long position, Tenancy tenancy) {
-    if (!sessions.containsKey(tenancy.getSession())) {
+    if (get(tenancy.getSession()) == null) {
       return DONE;
     }
     Map<Tenancy, Long> ofSession = revocationsOf(tenancy.getSession());

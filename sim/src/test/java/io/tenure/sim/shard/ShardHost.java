@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -37,7 +38,15 @@ final class ShardHost implements HostPolicy {
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
     store = new LogStore(ports, work, controller::noteLostReplicas);
-    shards = new ShardService(ports, messenger, work, controller, controller.roster(), store);
+    shards =
+        new ShardService(
+            ports,
+            messenger,
+            work,
+            controller,
+            controller.roster(),
+            new ViewPublisher(ports.scheduler(), controller, controller.roster()),
+            store);
     shards.setPolicy(this);
     ports.scheduler().every(Duration.ofSeconds(1).toNanos(), this::endRebuild);
   }

@@ -35,6 +35,8 @@ import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.terms.Receipts;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.ViewPublisher;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.Memory;
@@ -57,6 +59,7 @@ public final class ShardService implements Shards {
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
+  private final Views views;
   private final ShardMapMachine map;
   private final HostHealth health;
   private final Receipts receipts;
@@ -74,11 +77,16 @@ public final class ShardService implements Shards {
       WorkScheduler work,
       Controller controller,
       Roster roster,
+      ViewPublisher publisher,
       Store store) {
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
     map = new ShardMapMachine(controller);
+    map.onChange(
+        shards -> shards.forEach(shard -> publisher.put(shard.packed(), map.state(shard))));
+    publisher.followSeals(map::recoveredAt);
+    views = publisher.views();
     health = new Judge(ports, messenger, controller, roster, map).health();
     receipts = new Receipts(ports, messenger, controller, roster);
     new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
@@ -103,7 +111,7 @@ public final class ShardService implements Shards {
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
-    roster.onChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
+    views.onHostsChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
     work.watch(primaries::uncommitted);
     var steps = new CopySteps(ports.self(), work, map);
     copier =
@@ -113,7 +121,13 @@ public final class ShardService implements Shards {
 
     var changed =
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow));
-    map.onChange(shards -> shards.stream().filter(this::concerns).forEach(changed::add));
+    views.onShardChange(
+        packed -> {
+          ShardId shard = ShardId.unpack(packed);
+          if (concerns(shard)) {
+            changed.add(shard);
+          }
+        });
     store.onDamage(disk -> damaged(disk.id()));
   }
 
@@ -167,7 +181,7 @@ public final class ShardService implements Shards {
 
   @Override
   public long givenUpIn(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return state == null ? 0 : state.getGivenUpIn();
   }
 
@@ -178,7 +192,7 @@ public final class ShardService implements Shards {
 
   @Override
   public @Nullable Address primaryAddress(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     Peer primary = state == null ? null : Terms.running(Terms.primary(state), roster);
     return primary == null ? null : primary.address();
   }
@@ -194,7 +208,7 @@ public final class ShardService implements Shards {
       // In a lasting outage the caller is better told at once.
       return ports.scheduler().nowNanos() - rosterChangedNanos < FAILOVER_NANOS;
     }
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return address.equals(ports.self().address()) && state != null && state.hasNext();
   }
 
@@ -210,7 +224,7 @@ public final class ShardService implements Shards {
 
   @Override
   public boolean isVacant(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return state != null && Terms.isVacant(state);
   }
 
@@ -231,7 +245,7 @@ public final class ShardService implements Shards {
 
   /** Most shards are other hosts' business, and must not stand in line before this host's own. */
   private boolean concerns(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return replicas.find(shard.packed()) != null
         || failoverWaits.has(shard)
         || (state != null && Terms.includes(Terms.latest(state), ports.self()));
@@ -243,7 +257,7 @@ public final class ShardService implements Shards {
       failoverWaits.end(shard);
     }
     Replica replica = replicas.find(shard.packed());
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     if (replica == null || state == null) {
       return;
     }
@@ -259,7 +273,7 @@ public final class ShardService implements Shards {
 
   /** What was given up waits for the gaps below it, or may come to light only now. */
   private void copied(Replica replica) {
-    ShardState state = map.state(replica.id);
+    ShardState state = views.current().shard(replica.id.packed());
     if (state != null && replica.equals(replicas.find(replica.id.packed()))) {
       replica.forgo(state.getForgoneList());
     }

@@ -1,0 +1,123 @@
+package io.tenure.core.config;
+
+import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.gossip.Reach;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group as one host knew it at one moment, and what that host may do in it. Immutable: leases
+ * are deadlines, so a view that is late allows less, and never more.
+ */
+public final class GroupView {
+  /**
+   * What changes only with the configuration, or with news of finished lists.
+   *
+   * @param heldSinceNanos by version
+   */
+  record Held(
+      Configuration configuration, DrainedFacts facts, NavigableMap<Long, Long> heldSinceNanos) {}
+
+  private final String cluster;
+  private final Held held;
+  private final @Nullable Seat seat;
+  private final LeaseDeadlines leases;
+  private final boolean startedCold;
+  private final Map<Integer, Long> protectionKnownNanos;
+  private final Reach reach;
+
+  GroupView(
+      String cluster,
+      Held held,
+      @Nullable Seat seat,
+      LeaseDeadlines leases,
+      boolean startedCold,
+      Map<Integer, Long> protectionKnownNanos,
+      Reach reach) {
+    this.cluster = cluster;
+    this.held = held;
+    this.seat = seat;
+    this.leases = leases;
+    this.startedCold = startedCold;
+    this.protectionKnownNanos = protectionKnownNanos;
+    this.reach = reach;
+  }
+
+  /** This cluster's name. */
+  public String cluster() {
+    return cluster;
+  }
+
+  /** The latest that this host has synced; version 0 and empty before the first. */
+  public Configuration configuration() {
+    return held.configuration();
+  }
+
+  /** This cluster's seat, or null while the configuration does not join it. */
+  public @Nullable Seat seat() {
+    return seat;
+  }
+
+  /** See {@link Group#finished}. */
+  public boolean finished(ListChain chain, KeeperList list) {
+    return held.facts().finished(chain, list);
+  }
+
+  /** Whether the two have the same configuration, and know of the same finished lists. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean hasSameLists(GroupView other) {
+    return held == other.held;
+  }
+
+  /** For how long this process has had that version or a later one; negative if it has not. */
+  public long heldForNanos(long version, long nowNanos) {
+    Map.Entry<Long, Long> since = held.heldSinceNanos().ceilingEntry(version);
+    return since == null ? -1 : nowNanos - since.getValue();
+  }
+
+  /** Whether this host may grant: its cluster is joined, and its lease and the standing hold. */
+  public boolean active(long nowNanos) {
+    return leases.active(seat, nowNanos);
+  }
+
+  /** Why this host is not {@link #active}, as a clause about it. */
+  public String whyInactive(long nowNanos) {
+    // A host with no lease has yet to hear whether the others have standing.
+    return startedCold && leases.isHeld(nowNanos)
+        ? ColdStart.reason(configuration(), cluster)
+        : leases.whyInactive(seat, nowNanos);
+  }
+
+  /**
+   * Whether the isolation limit past this process's standing is yet to come, and some owner's lease
+   * may still rest on this host's.
+   */
+  public boolean maySave(long nowNanos) {
+    return leases.maySave(nowNanos);
+  }
+
+  /** Whether standing has shown that this cluster's disks were not put back. */
+  public boolean knowsOfStanding() {
+    return leases.knowsOfStanding();
+  }
+
+  /** Whether a retired seat's owners' extra time is known to be over, in its own cluster too. */
+  public boolean hasParted(int seat) {
+    return leases.partedSeats().contains(seat);
+  }
+
+  /** Whether every lease that still runs in this cluster lists the class as needing standing. */
+  public boolean ownersNeedStanding(int table, long nowNanos) {
+    Long from = protectionKnownNanos.get(table);
+    return from != null && nowNanos - from >= 0;
+  }
+
+  public Reach reach() {
+    return reach;
+  }
+}

@@ -1,0 +1,59 @@
+package io.tenure.core.gossip;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.wire.Seat;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** How this host reaches the other clusters, at one moment. Immutable, and all of it is hints. */
+public final class Reach {
+  private record Way(@Nullable Address contact, boolean dark, @Nullable Long headwayNanos) {}
+
+  private static final Way UNKNOWN = new Way(null, false, null);
+
+  private final long ownCluster;
+  private final Address self;
+  private final Cards cards;
+  private final Map<Long, Way> ways = new HashMap<>();
+
+  public Reach(
+      long ownCluster, Address self, Knowledge knowledge, Contacts contacts, Headway headway) {
+    this.ownCluster = ownCluster;
+    this.self = self;
+    cards = knowledge.cards().copy();
+    for (Seat seat : knowledge.held().get().getSeatsList()) {
+      ways.computeIfAbsent(
+          seat.getClusterId(),
+          id -> new Way(contacts.forTraffic(id), contacts.seemsDark(id), headway.lastNanos(id)));
+    }
+  }
+
+  /**
+   * One of the few hosts through which this one reaches a seat's cluster; null if none is known.
+   */
+  public @Nullable Address contact(Seat seat) {
+    return seat.getClusterId() == ownCluster ? self : way(seat).contact();
+  }
+
+  /** Whether the cluster has not been heard of lately. */
+  public boolean seemsDark(Seat seat) {
+    return way(seat).dark();
+  }
+
+  /** The measured round trip from this cluster; a cautious guess until there is one. */
+  public long roundTripNanos(Seat seat) {
+    return TimeUnit.MICROSECONDS.toNanos(cards.roundTripMicros(ownCluster, seat.getClusterId()));
+  }
+
+  /** Since that cluster last said that its handover is getting on; the longest time if never. */
+  public long sinceHeadwayNanos(Seat seat, long nowNanos) {
+    Long last = way(seat).headwayNanos();
+    return last == null ? Long.MAX_VALUE : nowNanos - last;
+  }
+
+  private Way way(Seat seat) {
+    return ways.getOrDefault(seat.getClusterId(), UNKNOWN);
+  }
+}

@@ -1,0 +1,40 @@
+package io.tenure.core.view;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.SessionCalls;
+import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.Seat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All that the code which serves shards may ask of its host's control. Each is a message: none
+ * answers at once from control's state. A wait ends only once the view shows what it waited for.
+ */
+public interface Control {
+  /** Completes once this host has applied the position, or is refused after a short while. */
+  Async<Done> catchUp(long position);
+
+  /** Completes once this host has all that was committed before the call. */
+  Async<Done> catchUpWithLeader();
+
+  /** Completes once this host has synced that configuration, or is refused after a short while. */
+  Async<Done> catchUpWithGroup(long version);
+
+  /** See {@link Group#confirm}. */
+  void confirm(Refusal refusal, Consumer<Refusal> send);
+
+  /** See {@link Group#disksChecked}. It is needless once the view knows of standing. */
+  Async<Done> checkDisks();
+
+  /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
+  void contacted(Seat seat, Address contact, boolean answered);
+
+  /** Spreads the facts to every host, where each lasts until the configuration drops its list. */
+  void announce(List<Drained> facts);
+
+  SessionCalls sessions();
+}
