@@ -12,12 +12,14 @@ from suite.sections import (
     interfaces,
     latency,
     memory,
+    profile,
     quorum,
     regions,
     repair,
     scale,
     sick,
     sizes,
+    spread,
 )
 
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
@@ -25,6 +27,13 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "two-calls": cycles.write_and_release,
     "tls": cycles.with_tls,
     "one-thread": cycles.one_thread,
+    "profile": profile.flat_out,
+    "profile-nine": profile.nine_hosts,
+    "profile-light": profile.light,
+    "light-load": spread.light,
+    "capacity": spread.capacity,
+    "cluster-size": spread.cluster_size,
+    "noisy-hosts": spread.noisy_hosts,
     "etcd": cycles.etcd,
     "jraft": cycles.jraft,
     "aeron": cycles.aeron,

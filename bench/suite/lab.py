@@ -1,6 +1,7 @@
 """A group of real host processes, for as long as a section needs it."""
 
 import json
+import os
 import re
 import shutil
 from collections.abc import Callable, Iterator, Sequence
@@ -83,7 +84,8 @@ class Lab:
             command = self.bench.java(MAIN, *words, overlay=self.overlay)
         else:
             command = self.bench.tenure(*words)
-        run(command, {"TENURE_JAVA_OPTS": self.java_options})
+        given = os.environ.get("TENURE_JAVA_OPTS", "")
+        run(command, {"TENURE_JAVA_OPTS": f"{self.java_options} {given}"})
 
     def command(self, *words: Word) -> str:
         return run(self.bench.tenure(*words, "--host", self.hosts()[0].http))

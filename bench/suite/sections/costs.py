@@ -5,7 +5,6 @@ import json
 import os
 import random
 import time
-from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from zlib import crc32
@@ -15,6 +14,7 @@ from suite.api import ask
 from suite.bench import Bench, Failed, Json, run, timed, wait_for
 from suite.lab import Lab, classes, group
 from suite.sections.change import HEIR, JOINED, SPARE, inherited_records, is_handed_over
+from suite.usage import cpu_by_thread
 
 CLUSTERS = [*JOINED, SPARE]
 # It keeps most of the directory's slots, and so about seven names for each of its objects.
@@ -27,7 +27,6 @@ OTHERS_FOR_EACH = 6.5
 OBJECTS_IN_A_SHARD = 6_250
 IDLE_SECONDS = 4
 LIMIT_SECONDS = 900
-THREADS = {"core": "core", "C1 Comp": "compilers", "C2 Comp": "compilers", "disk": "disk"}
 
 
 def retirement(bench: Bench) -> Json:
@@ -73,22 +72,6 @@ def cost(lab: Lab, work: Callable[[], object]) -> Json:
             kind: used / 1e9 * seconds / IDLE_SECONDS for kind, used in (before - quiet).items()
         },
     }
-
-
-def cpu_by_thread(lab: Lab) -> Counter[str]:
-    """In nanoseconds. Threads that have ended count only under `all`."""
-    used = Counter({"all": int(lab.cpu_seconds() * 1e9)})
-    for host in lab.hosts():
-        for task in Path(f"/proc/{host.pid}/task").iterdir():
-            try:
-                name = (task / "comm").read_text()
-                nanos = int((task / "schedstat").read_text().split()[0])
-            except OSError:
-                continue
-            for prefix, kind in THREADS.items():
-                if name.startswith(prefix):
-                    used[kind] += nanos
-    return used
 
 
 def objects_file(bench: Bench, prefix: str, count: int, state_bytes: int) -> Path:

@@ -1,0 +1,64 @@
+"""What one cycle or activation costs, and where. The compilers' time is left out of the shares."""
+
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from suite import profiler, usage
+from suite.bench import Bench, Json
+from suite.lab import Lab, three_servers
+from suite.load import Load, offering
+from suite.sections import cycles, spread
+
+CPU_SECONDS = 8
+GARBAGE_SECONDS = 3
+FLAT_OUT = {"mode": "cycles", "objects": cycles.OBJECTS, "concurrency": cycles.IN_FLIGHT}
+
+
+def flat_out(bench: Bench) -> Json:
+    """The CPU, garbage, flushes and packets of `cycles`, by layer and by method."""
+    with three_servers(bench, profiler.JAVA_OPTIONS) as lab:
+        return _profile(lab, FLAT_OUT, "cycle", bench.seconds(15, cycles.WARM_UP))
+
+
+def nine_hosts(bench: Bench) -> Json:
+    """The same on nine hosts, whose shards are scattered."""
+    with spread.cluster(bench, 9, profiler.JAVA_OPTIONS) as lab:
+        return _profile(lab, FLAT_OUT, "cycle", bench.seconds(25, 45))
+
+
+def light(bench: Bench) -> Json:
+    """The same of `light-load`, for an activation with its writes and release."""
+    with spread.cluster(bench, spread.LIGHT_HOSTS, profiler.JAVA_OPTIONS) as lab:
+        return _profile(
+            lab, spread.standard(spread.LIGHT_RATE), "generator-lag", bench.seconds(25, 45)
+        )
+
+
+def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
+    seconds = CPU_SECONDS + GARBAGE_SECONDS + 4
+    with offering(lab, workload, warmup, seconds) as load, ThreadPoolExecutor(1) as pool:
+        sampling = pool.submit(_sample, load)
+        used = usage.measure(load)
+        cpu, garbage = sampling.result()
+        report = load.report()
+    count = report.count(counted)
+    steady_micros = (used.cpu_nanos["all"] - used.cpu_nanos["compilers"]) / 1e3 / count
+    garbage_bytes = garbage.total() / GARBAGE_SECONDS / (count / seconds)
+    return {
+        "perSecond": count / seconds,
+        "steadyCpuMicros": steady_micros,
+        "garbageBytes": garbage_bytes,
+        **used.each(count),
+        "p50Ms": {wait: report.p50(wait) for wait in ("local", "write")},
+        "p99Ms": report.p99s("local", "write", "generator-lag"),
+        "refused": report.refused,
+        "cpu": profiler.share_out(cpu, steady_micros),
+        "garbage": profiler.share_out(garbage, garbage_bytes),
+    }
+
+
+def _sample(load: Load) -> tuple[Counter[str], Counter[str]]:
+    load.wait_until(0)
+    cpu = profiler.sample(load.lab, "cpu", "event=cpu,interval=2ms", CPU_SECONDS)
+    steady = Counter({stack: nanos for stack, nanos in cpu.items() if "Compile" not in stack[:20]})
+    return steady, profiler.sample(load.lab, "garbage", "event=alloc", GARBAGE_SECONDS)
