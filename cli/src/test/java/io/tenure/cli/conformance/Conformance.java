@@ -462,7 +462,13 @@ abstract class Conformance {
     }
   }
 
-  private List<String> hosts() {
+  static void succeeds(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isZero();
+  }
+
+  List<String> hosts() {
     return lab.hosts().stream().map(LabHost::address).toList();
   }
 

@@ -1,8 +1,5 @@
 package io.tenure.cli.conformance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,10 +17,7 @@ class CppConformanceTest extends Conformance {
 
   @Override
   List<String> command(Path folder) throws IOException, InterruptedException {
-    Process build =
-        new ProcessBuilder("../native/check", "--adapter").redirectErrorStream(true).start();
-    String said = new String(build.getInputStream().readAllBytes(), UTF_8);
-    assertThat(build.waitFor()).as(said).isZero();
+    succeeds("../native/check", "--adapter");
     return List.of("../native/target/address/test/adapter");
   }
 }

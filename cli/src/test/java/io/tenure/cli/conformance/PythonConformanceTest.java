@@ -1,6 +1,5 @@
 package io.tenure.cli.conformance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,10 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PythonConformanceTest extends Conformance {
   @Test
   void passesItsOwnTests(@TempDir Path folder) throws IOException, InterruptedException {
-    Process tests =
-        new ProcessBuilder(python(folder, "test_client.py")).redirectErrorStream(true).start();
-    String said = new String(tests.getInputStream().readAllBytes(), UTF_8);
-    assertThat(tests.waitFor()).as(said).isZero();
+    succeeds(python(folder, "test_client.py").toArray(String[]::new));
   }
 
   @Override

@@ -1,0 +1,72 @@
+using System.Globalization;
+using System.Text;
+using System.Text.RegularExpressions;
+
+namespace Tenure.Tools;
+
+/// <summary>Puts the C# layer under the conformance suite, by the line protocol of docs/wire.md.</summary>
+internal sealed class Adapter(Client client)
+{
+    private readonly Dictionary<string, Owned> held = [];
+
+    internal static async Task Serve(string timeout, string[] hosts)
+    {
+        await using var client = new Client(new Options(string.Join(',', hosts))
+        {
+            Timeout = TimeSpan.FromSeconds(int.Parse(timeout, CultureInfo.InvariantCulture)),
+            Group = Environment.GetEnvironmentVariable("ADAPTER_GROUP"),
+        });
+        await client.Connected;
+        var adapter = new Adapter(client);
+        Console.InputEncoding = Console.OutputEncoding = new UTF8Encoding(false);
+        while (Console.ReadLine() is { } line)
+        {
+            try
+            {
+                Console.WriteLine($"ok {await adapter.Answer(line.Split(' '))}".TrimEnd());
+            }
+            catch (TenureException failed)
+            {
+                Console.WriteLine("error " + Regex.Replace(failed.Code.ToString(), "(?<=.)[A-Z]", "_$0").ToUpperInvariant());
+            }
+        }
+    }
+
+    private static byte[] Bytes(string state) => Encoding.UTF8.GetBytes(state);
+
+    private static string Shown(Snapshot saved) => $"{saved.Version} {Encoding.UTF8.GetString(saved.State)}";
+
+    private static async Task<object> Nothing(Task call)
+    {
+        await call;
+        return "";
+    }
+
+    private static Claim ClaimOf(string mode, bool create)
+    {
+        var claim = mode switch { "wait" => Claim.Wait, "take" => Claim.Take, _ => Claim.Fail };
+        return create ? claim.OrCreate() : claim;
+    }
+
+    private async Task<object> Answer(string[] words) => words switch
+    {
+        ["activate", var type, var id, var mode, .. var create] =>
+            Shown(Keep(await client.ActivateAsync(type, id, ClaimOf(mode, create.Length > 0))).Snapshot()),
+        ["mint", var type] => Keep(await client.MintAsync(type)).Id,
+        ["mint", var type, var state] => Keep(await client.MintAsync(type, Bytes(state))).Id,
+        ["prefetch", var type, var id] => await client.PrefetchAsync(type, id, Claim.Fail.OrCreate()) ? "true" : "false",
+        ["write", var id, var state] => (await held[id].WriteAsync(Bytes(state))).Version,
+        ["write-and-release", var id, var state] => (await held[id].WriteAndReleaseAsync(Bytes(state))).Version,
+        ["read", var id] => Encoding.UTF8.GetString((await held[id].ReadAsync()).State),
+        ["release", var id] => await Nothing(held[id].ReleaseAsync()),
+        ["delete", var id] => await Nothing(held[id].DeleteAsync()),
+        ["status", var id] => !held[id].IsOwned ? "gone" : held[id].Wanted.IsCompleted ? "wanted" : "owned",
+        _ => throw new ArgumentException("no such command: " + string.Join(' ', words)),
+    };
+
+    private Owned Keep(Owned granted)
+    {
+        held.GetValueOrDefault(granted.Id)?.Dispose();
+        return held[granted.Id] = granted;
+    }
+}

@@ -1,0 +1,155 @@
+using System.Runtime.CompilerServices;
+
+namespace Tenure.Tools;
+
+/// <summary>What the layer adds to the library, against running hosts. The first failure ends the process.</summary>
+internal sealed class LayerTests(string hosts)
+{
+    private const string Class = "inventory";
+    private static readonly byte[] Sword = [1, 2, 3];
+    private static readonly TimeSpan Tick = TimeSpan.FromMilliseconds(50);
+
+    internal static async Task Run(string hosts)
+    {
+        var tests = new LayerTests(hosts);
+        tests.APolledClientEndsTasksOnlyInsidePoll();
+        tests.APolledClientMayBeDisposedOfFromInsidePoll();
+        await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
+        await tests.ACancelledClaimLeavesTheObjectFree();
+        await tests.DisposingOfAClientEndsItsWritesFirst();
+        await tests.ACollectionReleasesNothing();
+        await tests.WhatWasDisposedOfGivesErrors();
+        await tests.BadArgumentsGiveErrors();
+    }
+
+    private static void Check(bool holds, [CallerArgumentExpression(nameof(holds))] string claim = "")
+    {
+        if (!holds)
+        {
+            throw new InvalidOperationException("Expected " + claim);
+        }
+    }
+
+    private static async Task<T> Thrown<T>(Func<Task> call) where T : Exception
+    {
+        try
+        {
+            await call();
+        }
+        catch (T expected)
+        {
+            return expected;
+        }
+        throw new InvalidOperationException("Expected a " + typeof(T).Name);
+    }
+
+    private static async Task<ErrorCode> Refusal(Func<Task> call) => (await Thrown<TenureException>(call)).Code;
+
+    private Client Connect(bool polled = false) => new(new Options(hosts) { Polled = polled, Label = "C# tests" });
+
+    private void APolledClientEndsTasksOnlyInsidePoll()
+    {
+        using var client = Connect(polled: true);
+        async Task<int> ThreadAfterACall()
+        {
+            using var minted = await client.MintAsync(Class);
+            return Environment.CurrentManagedThreadId;
+        }
+        var thread = ThreadAfterACall();
+        Check(!thread.Wait(10 * Tick));
+        while (!thread.IsCompleted)
+        {
+            Check(client.Poll(Tick));
+        }
+        Check(thread.Result == Environment.CurrentManagedThreadId);
+    }
+
+    private void APolledClientMayBeDisposedOfFromInsidePoll()
+    {
+        var client = Connect(polled: true);
+        async Task<Task<Saved>> SaveAndLeave()
+        {
+            var write = (await client.MintAsync(Class)).WriteAsync(Sword);
+            client.Dispose();
+            return write;
+        }
+        var left = SaveAndLeave();
+        while (client.Poll(Tick))
+        {
+        }
+        Check(left.IsCompletedSuccessfully && left.Result.IsCompletedSuccessfully);
+    }
+
+    private async Task AnOwnerHearsThatItIsWantedAndThenThatItHasLost()
+    {
+        await using Client one = Connect(), other = Connect();
+        using var first = await one.MintAsync(Class, Sword);
+        var refusal = await Thrown<TenureException>(() => other.ActivateAsync(Class, first.Id));
+        Check(refusal is { Code: ErrorCode.Owned, OwnerLabel: "C# tests" });
+        using var second = await other.ActivateAsync(Class, first.Id, Claim.Take);
+        Check(!first.IsOwned && second.Epoch > first.Epoch && second.Snapshot().State.SequenceEqual(Sword));
+        Check(await first.Lost == Loss.Taken && first.Wanted.IsCompleted);
+    }
+
+    private async Task ACancelledClaimLeavesTheObjectFree()
+    {
+        await using Client one = Connect(), other = Connect();
+        using var first = await one.MintAsync(Class);
+        using var giveUp = new CancellationTokenSource();
+        var claim = other.ActivateAsync(Class, first.Id, Claim.Wait, giveUp.Token);
+        await first.Wanted;
+        giveUp.Cancel();
+        await Thrown<OperationCanceledException>(() => claim);
+        await first.ReleaseAsync();
+        using var again = await one.ActivateAsync(Class, first.Id, Claim.Wait);
+        Check(again.IsOwned);
+    }
+
+    private async Task DisposingOfAClientEndsItsWritesFirst()
+    {
+        var one = Connect();
+        using var first = await one.MintAsync(Class);
+        var write = first.WriteAsync(Sword);
+        one.Dispose();
+        Check(write.IsCompletedSuccessfully && !first.IsOwned);
+        await using var other = Connect();
+        using var second = await other.ActivateAsync(Class, first.Id, Claim.Wait);
+        Check(second.Snapshot().State.SequenceEqual(Sword));
+    }
+
+    private async Task ACollectionReleasesNothing()
+    {
+        await using Client one = Connect(), other = Connect();
+        string id = (await one.MintAsync(Class)).Id;
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+        Check(await Refusal(() => other.ActivateAsync(Class, id)) == ErrorCode.Owned);
+    }
+
+    private async Task WhatWasDisposedOfGivesErrors()
+    {
+        var client = Connect();
+        var owned = await client.MintAsync(Class);
+        owned.Dispose();
+        owned.Dispose();
+        Check(!owned.IsOwned && await Refusal(() => owned.WriteAsync(Sword)) == ErrorCode.BadHandle);
+        Check(await Refusal(() => Task.FromResult(owned.Snapshot())) == ErrorCode.BadHandle);
+        await client.DisposeAsync();
+        client.Dispose();
+        Check(await Refusal(() => client.MintAsync(Class)) == ErrorCode.BadHandle);
+    }
+
+    private async Task BadArgumentsGiveErrors()
+    {
+        Check(await Refusal(() => new Client(new Options("no port")).Connected) == ErrorCode.Invalid);
+        await Thrown<ArgumentException>(() => new Client(new Options(hosts + "\0")).Connected);
+        await using var client = Connect();
+        await Thrown<InvalidOperationException>(() => Task.FromResult(client.Poll()));
+        await Thrown<ArgumentException>(() => client.ActivateAsync(Class, "half a pair \ud83d"));
+        await Thrown<ArgumentNullException>(() => client.ActivateAsync(Class, null!));
+        Check(await Refusal(() => client.ActivateAsync(Class, "")) == ErrorCode.Invalid);
+        Check(await Refusal(() => client.MintAsync(Class, new byte[(4 << 20) + 1])) == ErrorCode.TooLarge);
+        using var empty = await client.MintAsync(Class, []);
+        Check(empty.Snapshot() is { Version: 1, State: [] });
+    }
+}

@@ -1,0 +1,187 @@
+#nullable enable
+using System;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Tenure
+{
+    /// <summary>
+    /// A link to one cluster; one is enough for a game server. Its lease is renewed on a native thread, which neither a
+    /// long frame nor a collection holds up. Any thread may make calls. One that fails ends its task with a
+    /// <see cref="TenureException"/>.
+    /// </summary>
+    public sealed unsafe class Client : IDisposable, IAsyncDisposable
+    {
+        private const uint LongPollMs = 60_000;
+
+        private readonly Dispatcher dispatcher;
+        private readonly ulong handle;
+        private readonly bool polled;
+        private readonly TaskCompletionSource<bool> ended;
+
+        // One thread takes events at a time, so that an object is known before its notices come.
+        private readonly object polling = new object();
+
+        /// <summary>Throws if the options are bad. It does not wait for a host.</summary>
+        public Client(Options options)
+        {
+            polled = options.Polled;
+            dispatcher = new Dispatcher(polled);
+            ended = dispatcher.Notice<bool>();
+            var call = dispatcher.Expect();
+            fixed (byte* hosts = Arguments.Terminated(options.Hosts), group = Arguments.Terminated(options.Group),
+                label = Arguments.Terminated(options.Label), tlsFile = Arguments.Terminated(options.TlsFile))
+            {
+                var raw = new Native.Options
+                {
+                    StructSize = (uint)sizeof(Native.Options),
+                    TimeoutMs = Arguments.Milliseconds(options.Timeout, 1),
+                    Hosts = hosts,
+                    Group = group,
+                    Label = label,
+                    TlsFile = tlsFile,
+                };
+                var code = Native.Connect(raw, call.Tag, out handle);
+                Connected = code == ErrorCode.Ok ? call.Task : throw TenureException.Last(code);
+            }
+            if (!polled)
+            {
+                new Thread(PollToTheEnd) { Name = "tenure-events", IsBackground = true }.Start();
+            }
+        }
+
+        /// <summary>
+        /// Ends when the first session is open, or fails after the timeout. Calls need not wait for it, and the client
+        /// goes on trying.
+        /// </summary>
+        public Task Connected { get; }
+
+        /// <summary>
+        /// Becomes the owner of an object. If the token cancels the task, any grant is released; the object may still
+        /// have been created.
+        /// </summary>
+        public Task<Owned> ActivateAsync(string className, string id, Claim claim = default, CancellationToken cancel = default)
+        {
+            byte[] type = Arguments.Utf8(className), name = Arguments.Utf8(id);
+            var call = ExpectGrant();
+            fixed (byte* typeAt = type, nameAt = name)
+            {
+                var code = Native.Activate(
+                    handle, new Native.Bytes(typeAt, type.Length), new Native.Bytes(nameAt, name.Length), claim.Raw, call.Tag);
+                return Claimed(call, code, cancel);
+            }
+        }
+
+        /// <summary>
+        /// Creates and owns an object under an id that Tenure chooses. A state is saved as version 1 in the same commit.
+        /// If the token cancels the task, the object is deleted.
+        /// </summary>
+        public Task<Owned> MintAsync(string className, byte[]? state = null, CancellationToken cancel = default)
+        {
+            byte[] type = Arguments.Utf8(className);
+            var call = ExpectGrant();
+            fixed (byte* typeAt = type, stateAt = state)
+            {
+                var first = new Native.Bytes(stateAt, state?.Length ?? 0);
+                var code = Native.Mint(handle, new Native.Bytes(typeAt, type.Length), state == null ? null : &first, call.Tag);
+                return Claimed(call, code, cancel);
+            }
+        }
+
+        /// <summary>
+        /// Says that this server will soon make this claim, so that the object is brought to its cluster. False if the
+        /// cluster turned it away.
+        /// </summary>
+        public Task<bool> PrefetchAsync(string className, string id, Claim claim = default)
+        {
+            byte[] type = Arguments.Utf8(className), name = Arguments.Utf8(id);
+            var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => (done.Flags & Native.Accepted) != 0);
+            fixed (byte* typeAt = type, nameAt = name)
+            {
+                var code = Native.Prefetch(
+                    handle, new Native.Bytes(typeAt, type.Length), new Native.Bytes(nameAt, name.Length),
+                    claim.Raw.Flags & Native.Create, call.Tag);
+                return dispatcher.Started(call, code);
+            }
+        }
+
+        /// <summary>
+        /// With <see cref="Options.Polled"/>: ends the tasks that are due, waiting up to <paramref name="wait"/> for the
+        /// first. A game loop does not wait. False once the client is closed and all have ended.
+        /// </summary>
+        public bool Poll(TimeSpan wait = default) =>
+            polled ? TakeEvents(Arguments.Milliseconds(wait, 0))
+            : throw new InvalidOperationException("This client polls by itself. Set Options.Polled to poll it.");
+
+        /// <summary>
+        /// Ends all ownership at once, and the session after the writes under way: within the timeout and 2 s. Every
+        /// task ends first, so a polled client must still be polled.
+        /// </summary>
+        public ValueTask DisposeAsync()
+        {
+            // No call has the tag 0. If the client is closing already, that is what was asked for.
+            Native.Close(handle, 0);
+            return new ValueTask(ended.Task);
+        }
+
+        /// <summary>The same, but it blocks, and polls if need be.</summary>
+        public void Dispose()
+        {
+            var closing = DisposeAsync().AsTask();
+            if (polled)
+            {
+                PollToTheEnd();
+            }
+            closing.Wait();
+        }
+
+        private Dispatcher.Call<Owned> ExpectGrant() =>
+            dispatcher.Expect((Dispatcher owner, in Native.Event done) => owner.Own(done.Object));
+
+        private Task<Owned> Claimed(Dispatcher.Call<Owned> call, ErrorCode code, CancellationToken cancel)
+        {
+            var claim = dispatcher.Started(call, code);
+            if (cancel.CanBeCanceled)
+            {
+                CancelBy(call, cancel);
+            }
+            return claim;
+        }
+
+        private void CancelBy(Dispatcher.Call<Owned> call, CancellationToken cancel)
+        {
+            var registration = cancel.Register(() => Native.Cancel(handle, call.Tag));
+            call.Task.ContinueWith(_ => registration.Dispose(), TaskScheduler.Default);
+        }
+
+        private void PollToTheEnd()
+        {
+            while (TakeEvents(LongPollMs))
+            {
+            }
+        }
+
+        private bool TakeEvents(uint waitMs)
+        {
+            lock (polling)
+            {
+                // It stops at a call that was made meanwhile, or a chain of calls could hold up the frame.
+                ulong lastTag = dispatcher.LastTag;
+                var next = new Native.Event { StructSize = (uint)sizeof(Native.Event) };
+                do
+                {
+                    if (Native.Poll(handle, waitMs, ref next) != ErrorCode.Ok)
+                    {
+                        Native.Destroy(handle, 0);
+                        ended.TrySetResult(true);
+                        return false;
+                    }
+                    dispatcher.Dispatch(next);
+                    waitMs = 0;
+                }
+                while (next.Kind != Native.EventKind.None && next.Tag <= lastTag);
+                return true;
+            }
+        }
+    }
+}
