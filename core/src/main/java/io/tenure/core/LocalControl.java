@@ -51,4 +51,9 @@ record LocalControl(Controller controller, Group group, ShardMap map, SessionCal
   public void announce(List<Drained> facts) {
     group.announce(facts);
   }
+
+  @Override
+  public void announceHeadway() {
+    group.announceHeadway();
+  }
 }

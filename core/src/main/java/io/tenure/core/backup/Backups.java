@@ -236,7 +236,9 @@ public final class Backups {
             .setLostOfTable(table);
     return rpc.ask(
             source.seat(), ClusterRequest.newBuilder().setTable(ShardId.DIRECTORY).setPage(request))
-        .then(answer -> configView.group().catchUp(answer.getVersion()).map(caughtUp -> answer))
+        .then(
+            answer ->
+                configView.control().catchUpWithGroup(answer.getVersion()).map(caughtUp -> answer))
         .map(
             answer -> {
               requireSameKeepers(reading);

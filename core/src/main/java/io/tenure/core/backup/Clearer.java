@@ -56,7 +56,7 @@ final class Clearer {
     this.rpc = rpc;
     this.records = records;
     this.rewriter = rewriter;
-    configView.group().onChange(this::forgetEarlierSweeps);
+    configView.views().onListsChange(this::forgetEarlierSweeps);
     rpc.serve(
         ClusterRequest.KindCase.CLEAR_REST,
         (served, request) ->

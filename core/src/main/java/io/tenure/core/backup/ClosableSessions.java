@@ -10,6 +10,7 @@ import io.tenure.core.session.Sessions;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -88,5 +89,15 @@ public record ClosableSessions(Sessions sessions, Group group, Controller contro
 
   private boolean isClosed() {
     return group.configuration().hasRestore();
+  }
+
+  @Override
+  public Async<Boolean> dismiss(long session) {
+    return sessions.dismiss(session);
+  }
+
+  @Override
+  public Async<Done> noteOwners(int ofTable, List<Long> owners) {
+    return sessions.noteOwners(ofTable, owners);
   }
 }

@@ -2,7 +2,6 @@ package io.tenure.core.backup;
 
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.Rebuilds;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ConfigView;
@@ -37,7 +36,6 @@ final class Musters {
 
   private final Address self;
   private final Messenger messenger;
-  private final Controller controller;
   private final ConfigView configView;
   private final Shards shards;
   private final ServedShards servedShards;
@@ -53,14 +51,12 @@ final class Musters {
   Musters(
       Ports ports,
       Messenger messenger,
-      Controller controller,
       ConfigView configView,
       Shards shards,
       ServedShards servedShards,
       Cuts cuts) {
     self = ports.self().address();
     this.messenger = messenger;
-    this.controller = controller;
     this.configView = configView;
     this.shards = shards;
     this.servedShards = servedShards;
@@ -81,7 +77,7 @@ final class Musters {
   List<Seat> requireSources(boolean atRest) {
     configView.requireJoined();
     // Its configuration may be so old as to have no class, and then no primary would object.
-    if (!configView.group().active()) {
+    if (!configView.active()) {
       throw Refusals.unavailable("this host is out of touch with its controller or the group");
     }
     var byCluster = new LinkedHashMap<Long, Seat>();
@@ -137,7 +133,7 @@ final class Musters {
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
               if (silent && !contact.equals(self)) {
-                configView.group().contacted(seat, contact, false);
+                configView.control().contacted(seat, contact, false);
               }
               throw new Refusal(
                   silent ? ErrorCode.UNAVAILABLE : refusal.code(),
@@ -146,11 +142,11 @@ final class Musters {
   }
 
   private boolean isDark(Seat seat) {
-    return !configView.isOurs(seat.getId()) && configView.group().seemsDark(seat);
+    return !configView.isOurs(seat.getId()) && configView.reach().seemsDark(seat);
   }
 
   private Address contact(Seat seat) {
-    Address contact = configView.isOurs(seat.getId()) ? self : configView.group().contact(seat);
+    Address contact = configView.isOurs(seat.getId()) ? self : configView.reach().contact(seat);
     if (contact == null) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
     }
@@ -166,8 +162,8 @@ final class Musters {
   private Async<MusterAnswer> receive(Muster muster) {
     return Refusals.harmless(
         configView
-            .group()
-            .catchUp(muster.getVersion())
+            .control()
+            .catchUpWithGroup(muster.getVersion())
             .then(
                 caughtUp -> {
                   if (!configView.isOurs(muster.getSeat())) {
@@ -207,7 +203,7 @@ final class Musters {
     Function<Address, Muster.Builder> blank = _ -> muster.toBuilder().setPassedOn(true);
     boolean whole = muster.getStep() != Muster.Step.KEEP && muster.getStep() != Muster.Step.END;
     // The leader is the first to know of a new session, class or cluster.
-    Address leader = controller.leader();
+    Address leader = configView.view().leader();
     if (leader != null) {
       byHost.computeIfAbsent(leader, blank);
     } else if (whole) {

@@ -56,8 +56,7 @@ public final class Countersigns {
    * @param unsigned the answer to a call that succeeded, but was not countersigned
    */
   public <T> Async<T> with(ErrorCode unsigned, Supplier<Async<T>> call) {
-    Async<Done> signed = next;
-    rounds.request();
+    Async<Done> signed = signature();
     if (asksFirst()) {
       return signed.then(_ -> call.get());
     }
@@ -70,11 +69,19 @@ public final class Countersigns {
   }
 
   /**
+   * Completes once a round that begins after this call is signed. Its callers all get one object.
+   */
+  public Async<Done> signature() {
+    rounds.request();
+    return next;
+  }
+
+  /**
    * Asking first makes a refusal leave no doubt, so it is done unless the voters have just
    * answered. Among hosts short of CPU it may add seconds to the call, and no answer is ever that
    * fresh. There it is enough that they signed the last round.
    */
-  private boolean asksFirst() {
+  public boolean asksFirst() {
     return scheduler.nowNanos() - signedNanos >= Timings.OWNER_PATIENCE_NANOS
         && (!lastSigned || controller.graceNanos() == 0);
   }

@@ -73,7 +73,7 @@ public final class Keeping {
               .setIndex(oldest)
               .setCoversEarlier(true)
               .setVersion(configView.version());
-      configView.group().announce(List.of(fact.build()));
+      configView.control().announce(List.of(fact.build()));
     }
   }
 

@@ -174,7 +174,7 @@ final class Slot {
   private long distanceNanos(int member) {
     return configView.isOurs(member)
         ? 0
-        : configView.group().roundTripNanos(configView.seat(member));
+        : configView.reach().roundTripNanos(configView.seat(member));
   }
 
   /** A lone member says that it has nothing, which is known to prove nothing. */

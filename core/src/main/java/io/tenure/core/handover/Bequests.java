@@ -70,8 +70,8 @@ public final class Bequests {
     this.heir = heir;
     this.lending = lending;
     configView
-        .group()
-        .onChange(
+        .views()
+        .onListsChange(
             () ->
                 taking.removeIf(
                     t ->

@@ -95,7 +95,7 @@ public final class BulkHandover {
     this.notices = notices;
     this.tally = tally;
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
-    configView.group().onChange(review::request);
+    configView.views().onListsChange(review::request);
     shards.onServe(arrived::add);
   }
 

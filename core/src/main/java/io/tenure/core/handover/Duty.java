@@ -150,17 +150,18 @@ record Duty(
     return !places.leaversSuffice()
         || leavers.contains(member)
         || leavers.stream().anyMatch(leaver -> cannotShip(configView, leaver))
-        || (configView.group().heldForNanos(places.to().getInPlaceSince()) > STUCK_NANOS
+        || (configView.heldForNanos(places.to().getInPlaceSince()) > STUCK_NANOS
             && leavers.stream().anyMatch(leaver -> showsNoHeadway(configView, leaver)));
   }
 
   private static boolean showsNoHeadway(ConfigView configView, int leaver) {
-    return configView.group().sinceHeadwayNanos(configView.seat(leaver)) > STUCK_NANOS;
+    return configView.reach().sinceHeadwayNanos(configView.seat(leaver), configView.nowNanos())
+        > STUCK_NANOS;
   }
 
   private static boolean cannotShip(ConfigView configView, int leaver) {
     return configView.losses().gone().isGoneForAny(leaver, ShardId.DIRECTORY)
-        || (!configView.isOurs(leaver) && configView.group().seemsDark(configView.seat(leaver)));
+        || (!configView.isOurs(leaver) && configView.reach().seemsDark(configView.seat(leaver)));
   }
 
   private static boolean isOutwaited(ConfigView configView, Settings settings, KeeperList list) {

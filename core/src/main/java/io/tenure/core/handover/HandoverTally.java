@@ -62,7 +62,7 @@ public final class HandoverTally {
     var forget =
         new Coalesced(
             scheduler, FORGET_NANOS, () -> counts.keySet().removeIf(list -> !isUnfinished(list)));
-    configView.group().onChange(forget::request);
+    configView.views().onListsChange(forget::request);
     controller.onLeadership(counts::clear);
   }
 
@@ -97,7 +97,7 @@ public final class HandoverTally {
     count(report.getFact(), shards, complete);
     report.getMoreFactsList().forEach(fact -> count(fact, shards, complete));
     if (!complete.isEmpty()) {
-      configView.group().announce(complete);
+      configView.control().announce(complete);
     }
     if (report.getAdvancing()) {
       headway.request();
@@ -107,7 +107,7 @@ public final class HandoverTally {
   /** Only the directory has other keepers that go by it. */
   private void showHeadway() {
     if (counts.keySet().stream().anyMatch(list -> list.table() == ShardId.DIRECTORY)) {
-      configView.group().announceHeadway();
+      configView.control().announceHeadway();
     }
   }
 

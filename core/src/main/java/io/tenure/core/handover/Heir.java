@@ -78,7 +78,7 @@ public final class Heir implements SeatRecords.Inheritance {
       return 0;
     }
     long waited =
-        configView.group().heldForNanos(retired.getRemovedVersion())
+        configView.heldForNanos(retired.getRemovedVersion())
             - Settings.outwaitNanos(Parting.extraTime(retired, settings));
     return Math.max(0, Settings.outwaitNanos(settings.standing()) - waited);
   }
@@ -362,7 +362,7 @@ public final class Heir implements SeatRecords.Inheritance {
               .setNeedsHolder(true)
               .build();
       if (announced.add(stuck)) {
-        configView.group().announce(List.of(stuck));
+        configView.control().announce(List.of(stuck));
       }
       throw Refusals.unavailable(
           ("only cluster %s can tell whether this object was deleted, and it does not answer; bring"

@@ -59,7 +59,7 @@ public final class Housekeeper {
           due.add(primary);
           primary.onEnd(() -> due.remove(primary));
         });
-    configView.group().onChange(this::watchNewLists);
+    configView.views().onListsChange(this::watchNewLists);
   }
 
   public void start() {

@@ -177,7 +177,7 @@ public final class Salvage {
   }
 
   private long leftNanos(Duration lease, long sinceVersion) {
-    return Settings.outwaitNanos(lease) - configView.group().heldForNanos(sinceVersion);
+    return Settings.outwaitNanos(lease) - configView.heldForNanos(sinceVersion);
   }
 
   /** The last version before that one to pass a seat on to another cluster; 0 if none did. */

@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
@@ -38,7 +37,6 @@ public final class ClusterRpc {
   private final Scheduler scheduler;
   private final Messenger messenger;
   private final ConfigView configView;
-  private final Group group;
   private final ServedShards servedShards;
   private final Memory memory;
   private final Bundles bundles;
@@ -69,12 +67,11 @@ public final class ClusterRpc {
     scheduler = ports.scheduler();
     this.messenger = messenger;
     this.configView = configView;
-    this.group = configView.group();
     this.servedShards = servedShards;
     memory = work.memory();
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
     parcels = new Parcels(ports.probe(), memory, servedShards, bundles);
-    contactWatch = new ContactWatch(scheduler, messenger, group, servedShards::isSetAside);
+    contactWatch = new ContactWatch(scheduler, messenger, configView, servedShards::isSetAside);
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
@@ -133,7 +130,8 @@ public final class ClusterRpc {
   }
 
   private ClusterRequest addressed(int seatId, ClusterRequest.Builder draft) {
-    long roundTripMs = TimeUnit.NANOSECONDS.toMillis(group.roundTripNanos(configView.seat(seatId)));
+    long roundTripMs =
+        TimeUnit.NANOSECONDS.toMillis(configView.reach().roundTripNanos(configView.seat(seatId)));
     int waitMs =
         Bundles.isPatient(draft) ? Bundles.PATIENCE_MS : draft.getFetch().getClaim().getWaitMs();
     return draft
@@ -144,7 +142,7 @@ public final class ClusterRpc {
   }
 
   public boolean seemsDark(int seat) {
-    return !configView.isOurs(seat) && group.seemsDark(configView.seat(seat));
+    return !configView.isOurs(seat) && configView.reach().seemsDark(configView.seat(seat));
   }
 
   /** Refuses if the list has standbys, and all of them seem dark. */
@@ -178,8 +176,8 @@ public final class ClusterRpc {
       ClusterRequest request,
       @Nullable ClusterRequest repeat,
       @Nullable Address failed) {
-    Address contact = group.contact(seat);
-    if (contact == null || contact.equals(failed) || group.seemsDark(seat)) {
+    Address contact = configView.reach().contact(seat);
+    if (contact == null || contact.equals(failed) || configView.reach().seemsDark(seat)) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
     }
     // The contact's own call gives up first, so that silence here means the contact is silent.
@@ -189,16 +187,16 @@ public final class ClusterRpc {
       contactWatch.watch(call, seat, contact);
     }
     return (request.getFetch().getClaim().getWaitMs() > 0
-            ? Watch.over(scheduler, call, () -> group.seemsDark(seat))
+            ? Watch.over(scheduler, call, () -> configView.reach().seemsDark(seat))
             : call)
         .handle(
             answer -> {
-              group.contacted(seat, contact, true);
+              configView.control().contacted(seat, contact, true);
               return Async.of(answer);
             },
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
-              group.contacted(seat, contact, !silent);
+              configView.control().contacted(seat, contact, !silent);
               return silent && repeat != null
                   ? send(seat, repeat, null, contact)
                   : Refusals.harmless(Async.refused(refusal));
@@ -207,11 +205,12 @@ public final class ClusterRpc {
 
   private Async<ClusterAnswer> receive(ClusterRequest request) {
     return Refusals.harmless(
-        group
-            .catchUp(request.getVersion())
+        configView
+            .control()
+            .catchUpWithGroup(request.getVersion())
             // A cluster that has just joined takes a round trip for that, and should refuse nothing
             // meanwhile.
-            .then(_ -> group.disksChecked().recover(refusedAtTheShard -> Async.DONE))
+            .then(_ -> configView.disksChecked().recover(refusedAtTheShard -> Async.DONE))
             .then(_ -> deliverWhenServed(request)));
   }
 

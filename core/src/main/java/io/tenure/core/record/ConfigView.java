@@ -3,6 +3,7 @@ package io.tenure.core.record;
 import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainIndex;
+import io.tenure.core.gossip.Reach;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -103,6 +104,20 @@ public final class ConfigView {
 
   public Control control() {
     return control;
+  }
+
+  public Reach reach() {
+    return view().group().reach();
+  }
+
+  /** See {@link GroupView#active}. */
+  public boolean active() {
+    return view().group().active(nowNanos());
+  }
+
+  /** See {@link GroupView#heldForNanos}. */
+  public long heldForNanos(long version) {
+    return view().group().heldForNanos(version, nowNanos());
   }
 
   /** See {@link Control#checkDisks}. */

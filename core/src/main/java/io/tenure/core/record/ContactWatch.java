@@ -2,7 +2,6 @@ package io.tenure.core.record;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.core.config.Group;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
@@ -26,7 +25,7 @@ final class ContactWatch {
 
   private final Scheduler scheduler;
   private final Messenger messenger;
-  private final Group group;
+  private final ConfigView configView;
   private final BooleanSupplier setAside;
 
   /** Whether each contact answered. All its overdue requests share a probe, and for a while. */
@@ -35,10 +34,11 @@ final class ContactWatch {
   /**
    * @param setAside whether this host has been judged sick
    */
-  ContactWatch(Scheduler scheduler, Messenger messenger, Group group, BooleanSupplier setAside) {
+  ContactWatch(
+      Scheduler scheduler, Messenger messenger, ConfigView configView, BooleanSupplier setAside) {
     this.scheduler = scheduler;
     this.messenger = messenger;
-    this.group = group;
+    this.configView = configView;
     this.setAside = setAside;
     messenger.serve(
         ContactProbe.class, Messenger.Scope.GROUP, (_, _) -> Async.of(Empty.getDefaultInstance()));
@@ -55,7 +55,7 @@ final class ContactWatch {
 
   /** Ends the call as {@code UNKNOWN} if its contact turns out silent, and there is another. */
   <T> void watch(Async<T> call, Seat seat, Address contact) {
-    long patience = group.roundTripNanos(seat) + PATIENCE_NANOS;
+    long patience = configView.reach().roundTripNanos(seat) + PATIENCE_NANOS;
     long overdueNanos = scheduler.nowNanos() + patience;
     Watch.over(
         scheduler,
@@ -63,7 +63,7 @@ final class ContactWatch {
         () ->
             scheduler.nowNanos() - overdueNanos >= 0
                 && isSilent(seat, contact, patience)
-                && !contact.equals(group.contact(seat)));
+                && !contact.equals(configView.reach().contact(seat)));
   }
 
   private boolean isSilent(Seat seat, Address contact, long patienceNanos) {
@@ -79,7 +79,7 @@ final class ContactWatch {
             .handle(
                 _ -> Async.of(true),
                 _ -> {
-                  group.contacted(seat, contact, false);
+                  configView.control().contacted(seat, contact, false);
                   return Async.of(false);
                 });
     answers.always(() -> scheduler.after(2 * patienceNanos, () -> probes.remove(contact)));
@@ -87,9 +87,9 @@ final class ContactWatch {
   }
 
   private void avoid(Peer contact) {
-    group.configuration().getSeatsList().stream()
+    configView.group().configuration().getSeatsList().stream()
         .filter(seat -> seat.getCluster().equals(contact.cluster()))
         .findAny()
-        .ifPresent(seat -> group.contacted(seat, contact.address(), false));
+        .ifPresent(seat -> configView.control().contacted(seat, contact.address(), false));
   }
 }

@@ -51,7 +51,7 @@ final class RuinedPins {
       mark.setOpenFrom(ConfigView.current(chain).getIndex());
     }
     var answer = new Async<Refusal>();
-    configView.group().confirm(damaged.restingOn(mark.getVersion()), answer::complete);
+    configView.control().confirm(damaged.restingOn(mark.getVersion()), answer::complete);
     return answer.then(
         stands ->
             stands.restsOn().isPresent() && isDamaged(primary)

@@ -260,7 +260,8 @@ public final class SeatRecord {
   }
 
   private void requireMaySave() {
-    if (Access.ifUnsigned(access) != null && !configView.group().maySave()) {
+    if (Access.ifUnsigned(access) != null
+        && !configView.view().group().maySave(configView.nowNanos())) {
       throw Refusals.unavailable(
           "this host reads and saves nothing until its cluster is back in touch with the others");
     }
@@ -365,7 +366,7 @@ public final class SeatRecord {
     if (!head.getOwned()
         || !draft.getOwned()
         || list.getMembersCount() == 1
-        || configView.group().ownersNeedStanding(served.table())) {
+        || configView.view().group().ownersNeedStanding(served.table(), configView.nowNanos())) {
       return list;
     }
     KeeperList last = ConfigView.list(chain(), head.getList());

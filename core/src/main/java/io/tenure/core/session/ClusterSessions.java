@@ -99,7 +99,7 @@ public final class ClusterSessions implements Sessions {
     return table.frozen();
   }
 
-  /** Completes once the controller knows that a sweep has met grants of these in the table. */
+  @Override
   public Async<Done> noteOwners(int ofTable, List<Long> owners) {
     return Async.all(owners.stream().map(this::catchUp).toList())
         .then(_ -> earlyGrants.note(ofTable, owners));
@@ -110,12 +110,7 @@ public final class ClusterSessions implements Sessions {
     return table.all();
   }
 
-  /**
-   * Has the leader refuse a session's renewals, so that it ends with its lease. Ending it at once
-   * would be safe only if its game server were certainly dead.
-   *
-   * @return whether it has ended
-   */
+  @Override
   public Async<Boolean> dismiss(long session) {
     if (foreign(session)) {
       return Async.refused(expired(session));

@@ -4,6 +4,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.List;
 
 /** What any host can ask of its cluster's sessions. */
 public interface SessionCalls {
@@ -26,4 +27,15 @@ public interface SessionCalls {
 
   /** Completes once the owner must have stopped acting on the grant: it was told, or outwaited. */
   Async<Done> revoke(Tenancy tenancy);
+
+  /**
+   * Has the leader refuse a session's renewals, so that it ends with its lease. Ending it at once
+   * would be safe only if its game server were certainly dead.
+   *
+   * @return whether it has ended
+   */
+  Async<Boolean> dismiss(long session);
+
+  /** Completes once the controller knows that a sweep has met grants of these in the table. */
+  Async<Done> noteOwners(int ofTable, List<Long> owners);
 }

@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Outage(ShardId shard, boolean lost, String reason) {
   /** Null if the map and the roster show nothing wrong. */
-  public static @Nullable String reason(@Nullable ShardState state, Roster roster) {
+  public static @Nullable String reason(@Nullable ShardState state, Hosts roster) {
     if (state == null) {
       return "this host has not yet heard from its controller where the shard is";
     }
@@ -112,7 +113,7 @@ public record Outage(ShardId shard, boolean lost, String reason) {
         : Terms.holders(state);
   }
 
-  private static List<String> down(ShardState state, Roster roster) {
+  private static List<String> down(ShardState state, Hosts roster) {
     return lastHolders(state).stream()
         .filter(
             name -> {

@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ShardMember;
@@ -135,7 +136,7 @@ public final class Terms {
   }
 
   /** The member's process, if the roster has it as up and not restarted since. */
-  public static @Nullable Peer running(@Nullable ShardMember member, Roster roster) {
+  public static @Nullable Peer running(@Nullable ShardMember member, Hosts roster) {
     Roster.Host host = member == null ? null : roster.host(member.getHost());
     return host != null && host.up() && is(member, host.peer()) ? host.peer() : null;
   }

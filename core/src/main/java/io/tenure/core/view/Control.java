@@ -37,4 +37,7 @@ public interface Control {
   void announce(List<Drained> facts);
 
   SessionCalls sessions();
+
+  /** On the controller's leader: tells every host that this cluster's handover is getting on. */
+  void announceHeadway();
 }

@@ -10,8 +10,8 @@ import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
 import java.util.Comparator;
@@ -79,8 +79,7 @@ public final class Copier {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Roster roster;
-  private final ShardMapMachine map;
+  private final Views views;
   private final Replicas replicas;
   private final PlacementCheck placementCheck;
   private final CopySteps steps;
@@ -101,16 +100,14 @@ public final class Copier {
   public Copier(
       Ports ports,
       Messenger messenger,
-      Roster roster,
-      ShardMapMachine map,
+      Views views,
       Replicas replicas,
       PlacementCheck placementCheck,
       CopySteps steps,
       Consumer<Replica> onCopied) {
     this.ports = ports;
     this.messenger = messenger;
-    this.roster = roster;
-    this.map = map;
+    this.views = views;
     this.replicas = replicas;
     this.placementCheck = placementCheck;
     this.steps = steps;
@@ -126,7 +123,7 @@ public final class Copier {
   }
 
   private void enqueue(Replica replica) {
-    ShardState state = map.state(replica.id);
+    ShardState state = views.current().shard(replica.id.packed());
     if (state != null && !resting.contains(replica) && !backingOff(replica, state)) {
       var need =
           new Need(setbacks.containsKey(replica), state.getCompleteCount(), ++needs, replica);
@@ -176,7 +173,7 @@ public final class Copier {
   }
 
   private void tryToStart(Pool pool, Replica replica) {
-    ShardState state = map.state(replica.id);
+    ShardState state = views.current().shard(replica.id.packed());
     if (state == null
         || urgent.running.contains(replica)
         || resting.contains(replica)
@@ -256,14 +253,14 @@ public final class Copier {
     hosts.addAll(Terms.hosts(state.getOpen()));
     hosts.addAll(state.getFormerList());
     hosts.remove(ports.self().name());
-    return hosts.stream().map(roster::host).filter(Objects::nonNull);
+    return hosts.stream().map(views.current().hosts()::host).filter(Objects::nonNull);
   }
 
   private boolean isMember(Replica replica) {
     if (!replica.equals(replicas.find(replica.id.packed()))) {
       return false;
     }
-    ShardState state = map.state(replica.id);
+    ShardState state = views.current().shard(replica.id.packed());
     return state == null
         || replica.promised() > Terms.latest(state).getNumber()
         || Terms.includes(Terms.latest(state), ports.self());

@@ -3,8 +3,8 @@ package io.tenure.core.shard.copying;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Timings;
@@ -13,7 +13,7 @@ import io.tenure.core.work.WorkScheduler;
 import java.util.function.Supplier;
 
 /** Says how urgent it is to read or store a page of a copy, and has it scheduled. */
-public record CopySteps(Peer self, WorkScheduler work, ShardMapMachine map) {
+public record CopySteps(Peer self, WorkScheduler work, Views views) {
   /** Stores a page of a copy to this host. */
   <T> Async<T> store(ShardId shard, CopyPage page, Supplier<T> step) {
     return run(
@@ -41,7 +41,7 @@ public record CopySteps(Peer self, WorkScheduler work, ShardMapMachine map) {
 
   /** A page for a shard's primary goes at once, since clients wait for it. */
   private <T> Async<T> run(ShardId shard, Peer target, long patienceNanos, Supplier<T> step) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     Supplier<Async<T>> job = () -> Async.of(step.get());
     if (state != null && Terms.is(Terms.primary(state), target)) {
       return Async.attempt(job);

@@ -1,7 +1,8 @@
 package io.tenure.core.shard.copying;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PageSource;
 import io.tenure.core.shard.Replica;
@@ -13,6 +14,7 @@ import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.DiskReports;
+import java.util.function.LongFunction;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public final class DiskService {
@@ -31,7 +33,7 @@ public final class DiskService {
     this.steps = steps;
   }
 
-  public void serve(Messenger messenger, Controller controller) {
+  public void serve(Messenger messenger, LongFunction<Async<Done>> catchUp) {
     messenger.serve(
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
@@ -39,7 +41,7 @@ public final class DiskService {
     messenger.serve(
         DiskInquiry.class,
         Messenger.Scope.CLUSTER,
-        (from, asked) -> controller.catchUp(asked.getPosition()).map(done -> reports(asked)));
+        (from, asked) -> catchUp.apply(asked.getPosition()).map(done -> reports(asked)));
   }
 
   private CopyPage page(CopyRequest request) {

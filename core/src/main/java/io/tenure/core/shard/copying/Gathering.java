@@ -10,8 +10,8 @@ import io.tenure.core.shard.PageSink;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Ranges;
 import io.tenure.core.shard.Replica;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.Ruin;
@@ -33,11 +33,7 @@ import java.util.TreeMap;
  * over because that was amended later, at a position that no survivor covers.
  */
 public record Gathering(
-    Ports ports,
-    Messenger messenger,
-    Roster roster,
-    ShardMapMachine map,
-    PlacementCheck placementCheck) {
+    Ports ports, Messenger messenger, Views views, PlacementCheck placementCheck) {
   private static final long RETRY_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Completes when the term may begin, with gaps or without, or has been replaced. */
@@ -70,8 +66,8 @@ public record Gathering(
       horizon = replica.coverage().horizon();
       unheard = replica.coverage().unheard();
       unheardEvenSo = unheard;
-      ShardState state = map.state(replica.id);
-      roster.hosts().stream()
+      ShardState state = views.current().shard(replica.id.packed());
+      views.current().hosts().hosts().stream()
           .filter(host -> !host.peer().name().equals(ports.self().name()))
           .filter(host -> state != null && mayHaveACopy(state, host.peer().name()))
           .forEach(sources::add);
@@ -132,7 +128,7 @@ public record Gathering(
     }
 
     private boolean isWanted() {
-      ShardState state = map.state(replica.id);
+      ShardState state = views.current().shard(replica.id.packed());
       return state != null && state.getNext().getNumber() == term && replica.promised() < term;
     }
   }

@@ -58,7 +58,6 @@ public final class ShardService implements Shards {
 
   private final Ports ports;
   private final Controller controller;
-  private final Roster roster;
   private final Views views;
   private final ShardMapMachine map;
   private final HostHealth health;
@@ -81,7 +80,6 @@ public final class ShardService implements Shards {
       Store store) {
     this.ports = ports;
     this.controller = controller;
-    this.roster = roster;
     map = new ShardMapMachine(controller);
     map.onChange(
         shards -> shards.forEach(shard -> publisher.put(shard.packed(), map.state(shard))));
@@ -106,18 +104,17 @@ public final class ShardService implements Shards {
             placementCheck,
             new Declines(ports, map),
             new Loans(ports.scheduler(), messenger, roster, placementCheck),
-            new Gathering(ports, messenger, roster, map, placementCheck)::before);
+            new Gathering(ports, messenger, views, placementCheck)::before);
     primaries.onCommit(receipts::committed);
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     views.onHostsChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
     work.watch(primaries::uncommitted);
-    var steps = new CopySteps(ports.self(), work, map);
-    copier =
-        new Copier(ports, messenger, roster, map, replicas, placementCheck, steps, this::copied);
+    var steps = new CopySteps(ports.self(), work, views);
+    copier = new Copier(ports, messenger, views, replicas, placementCheck, steps, this::copied);
     new Backup(ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
-    new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller);
+    new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller::catchUp);
 
     var changed =
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow));
@@ -170,8 +167,8 @@ public final class ShardService implements Shards {
   @Override
   public List<Outage> unavailable() {
     var outages = new ArrayList<Outage>();
-    for (ShardState state : map.states()) {
-      String reason = Outage.reason(state, roster);
+    for (ShardState state : views.current().shards().values()) {
+      String reason = Outage.reason(state, views.current().hosts());
       if (reason != null) {
         outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
       }
@@ -193,7 +190,8 @@ public final class ShardService implements Shards {
   @Override
   public @Nullable Address primaryAddress(ShardId shard) {
     ShardState state = views.current().shard(shard.packed());
-    Peer primary = state == null ? null : Terms.running(Terms.primary(state), roster);
+    Peer primary =
+        state == null ? null : Terms.running(Terms.primary(state), views.current().hosts());
     return primary == null ? null : primary.address();
   }
 
@@ -219,7 +217,8 @@ public final class ShardService implements Shards {
             shard,
             ports.self().cluster(),
             Objects.requireNonNullElse(
-                Outage.reason(map.state(shard), roster), "its primary waits for its replicas"));
+                Outage.reason(views.current().shard(shard.packed()), views.current().hosts()),
+                "its primary waits for its replicas"));
   }
 
   @Override
