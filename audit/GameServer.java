@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 
 /**
- * Lends the Java client to {@code blackbox/java_client.py}, and decides nothing.
+ * Lends the Java client to {@code blackbox/library.py}, and decides nothing.
  *
  * <p>The arguments are {@code LABEL HOST,HOST… [CERTIFICATE]}. A line in is {@code NUMBER VERB
  * ARGUMENT…}, and a line out is {@code NUMBER OUTCOME VALUE…}, with tabs between. A grant is named

@@ -21,9 +21,9 @@ from .drills.drain import Drain
 from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
-from .drills.java import Java
 from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
+from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.overload import Overload
 from .drills.parcels import Parcels
@@ -54,6 +54,7 @@ PARTS: dict[str, type[Stage]] = {
     "repair": Repair,
     "retirement": Retirement,
     "java": Java,
+    "native": Native,
     "backup": Backup,
     "cut": Cut,
     "parcels": Parcels,

@@ -3,8 +3,8 @@
 from typing import ClassVar
 
 from .. import crowd, group, stock
-from ..java_client import JavaClient
-from ..java_servers import keeping
+from ..library import LibraryClient
+from ..library_servers import keeping
 from ..record import now
 from ..stage import Stage
 
@@ -28,7 +28,7 @@ class Overload(Stage):
     def play(self) -> None:
         crowd.preload(self, WORKLOAD)
         with (
-            JavaClient(self.lab, self.record, HOME, "java-owner") as owner,
+            LibraryClient(self.lab, self.record, HOME, "java-owner") as owner,
             keeping(self, owner, stock.names("kept", 100)),
         ):
             # The crowd is as short of CPU as the hosts, so its own losses prove nothing.

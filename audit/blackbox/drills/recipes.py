@@ -10,8 +10,8 @@ from typing import ClassVar
 
 from .. import group
 from ..faults import restart
-from ..java_client import addresses, launch
 from ..lab import Lab, LabError
+from ..library import addresses, launch
 from ..record import now
 from ..service import RECOVERY
 from ..stage import Stage

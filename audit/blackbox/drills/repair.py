@@ -9,9 +9,9 @@ from .. import crowd, disks, group, stock
 from ..api import Json
 from ..crew import Crew
 from ..faults import restart
-from ..java_client import JavaClient
-from ..java_servers import keeping
 from ..lab import Host
+from ..library import LibraryClient
+from ..library_servers import keeping
 from ..record import Room, now
 from ..stage import Stage
 
@@ -55,7 +55,7 @@ class Repair(Stage):
         lost = [host for host in self.lab.hosts if host.rack == rack]
         stock.lay(self, HOME, stock.names("cold", 500))
         cold = stock.saved(self, "cold")
-        with Crew() as crew, JavaClient(self.lab, self.record, HOME, "java-owner") as owner:
+        with Crew() as crew, LibraryClient(self.lab, self.record, HOME, "java-owner") as owner:
             for name in QUOTAS:
                 crew.repeat(partial(self._measure, self.lab.named(name)), 0.1)
             crowd.preload(self, WORKLOAD)

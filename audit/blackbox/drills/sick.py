@@ -6,9 +6,9 @@ from typing import ClassVar
 
 from .. import group, stock
 from ..faults import SICKNESSES, sicken, terminate
-from ..java_client import JavaClient
-from ..java_servers import keeping
 from ..lab import Host
+from ..library import LibraryClient
+from ..library_servers import keeping
 from ..record import now
 from ..service import RECOVERY
 from ..stage import Stage
@@ -30,7 +30,7 @@ class Sick(Stage):
         dice, hosts = self.dice("sick"), self.lab.of(HOME)
         with (
             self.load(),
-            JavaClient(self.lab, self.record, HOME, "java-owner") as owner,
+            LibraryClient(self.lab, self.record, HOME, "java-owner") as owner,
             keeping(self, owner, stock.names("kept", 40)),
         ):
             with self.steady("sickness", (HOME, OTHER)):

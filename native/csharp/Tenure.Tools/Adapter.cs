@@ -1,6 +1,5 @@
 using System.Globalization;
 using System.Text;
-using System.Text.RegularExpressions;
 
 namespace Tenure.Tools;
 
@@ -27,7 +26,7 @@ internal sealed class Adapter(Client client)
             }
             catch (TenureException failed)
             {
-                Console.WriteLine("error " + Regex.Replace(failed.Code.ToString(), "(?<=.)[A-Z]", "_$0").ToUpperInvariant());
+                Console.WriteLine("error " + Words.Name(failed.Code));
             }
         }
     }
@@ -42,16 +41,10 @@ internal sealed class Adapter(Client client)
         return "";
     }
 
-    private static Claim ClaimOf(string mode, bool create)
-    {
-        var claim = mode switch { "wait" => Claim.Wait, "take" => Claim.Take, _ => Claim.Fail };
-        return create ? claim.OrCreate() : claim;
-    }
-
     private async Task<object> Answer(string[] words) => words switch
     {
         ["activate", var type, var id, var mode, .. var create] =>
-            Shown(Keep(await client.ActivateAsync(type, id, ClaimOf(mode, create.Length > 0))).Snapshot()),
+            Shown(Keep(await client.ActivateAsync(type, id, Words.Claim(mode, create.Length > 0))).Snapshot()),
         ["mint", var type] => Keep(await client.MintAsync(type)).Id,
         ["mint", var type, var state] => Keep(await client.MintAsync(type, Bytes(state))).Id,
         ["prefetch", var type, var id] => await client.PrefetchAsync(type, id, Claim.Fail.OrCreate()) ? "true" : "false",

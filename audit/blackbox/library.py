@@ -1,10 +1,10 @@
-"""The shipped Java client, in a process of its own. A call in the record includes its retries."""
+"""A shipped client, in a process of its own. A call in the record includes its retries."""
 
 import itertools
 import signal
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager
 from dataclasses import replace
@@ -16,6 +16,7 @@ from .lab import ROOT, Lab, LabError
 from .record import OK, Call, Glance, Record, now
 
 JAR = ROOT / "target" / "run" / "tenure.jar"
+CSHARP = ROOT / "native" / "csharp"
 HANGS = 90  # Seconds: more than the longest wait for an owner and the client's timeout together.
 
 
@@ -23,7 +24,22 @@ def launch(lab: Lab, program: str, heap: str, *arguments: str) -> subprocess.Pop
     """One of the audit's Java programs. With TLS, a certificate is its last argument."""
     jdk = Path(subprocess.check_output([ROOT / "bin" / "find-jdk"], text=True).strip())
     line: list[Path | str] = [jdk / "bin" / "java", f"-Xmx{heap}", "-cp", JAR]
-    line += [ROOT / "audit" / program, *arguments]
+    return _start(lab, [*line, ROOT / "audit" / program, *arguments])
+
+
+def java(lab: Lab, *arguments: str) -> subprocess.Popen[str]:
+    return launch(lab, "GameServer.java", "256m", *arguments)
+
+
+def native(lab: Lab, *arguments: str) -> subprocess.Popen[str]:
+    """The native library, through its C# layer."""
+    tools = CSHARP / "Tenure.Tools/target/bin/Release/net8.0/Tenure.Tools.dll"
+    if not tools.exists():
+        raise LabError("the C# client is not built; run native/csharp/check")
+    return _start(lab, [CSHARP / "dotnet", tools, "audit", *arguments])
+
+
+def _start(lab: Lab, line: list[Path | str]) -> subprocess.Popen[str]:
     line += [lab.certificate("game-server")] if lab.tls else []
     return subprocess.Popen(
         line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
@@ -34,17 +50,24 @@ def addresses(lab: Lab, cluster: str) -> str:
     return ",".join(host.address for host in lab.of(cluster))
 
 
-class JavaClient:
+class LibraryClient:
     """A grant is named by the call that got it."""
 
-    def __init__(self, lab: Lab, record: Record, cluster: str, label: str) -> None:
+    def __init__(
+        self,
+        lab: Lab,
+        record: Record,
+        cluster: str,
+        label: str,
+        library: Callable[..., subprocess.Popen[str]] = java,
+    ) -> None:
         self.cluster = cluster
         self.label = label
         self._record = record
         self._numbers = itertools.count(1)
         self._answers: dict[int, Future[list[str]]] = {}
         self._writing = threading.Lock()
-        self._process = launch(lab, "GameServer.java", "256m", label, addresses(lab, cluster))
+        self._process = library(lab, label, addresses(lab, cluster))
         threading.Thread(target=self._listen, daemon=True).start()
 
     def __enter__(self) -> Self:

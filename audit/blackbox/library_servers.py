@@ -1,4 +1,4 @@
-"""Game servers on the Java client: one that competes, and one that only keeps what it has."""
+"""Game servers on a shipped client: one that competes, and one that only keeps what it has."""
 
 import random
 import threading
@@ -9,7 +9,7 @@ from functools import partial
 
 from . import states
 from .crew import Crew
-from .java_client import JavaClient
+from .library import LibraryClient
 from .record import Call, Tenancy, now
 from .roamer import CLASSES, NAMES, OUTSTAY, SIZES
 from .stage import Stage
@@ -17,7 +17,7 @@ from .stage import Stage
 WRITERS = 8  # Of one keeper.
 
 
-def compete(client: JavaClient, dice: random.Random, stopping: threading.Event) -> None:
+def compete(client: LibraryClient, dice: random.Random, stopping: threading.Event) -> None:
     """One turn with an object that the roamers want too."""
     kind = dice.choice(CLASSES)
     key = kind if dice.random() < 0.1 else f"{kind}/{dice.choice(NAMES)}"
@@ -50,7 +50,7 @@ def compete(client: JavaClient, dice: random.Random, stopping: threading.Event) 
 
 
 @contextmanager
-def keeping(stage: Stage, client: JavaClient, keys: list[str]) -> Iterator[None]:
+def keeping(stage: Stage, client: LibraryClient, keys: list[str]) -> Iterator[None]:
     """Holds the objects and saves them in turn. Within the block it must lose none."""
     grants = [client.activate(key) for key in keys]
     for grant in grants:

@@ -1,4 +1,4 @@
-"""The Java client: it keeps its objects through faults, and knows in time when it has lost one."""
+"""The clients: each keeps its objects through faults, and knows in time when it has lost one."""
 
 import time
 from collections.abc import Callable
@@ -9,32 +9,32 @@ from typing import ClassVar
 from .. import group, stock
 from ..crew import Crew, together
 from ..faults import ClusterFaults, NetworkFaults, pause, restart
-from ..java_client import JavaClient
-from ..java_servers import compete, keeping
 from ..lab import LabError
+from ..library import LibraryClient, java, native
+from ..library_servers import compete, keeping
 from ..record import Call, now
 from ..service import RECOVERY
 from ..stage import Stage
 
 CLUSTERS = ("use", "deu", "swe")
 PLAYERS = 3  # On each cluster's client, so that they also compete within it.
+RULES = [
+    "IS_OWNED_ENDS_FIRST",
+    "IS_OWNED_ENDS_FOR_GOOD",
+    "LOSS_IS_TOLD_ONCE",
+    "LOSS_NAMES_ITS_CAUSE",
+    "CLOSING_FREES",
+    "OWNERS_KEEP_THEIR_OBJECTS",
+    "ONLY_TENURE_EXCEPTIONS",
+    "GRANT_SEES_EVERYTHING",
+    "FULL_SERVICE",
+]
 
 
 class Java(Stage):
     topology = group.plain(dict.fromkeys(CLUSTERS, 4))
-    promises: ClassVar = {
-        "The Java client": [
-            "IS_OWNED_ENDS_FIRST",
-            "IS_OWNED_ENDS_FOR_GOOD",
-            "LOSS_IS_TOLD_ONCE",
-            "LOSS_NAMES_ITS_CAUSE",
-            "CLOSING_FREES",
-            "OWNERS_KEEP_THEIR_OBJECTS",
-            "ONLY_TENURE_EXCEPTIONS",
-            "GRANT_SEES_EVERYTHING",
-            "FULL_SERVICE",
-        ]
-    }
+    promises: ClassVar = {"The Java client": RULES}
+    library = staticmethod(java)
 
     def play(self) -> None:
         with ExitStack() as self._running:
@@ -50,14 +50,15 @@ class Java(Stage):
                     self._lose_objects(*owners)
                     self._storm()
                     healed = now()
-                together(JavaClient.close, players)
+                together(LibraryClient.close, players)
             self.service.full_service(healed)
 
-    def _client(self, cluster: str, role: str) -> JavaClient:
-        client = JavaClient(self.lab, self.record, cluster, f"java-{role}-{cluster}")
+    def _client(self, cluster: str, role: str) -> LibraryClient:
+        label = f"{self.library.__name__}-{role}-{cluster}"
+        client = LibraryClient(self.lab, self.record, cluster, label, self.library)
         return self._running.enter_context(client)
 
-    def _outlast_faults(self, owner: JavaClient) -> None:
+    def _outlast_faults(self, owner: LibraryClient) -> None:
         """The leader is killed, and the next one goes silent."""
         with keeping(self, owner, stock.names(owner.label, 20)):
             leader = self.lab.leader(owner.cluster)
@@ -66,7 +67,7 @@ class Java(Stage):
             self.service.demand("FULL_SERVICE", owner.cluster, mended, now() + RECOVERY)
             pause(self.record, self.lab.leader(owner.cluster), 12)
 
-    def _lose_objects(self, cut: JavaClient, frozen: JavaClient, deaf: JavaClient) -> None:
+    def _lose_objects(self, cut: LibraryClient, frozen: LibraryClient, deaf: LibraryClient) -> None:
         def taken() -> None:
             self._usurp(deaf, frozen.cluster, "take", "TAKEN")
             grant = self._hold(deaf, "inventory/closed")
@@ -101,7 +102,7 @@ class Java(Stage):
 
     def _usurp(
         self,
-        owner: JavaClient,
+        owner: LibraryClient,
         cluster: str,
         mode: str,
         cause: str,
@@ -114,7 +115,7 @@ class Java(Stage):
             self._claim(grant, cluster, mode)
             self._expect_loss(owner, grant, cause)
 
-    def _hold(self, owner: JavaClient, key: str) -> Call:
+    def _hold(self, owner: LibraryClient, key: str) -> Call:
         grant = owner.activate(key)
         if not grant.ok:
             raise LabError(f"nothing stood in the way of {grant}")
@@ -129,7 +130,7 @@ class Java(Stage):
 
         self.service.demand("FULL_SERVICE", grant.key, refusal, now() + RECOVERY)
 
-    def _expect_loss(self, owner: JavaClient, grant: Call, cause: str) -> None:
+    def _expect_loss(self, owner: LibraryClient, grant: Call, cause: str) -> None:
         def untold() -> str:
             glance = owner.glance(grant)
             return "" if glance.losses == cause else str(glance)
@@ -145,3 +146,8 @@ class Java(Stage):
                 crew.repeat(faults.step, 2)
             crew.repeat(NetworkFaults(lab, record, self.dice("network"), crew.stopping).step, 0)
             time.sleep(self.seconds / 2)
+
+
+class Native(Java):
+    promises: ClassVar = {"The native client": RULES}
+    library = staticmethod(native)
