@@ -109,10 +109,6 @@ public final class Replica {
     return coverage.isWhole() && disk.damaged().isEmpty();
   }
 
-  public boolean forgo(java.util.List<Long> givenUp) {
-    return damage.forgo(givenUp);
-  }
-
   public long bytesToCome() {
     return Math.max(0, expectedBytes - disk.bytes());
   }

@@ -8,8 +8,8 @@ import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.RunRemark.Verdict;
@@ -32,7 +32,7 @@ public final class Backup {
   private final Ports ports;
   private final Messenger messenger;
   private final Store store;
-  private final ShardMapMachine map;
+  private final Views views;
   private final Replicas replicas;
   private final ShardLookahead lookahead;
   private final Primaries primaries;
@@ -44,7 +44,7 @@ public final class Backup {
       Ports ports,
       Messenger messenger,
       Store store,
-      ShardMapMachine map,
+      Views views,
       Replicas replicas,
       Primaries primaries,
       PlacementCheck placementCheck,
@@ -53,7 +53,7 @@ public final class Backup {
     this.messenger = messenger;
     this.store = store;
     lookahead = new ShardLookahead(store);
-    this.map = map;
+    this.views = views;
     this.replicas = replicas;
     this.primaries = primaries;
     this.placementCheck = placementCheck;
@@ -104,7 +104,7 @@ public final class Backup {
   private RunRemark take(ShardRun run) {
     Replica replica = replicas.find(run.getShard());
     long promised = replica == null ? 0 : replica.promised();
-    if (run.getTerm() < Math.max(promised, map.recoveredAt())) {
+    if (run.getTerm() < Math.max(promised, views.current().sealedBelow())) {
       return turnAway(Verdict.SEALED);
     }
     if (replica == null || run.getTerm() > promised) {
@@ -121,7 +121,7 @@ public final class Backup {
 
   /** A dropped replica no longer remembers that it was sealed, but the map does. */
   private boolean passed(ShardRun run) {
-    ShardState state = map.state(ShardId.unpack(run.getShard()));
+    ShardState state = views.current().shard(run.getShard());
     return state != null && run.getTerm() < state.getOpen().getNumber();
   }
 

@@ -2,7 +2,7 @@ package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Ports;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,19 +17,19 @@ public final class Declines {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final Ports ports;
-  private final ShardMapMachine map;
+  private final Views views;
 
   /** Since when the map has shown that this host declined. */
   private final Map<ShardId, Long> heardAtNanos = new HashMap<>();
 
-  public Declines(Ports ports, ShardMapMachine map) {
+  public Declines(Ports ports, Views views) {
     this.ports = ports;
-    this.map = map;
+    this.views = views;
   }
 
   /** The map has changed for a shard. */
   void follow(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     if (state != null && state.getDeclinedList().contains(ports.self().name())) {
       heardAtNanos.putIfAbsent(shard, ports.scheduler().nowNanos());
     } else {

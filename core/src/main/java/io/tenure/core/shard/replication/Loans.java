@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PlacementCheck;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.RoomLent;
 import io.tenure.core.wire.RoomRecall;
 import io.tenure.core.wire.RoomRequest;
@@ -25,16 +26,16 @@ public final class Loans {
 
   private final Scheduler scheduler;
   private final Messenger messenger;
-  private final Roster roster;
+  private final Views views;
   private final PlacementCheck placementCheck;
   private final Map<Source, Loan> loans = new LinkedHashMap<>();
   private long requests;
 
   public Loans(
-      Scheduler scheduler, Messenger messenger, Roster roster, PlacementCheck placementCheck) {
+      Scheduler scheduler, Messenger messenger, Views views, PlacementCheck placementCheck) {
     this.scheduler = scheduler;
     this.messenger = messenger;
-    this.roster = roster;
+    this.views = views;
     this.placementCheck = placementCheck;
     messenger.on(RoomRecall.class, Messenger.Scope.CLUSTER, this::recall);
   }
@@ -62,7 +63,7 @@ public final class Loans {
   }
 
   private Async<RoomLent> ask(Source source, RoomRequest.Builder request) {
-    Roster.Host host = roster.host(source.host());
+    Roster.Host host = views.current().hosts().host(source.host());
     if (host == null) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, source.host() + " has left"));
     }

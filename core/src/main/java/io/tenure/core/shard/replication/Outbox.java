@@ -7,6 +7,7 @@ import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.StillSyncing;
@@ -27,7 +28,7 @@ public final class Outbox {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Roster roster;
+  private final Views views;
   private final Store store;
   private final ShardLookahead lookahead;
   private final Lookout lookout;
@@ -39,10 +40,10 @@ public final class Outbox {
   private boolean flushDue;
   private boolean ticking;
 
-  public Outbox(Ports ports, Messenger messenger, Roster roster, Store store, Lookout lookout) {
+  public Outbox(Ports ports, Messenger messenger, Views views, Store store, Lookout lookout) {
     this.ports = ports;
     this.messenger = messenger;
-    this.roster = roster;
+    this.views = views;
     this.store = store;
     lookahead = new ShardLookahead(store);
     ownArrears = new Arrears(ports.scheduler());
@@ -56,7 +57,7 @@ public final class Outbox {
     return links.computeIfAbsent(
         new PeerKey(member.getHost(), member.getIncarnation()),
         process -> {
-          Roster.Host host = roster.host(process.host());
+          Roster.Host host = views.current().hosts().host(process.host());
           // A late answer to an earlier link, or to an earlier process here, must prove nothing.
           return new Link(
               member,

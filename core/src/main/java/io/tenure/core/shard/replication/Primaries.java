@@ -1,9 +1,7 @@
 package io.tenure.core.shard.replication;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Probe;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -12,8 +10,8 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -47,8 +45,8 @@ public final class Primaries {
   private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Ports ports;
-  private final Controller controller;
-  private final ShardMapMachine map;
+
+  private final Views views;
   private final Replicas replicas;
   private final Outbox outbox;
   private final PlacementCheck placementCheck;
@@ -64,25 +62,24 @@ public final class Primaries {
 
   public Primaries(
       Ports ports,
-      Controller controller,
-      ShardMapMachine map,
+      Views views,
       Replicas replicas,
       Outbox outbox,
       PlacementCheck placementCheck,
+      Reports reports,
       Declines declines,
       Loans loans,
       Preparation gathering) {
     this.ports = ports;
-    this.controller = controller;
-    this.map = map;
+
+    this.views = views;
     this.replicas = replicas;
     this.outbox = outbox;
     this.placementCheck = placementCheck;
     this.declines = declines;
     this.loans = loans;
     this.gathering = gathering;
-    reports = new Reports(ports.scheduler(), map, this::mustNotSettle);
-    controller.reportUnsureTables(replicas::unsureTables);
+    this.reports = reports;
   }
 
   public @Nullable PrimaryHandle primary(long shard) {
@@ -112,7 +109,7 @@ public final class Primaries {
   /** Starts, carries on or stops leading a shard, as the map now says. */
   public void follow(ShardId shard) {
     declines.follow(shard);
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     if (state == null || !Terms.is(Terms.primary(state), ports.self())) {
       resign(shard.packed());
       return;
@@ -213,25 +210,20 @@ public final class Primaries {
     return ports.probe();
   }
 
-  /** An older host would settle the term all the same, and its map would differ. */
-  private boolean mustNotSettle(ShardState state, ShardTerm term) {
-    return controller.clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);
-  }
-
   /** Whether the shard has former members, for whose copies this term cannot make up. */
   boolean needsFormerMembers(ShardId shard, ShardTerm term) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return state == null || (state.getFormerCount() > 0 && !placementCheck.isFullSet(state, term));
   }
 
   boolean hasFormerMembers(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return state == null || state.getFormerCount() > 0;
   }
 
   /** Until the controller hears that the gaps are filled, it may let the shard be given up. */
   boolean isKnownAsFilling(ShardId shard) {
-    ShardState state = map.state(shard);
+    ShardState state = views.current().shard(shard.packed());
     return state != null && state.getPrimaryFilling();
   }
 

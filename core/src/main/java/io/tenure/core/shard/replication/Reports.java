@@ -1,12 +1,17 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Coalesced;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.Backlog;
+import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermProgress;
@@ -15,7 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +28,27 @@ import org.jspecify.annotations.Nullable;
  * once, since requests wait for it. What nobody waits for is gathered for a moment, or a large
  * repair would cost the controller one commit for each shard.
  */
-final class Reports {
+public final class Reports {
   private static final long GATHER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Scheduler scheduler;
-  private final ShardMapMachine map;
-  private final BiPredicate<ShardState, ShardTerm> fallsShort;
+  private final Views views;
+  private final PlacementCheck placementCheck;
+  private final Function<List<TermProgress>, Async<Done>> controller;
   private final Backlog<Primary> due;
   private final Set<Primary> gathering = new LinkedHashSet<>();
   private final Coalesced afterCopies;
 
-  Reports(Scheduler scheduler, ShardMapMachine map, BiPredicate<ShardState, ShardTerm> fallsShort) {
-    this.fallsShort = fallsShort;
+  public Reports(
+      Scheduler scheduler,
+      Views views,
+      PlacementCheck placementCheck,
+      Function<List<TermProgress>, Async<Done>> controller) {
+    this.placementCheck = placementCheck;
+    this.controller = controller;
     this.scheduler = scheduler;
-    this.map = map;
+    this.views = views;
     due = new Backlog<>(scheduler, this::send);
     afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
   }
@@ -54,13 +65,14 @@ final class Reports {
 
   /** Sent once: the host tries the term again before long, and declines again. */
   void decline(ShardId shard, long term) {
-    map.report(
-        List.of(
-            TermProgress.newBuilder()
-                .setShard(shard.packed())
-                .setTerm(term)
-                .setDeclined(true)
-                .build()));
+    var _ =
+        controller.apply(
+            List.of(
+                TermProgress.newBuilder()
+                    .setShard(shard.packed())
+                    .setTerm(term)
+                    .setDeclined(true)
+                    .build()));
   }
 
   private void gathered() {
@@ -72,7 +84,7 @@ final class Reports {
     var reports = new ArrayList<TermProgress>();
     var reporting = new ArrayList<Primary>();
     for (Primary primary : primaries) {
-      ShardState state = map.state(primary.replica.id);
+      ShardState state = views.current().shard(primary.replica.id.packed());
       TermProgress news = state == null ? null : news(primary, state);
       if (news != null) {
         reports.add(news);
@@ -83,7 +95,8 @@ final class Reports {
       return;
     }
     Runnable checkAgain = () -> reporting.forEach(this::check);
-    map.report(reports)
+    controller
+        .apply(reports)
         .whenDone(done -> checkAgain.run(), refusal -> scheduler.after(RETRY_NANOS, checkAgain));
   }
 
@@ -104,7 +117,7 @@ final class Reports {
             .setShard(replica.id.packed())
             .setTerm(term.getNumber())
             .setPrimaryFilling(replica.coverage().hasGaps())
-            .setFallsShort(fallsShort.test(state, term));
+            .setFallsShort(mustNotSettle(state, term));
     if (replica.complete()) {
       progress.addComplete(term.getMembers(0).getHost());
     }
@@ -122,5 +135,10 @@ final class Reports {
             && state.getPrimaryFilling() == progress.getPrimaryFilling()
             && (!state.getLost() || progress.getPrimaryFilling());
     return known ? null : progress.build();
+  }
+
+  /** An older host would settle the term all the same, and its map would differ. */
+  private boolean mustNotSettle(ShardState state, ShardTerm term) {
+    return views.current().clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);
   }
 }

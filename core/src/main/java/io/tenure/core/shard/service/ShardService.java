@@ -32,6 +32,7 @@ import io.tenure.core.shard.replication.Declines;
 import io.tenure.core.shard.replication.Loans;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
+import io.tenure.core.shard.replication.Reports;
 import io.tenure.core.shard.terms.Receipts;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
@@ -93,18 +94,19 @@ public final class ShardService implements Shards {
     work.memory().keep(() -> map.states().size() * Memory.MAPPED_SHARD_BYTES);
     replicas = new Replicas(store, ports.probe());
     lookout = new Lookout(ports, messenger, controller, roster, health);
-    var outbox = new Outbox(ports, messenger, roster, store, lookout);
+    var outbox = new Outbox(ports, messenger, views, store, lookout);
     primaries =
         new Primaries(
             ports,
-            controller,
-            map,
+            views,
             replicas,
             outbox,
             placementCheck,
-            new Declines(ports, map),
-            new Loans(ports.scheduler(), messenger, roster, placementCheck),
+            new Reports(ports.scheduler(), views, placementCheck, map::report),
+            new Declines(ports, views),
+            new Loans(ports.scheduler(), messenger, views, placementCheck),
             new Gathering(ports, messenger, views, placementCheck)::before);
+    controller.reportUnsureTables(replicas::unsureTables);
     primaries.onCommit(receipts::committed);
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
@@ -113,7 +115,8 @@ public final class ShardService implements Shards {
     work.watch(primaries::uncommitted);
     var steps = new CopySteps(ports.self(), work, views);
     copier = new Copier(ports, messenger, views, replicas, placementCheck, steps, this::copied);
-    new Backup(ports, messenger, store, map, replicas, primaries, placementCheck, copier::consider);
+    new Backup(
+        ports, messenger, store, views, replicas, primaries, placementCheck, copier::consider);
     new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller::catchUp);
 
     var changed =
@@ -262,7 +265,7 @@ public final class ShardService implements Shards {
     }
     if (isSpare(replica, state)) {
       replicas.drop(replica);
-    } else if (replica.forgo(state.getForgoneList())) {
+    } else if (replica.damage().forgo(state.getForgoneList())) {
       primaries.coverageChanged(replica);
       copier.consider(replica);
     } else {
@@ -274,7 +277,7 @@ public final class ShardService implements Shards {
   private void copied(Replica replica) {
     ShardState state = views.current().shard(replica.id.packed());
     if (state != null && replica.equals(replicas.find(replica.id.packed()))) {
-      replica.forgo(state.getForgoneList());
+      replica.damage().forgo(state.getForgoneList());
     }
     primaries.coverageChanged(replica);
   }
