@@ -87,7 +87,9 @@ class UncommittedHeirTest {
             request -> {
               pointerCommitted |= request.getCopy().getHead().getKind() == Head.Kind.MOVED;
               return pointerCommitted
-                  ? request.hasRecall() && clusterOf(stage, request.getToSeat()).equals("c")
+                  ? request.hasRecall()
+                      && clusterOf(stage, request.getToSeat()).equals("c")
+                      && clusterOf(stage, request.getSubject()).equals("b")
                   : request.hasRecallCopy();
             });
     unread.heal();
@@ -95,6 +97,7 @@ class UncommittedHeirTest {
     assertThat(pointerCommitted).isTrue();
     stalled.heal();
     stage.run(60);
+    assertThat(stage.get("e", type, "p")).isEqualTo("sword");
     List.of(unfinished, silent).forEach(SimNetwork.Fault::heal);
     stage.run(30);
 
