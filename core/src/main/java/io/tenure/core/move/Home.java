@@ -149,7 +149,10 @@ record Home(
           if (isElsewhere(record.head(), firstHome)) {
             return new Visit(null, record.head(), false);
           }
-          announcements.note(record, fence);
+          // Its claimant may have come while the prefetch was under way, and have fetched it.
+          if (record.head().getGrant() == 0 || !arrivals.isExpected(record.served(), record.id())) {
+            announcements.note(record, fence);
+          }
           return new Visit(Grant.newBuilder(), record.head(), false);
         });
   }

@@ -116,6 +116,21 @@ class PrefetchTest {
     activateLocally("c", "inventory", Claim.FAIL);
   }
 
+  @Test
+  void oneThatItsOwnClaimantOvertookKeepsNothing() {
+    Holding owner = stage.hold("a", "inventory", "p");
+    prefetch("b", false);
+    Async<Holding> taking = stage.client("b").activate("inventory", "p", Claim.TAKE);
+    stage.run(1);
+    stage.await(stage.client("a").release(owner));
+    Holding taken = stage.await(taking);
+    stage.run(2);
+    stage.await(stage.client("b").release(taken));
+
+    prefetch("c", false);
+    activateLocally("c", "inventory", Claim.FAIL);
+  }
+
   private void prefetch(String cluster, boolean create) {
     assertThat(stage.await(stage.client(cluster).prefetch("inventory", "p", create))).isTrue();
     stage.run(1);
