@@ -24,6 +24,7 @@ final class BadPages {
   private final Path file;
   private final Path note;
   private final Reader reader;
+  private volatile boolean failedFirstHere;
   private boolean told;
 
   /**
@@ -40,7 +41,9 @@ final class BadPages {
     try {
       reader.read(offset, into);
     } catch (IOException failed) {
-      if (!Files.exists(note)) {
+      // A write is tried twice, and the second try is not the next process.
+      if (failedFirstHere || !Files.exists(note)) {
+        failedFirstHere = true;
         try {
           Files.createFile(note);
         } catch (IOException alsoFailed) {
@@ -50,6 +53,25 @@ final class BadPages {
       }
       readPageByPage(offset, into.position(start));
     }
+  }
+
+  /**
+   * The whole pages that a write lies in, for one that has failed. The kernel reads a page before
+   * it writes a part of it, so only a write of all of a bad page succeeds, and that mends it.
+   *
+   * @return what to write at {@link #pageOf} the offset
+   */
+  ByteBuffer widen(long offset, ByteBuffer data) throws IOException {
+    long first = pageOf(offset);
+    long last = pageOf(offset + data.remaining() - 1);
+    var pages = ByteBuffer.allocate(Math.toIntExact(last - first + PAGE_BYTES));
+    read(first, pages.slice(0, PAGE_BYTES));
+    read(last, pages.slice(pages.capacity() - PAGE_BYTES, PAGE_BYTES));
+    return pages.put((int) (offset - first), data, data.position(), data.remaining());
+  }
+
+  static long pageOf(long offset) {
+    return offset - offset % PAGE_BYTES;
   }
 
   private void readPageByPage(long offset, ByteBuffer into) {

@@ -194,17 +194,32 @@ final class LargeFile implements Disk.File {
     FileChannel out = requireNonNull(channel);
     List<Write> writes = takeWaiting();
     for (Write write : writes) {
-      room.patiently(() -> put(out, write));
+      room.patiently(() -> putOverBadPages(out, write));
     }
     out.force(false);
     lanes.reply(() -> writes.forEach(write -> write.synced().run()));
   }
 
-  private static void put(FileChannel out, Write write) throws IOException {
-    ByteBuffer data = write.data();
+  private void putOverBadPages(FileChannel out, Write write) throws IOException {
+    try {
+      put(out, write.offset(), write.data());
+    } catch (IOException failed) {
+      if (NoRoom.caused(failed)) {
+        throw failed;
+      }
+      long end = Math.max(out.size(), write.offset() + write.data().remaining());
+      try {
+        put(out, BadPages.pageOf(write.offset()), badPages.widen(write.offset(), write.data()));
+      } finally {
+        out.truncate(end);
+      }
+    }
+  }
+
+  private static void put(FileChannel out, long offset, ByteBuffer data) throws IOException {
     for (int done = 0; done < data.remaining(); ) {
       int length = Math.min(SLICE_BYTES, data.remaining() - done);
-      done += out.write(data.slice(data.position() + done, length), write.offset() + done);
+      done += out.write(data.slice(data.position() + done, length), offset + done);
     }
   }
 

@@ -27,6 +27,20 @@ class BadPagesTest {
     assertThat(read.flip()).isEqualTo(ByteBuffer.wrap(expected, 10, SIZE - 10));
   }
 
+  @Test
+  void aWriteIntoItIsWidenedToWholePagesButOnlyByTheNext(@TempDir Path folder) throws IOException {
+    var data = ByteBuffer.wrap(new byte[] {9, 7, 7, 7, 7}, 1, 4);
+    BadPages first = start(folder);
+    for (int tries = 0; tries < 2; tries++) {
+      assertThatThrownBy(() -> first.widen(PAGE - 2, data)).isInstanceOf(IOException.class);
+    }
+
+    var expected = new byte[2 * PAGE];
+    Arrays.fill(expected, 0, PAGE - 2, (byte) 1);
+    Arrays.fill(expected, PAGE - 2, PAGE + 2, (byte) 7);
+    assertThat(start(folder).widen(PAGE - 2, data)).isEqualTo(ByteBuffer.wrap(expected));
+  }
+
   private static BadPages start(Path folder) {
     return new BadPages(
         folder.resolve("log-1"),
