@@ -8,6 +8,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
@@ -123,6 +124,8 @@ class RolledBackShardTest {
     world.runFor(Duration.ofSeconds(3));
     restart(members, earlier);
     gather();
+    group.change("a", new ConfigChange.Inject(List.of("a"), false, null));
+    world.runFor(Duration.ofSeconds(10));
     assertThat(group.node("a").shards().unavailable()).anyMatch(Outage::lost);
   }
 
