@@ -13,7 +13,8 @@ import java.util.Queue;
 /**
  * Evens out the load of one class, to within a few percent. It always takes from the fullest host
  * and gives to the emptiest that the rules allow, so a replica rarely moves twice. Every move
- * lowers the sum of the squares of the loads, so moving ends, and a balanced layout never moves.
+ * lowers the sum of the squares of the loads, or else that of the hosts' replicas of all classes.
+ * So moving ends, and a balanced layout never moves.
  */
 public final class Balancer {
   /** Told of each move, before it is counted. */
@@ -22,7 +23,11 @@ public final class Balancer {
     boolean move(int shard, List<String> to);
   }
 
-  private record Donor(String name, int load, Queue<Integer> untried) {}
+  private record Donor(String name, int load, int held, Queue<Integer> untried) {
+    static Donor of(Placer placer, String name, Queue<Integer> untried) {
+      return new Donor(name, placer.load(name), placer.site(name).shards(), untried);
+    }
+  }
 
   private Balancer() {}
 
@@ -36,18 +41,25 @@ public final class Balancer {
   public static boolean sweep(
       Placer placer, List<List<String>> layouts, long effortLimit, Mover mover) {
     int least = placer.leastLoad();
+    int leastHeld =
+        placer.willing().stream().findFirst().map(placer::site).map(Site::shards).orElse(0);
     Map<String, Queue<Integer>> shardsOf = new LinkedHashMap<>();
     for (int shard = 0; shard < layouts.size(); shard++) {
       for (String host : layouts.get(shard)) {
-        if (placer.load(host) > least + Placer.slack(placer.load(host))) {
+        int load = placer.load(host);
+        if (exceeds(load, least)
+            || (load > least && exceeds(placer.site(host).shards(), leastHeld))) {
           shardsOf.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(shard);
         }
       }
     }
     var donors =
         new PriorityQueue<>(
-            Comparator.comparingInt(Donor::load).reversed().thenComparing(Donor::name));
-    shardsOf.forEach((host, shards) -> donors.add(new Donor(host, placer.load(host), shards)));
+            Comparator.comparingInt(Donor::load)
+                .thenComparingInt(Donor::held)
+                .reversed()
+                .thenComparing(Donor::name));
+    shardsOf.forEach((host, shards) -> donors.add(Donor.of(placer, host, shards)));
     var moved = new boolean[layouts.size()];
     // Donors only get lighter, so what failed for one fails for the rest. With a few uneven racks,
     // that is nearly every replica.
@@ -71,12 +83,16 @@ public final class Balancer {
           placer.move(layouts.get(shard), to);
           moved[shard] = true;
           any = true;
-          donors.add(new Donor(donor.name(), placer.load(donor.name()), donor.untried()));
+          donors.add(Donor.of(placer, donor.name(), donor.untried()));
           break;
         }
       }
     }
     return any;
+  }
+
+  private static boolean exceeds(int replicas, int least) {
+    return replicas > least + Placer.slack(replicas);
   }
 
   /** The layouts once no move helps. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,8 +167,13 @@ public final class Placer {
       return null;
     }
     Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
-    boolean evens = now.cost().load() - moved.cost().load() >= slack(load(from));
-    boolean asGood = moved.cost().compareTo(now.cost().plus(oneCopy)) < 0;
+    long lighter = now.cost().load() - moved.cost().load();
+    // Each class rounds its loads, and all would round the same way.
+    boolean evens =
+        lighter >= slack(load(from))
+            || (lighter >= 0 && held(now) - held(moved) >= slack(site(from).shards()));
+    boolean asGood =
+        moved.cost().withoutLoad().compareTo(now.cost().plus(oneCopy).withoutLoad()) <= 0;
     // Two unwilling hosts cost the same, but evenness is no reason to give either a replica.
     boolean willing =
         names(moved).stream()
@@ -175,6 +181,11 @@ public final class Placer {
                 name ->
                     layout.contains(name) || requireNonNull(hosts.get(name)).access == Access.OPEN);
     return evens && asGood && willing ? names(moved) : null;
+  }
+
+  /** The replicas of every class that the layout's hosts have together. */
+  private static int held(Search.Found layout) {
+    return layout.hosts().stream().mapToInt(host -> host.site.shards()).sum();
   }
 
   /** How much lighter a move must leave a replica's host. The last 3% is not worth copying for. */
@@ -231,6 +242,30 @@ public final class Placer {
             .mapToLong(offer -> offer.cost.load() - 1)
             .min()
             .orElse(0);
+  }
+
+  boolean has(String name) {
+    return hosts.containsKey(name);
+  }
+
+  /** Of an available host, with its present replicas. */
+  Site site(String name) {
+    return requireNonNull(hosts.get(name)).site;
+  }
+
+  /** Whether the host is available, and is not being relieved of its replicas. */
+  boolean keeps(String name) {
+    Host host = hosts.get(name);
+    return host != null && (host.access == Access.OPEN || host.access == Access.FULL);
+  }
+
+  /** The hosts that would gladly take a replica, rules aside; the lightest first. */
+  List<String> willing() {
+    return hosts.values().stream()
+        .filter(host -> host.access == Access.OPEN)
+        .sorted(Comparator.comparingInt(host -> host.site.shards()))
+        .map(host -> host.site.name())
+        .toList();
   }
 
   /** The available hosts, as they would be with one more replica. */

@@ -42,9 +42,13 @@ public record Problem(
       }
     }
     List<List<String>> layouts = new ArrayList<>();
+    var reshuffle = new Reshuffle(policy, placer, layouts);
     while (layouts.size() < shards) {
       List<String> layout = placer.place(Copy.complete(existing));
-      if (layout == null) {
+      layouts.add(layout == null ? existing : layout);
+      placer.move(existing, layouts.getLast());
+      if (layout == null && !reshuffle.mend(layouts.size() - 1)) {
+        layouts.removeLast();
         String after = layouts.isEmpty() ? "" : "after " + layouts.size() + " shards, ";
         return new Solution(
             false,
@@ -53,8 +57,6 @@ public record Problem(
             List.of(after + Explainer.unmet(policy, placer.open())),
             remarks());
       }
-      placer.move(existing, layout);
-      layouts.add(layout);
     }
     if (existing.isEmpty()) {
       layouts = Balancer.settle(placer, layouts);

@@ -15,6 +15,26 @@ class PlacerTest {
   private static final Policy BY_RACK = Policy.parse(3, List.of("at most 1 per rack"));
   private static final Policy ROOMY = Policy.parse(1, List.of("freedisk > 100B"));
 
+  @Test
+  void aCapThatLeavesNoRoomToSpareIsMetWhateverTheOrderOfTheHosts() {
+    Policy capped = Policy.parse(3, List.of("at most 1 per rack", "shards <= 2"));
+    List<String> racks = List.of("a", "a", "b", "b", "c", "d");
+    for (int first = 0; first < 30; first++) {
+      var hosts = new ArrayList<Site>();
+      for (String rack : racks) {
+        hosts.add(Site.of("h" + (first + hosts.size()), Map.of("rack", rack)));
+      }
+
+      List<List<String>> found =
+          new Problem(capped, hosts, List.of(), List.of(), 4).solve().placements();
+
+      assertThat(found).hasSize(4);
+      assertThat(hosts)
+          .allMatch(host -> found.stream().filter(on -> on.contains(host.name())).count() == 2);
+      assertThat(new Problem(capped, hosts, List.of(), List.of(), 5).solve().feasible()).isFalse();
+    }
+  }
+
   /** The few NVMe hosts soon hold the most, and so come last among the offers. */
   @Test
   void tangledRulesOnManyHostsTakeFewStepsAndLoseNothing() {

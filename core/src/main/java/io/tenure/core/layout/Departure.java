@@ -5,6 +5,7 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Explainer;
 import io.tenure.placement.Placer;
+import io.tenure.placement.Reshuffle;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,11 +36,7 @@ final class Departure {
     terrain.sites().stream().filter(target::covers).map(Site::name).forEach(hosts::add);
     for (Table table : tables) {
       for (ShardState shard : terrain.shards(table.number())) {
-        // After a rebuild the map may be older than the disks, so any of them may be needed.
-        int kept =
-            shard.getRecovering() && !shard.getLost()
-                ? hosts.size()
-                : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
+        int kept = replicasHere(shard);
         replicas += kept;
         if (kept > 0) {
           (Terms.isVacant(shard) ? vacant : affected)
@@ -61,12 +58,13 @@ final class Departure {
 
   StopCheck stopCheck() {
     var reasons = new ArrayList<String>();
+    Terrain afterwards = terrain.copy();
     vacant.forEach((table, shards) -> tooFewCopies(table, shards, 1).ifPresent(reasons::add));
     affected.forEach(
         (table, shards) -> {
           int needed = Math.clamp(table.policy().replicas() - 1, 1, 2);
           tooFewCopies(table, shards, needed).ifPresent(reasons::add);
-          String unmet = unmetWithout(this::takesNoWrites, table, shards);
+          String unmet = unmetWithout(this::takesNoWrites, table, afterwards);
           if (unmet == null && leavesOneRack(table)) {
             unmet = Terms.NEEDS_TWO_RACKS;
           }
@@ -123,8 +121,9 @@ final class Departure {
   }
 
   private @Nullable String stall(boolean paused) {
+    Terrain afterwards = terrain.copy();
     for (var entry : affected.entrySet()) {
-      String stall = stall(entry.getKey(), entry.getValue());
+      String stall = stall(entry.getKey(), entry.getValue(), afterwards);
       if (stall != null) {
         return entry.getKey().name() + ": " + stall;
       }
@@ -132,8 +131,8 @@ final class Departure {
     return paused ? "repair is paused; run 'tenure repair resume'" : null;
   }
 
-  private @Nullable String stall(Table table, List<ShardState> shards) {
-    String unmet = unmetWithout(terrain::draining, table, shards);
+  private @Nullable String stall(Table table, List<ShardState> shards, Terrain afterwards) {
+    String unmet = unmetWithout(terrain::draining, table, afterwards);
     if (unmet != null) {
       return "without drained hosts, " + unmet + ". Add a host, change the rules, or undrain it";
     }
@@ -162,19 +161,39 @@ final class Departure {
             && roomy.place(List.of()) == null);
   }
 
-  /** Why the other hosts cannot carry these shards; null if they can. */
-  private @Nullable String unmetWithout(
-      Predicate<String> absent, Table table, List<ShardState> shards) {
-    Placer placer = terrain.placer(table, site -> !absent.test(site.name()));
-    for (ShardState shard : shards) {
-      List<String> placed = shard.getPlacement().getHostsList();
-      List<String> instead = placer.place(Progress.copies(shard, placed));
-      if (instead == null) {
-        return Explainer.unmet(table.policy(), placer.open());
+  /**
+   * Why the other hosts cannot carry the table's affected shards; null if they can.
+   *
+   * @param afterwards takes the moves, as all tables count toward a cap on a host's replicas
+   */
+  private @Nullable String unmetWithout(Predicate<String> absent, Table table, Terrain afterwards) {
+    Placer placer = afterwards.placer(table, site -> !absent.test(site.name()));
+    List<ShardState> all = terrain.shards(table.number());
+    List<List<String>> before =
+        all.stream().<List<String>>map(shard -> shard.getPlacement().getHostsList()).toList();
+    var layouts = new ArrayList<>(before);
+    var reshuffle = new Reshuffle(table.policy(), placer, layouts);
+    for (int at = 0; at < all.size(); at++) {
+      if (!Terms.isVacant(all.get(at)) && replicasHere(all.get(at)) > 0) {
+        List<String> instead = placer.place(Progress.copies(all.get(at), layouts.get(at)));
+        if (instead != null) {
+          placer.move(layouts.set(at, instead), instead);
+        } else if (!reshuffle.mend(at)) {
+          return Explainer.unmet(table.policy(), placer.open());
+        }
       }
-      placer.move(placed, instead);
+    }
+    for (int at = 0; at < all.size(); at++) {
+      afterwards.moved(before.get(at), layouts.get(at));
     }
     return null;
+  }
+
+  /** After a rebuild the map may be older than the disks, so any of them may be needed. */
+  private int replicasHere(ShardState shard) {
+    return shard.getRecovering() && !shard.getLost()
+        ? hosts.size()
+        : (int) Progress.keepers(shard).stream().filter(hosts::contains).count();
   }
 
   private long completeElsewhere(ShardState shard) {

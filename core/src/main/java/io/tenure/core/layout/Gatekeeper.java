@@ -181,6 +181,9 @@ final class Gatekeeper implements HostPolicy {
     shards.forEach(shard -> expectedBytes -= expected.removeLong(shard));
     // While nothing is being written, nothing asks for an objection.
     checkRoom();
+    if (waryUntilNanos - ports.scheduler().nowNanos() <= 0 && disk.isNearABound()) {
+      notice.request();
+    }
   }
 
   private void checkRoom() {
@@ -246,10 +249,7 @@ final class Gatekeeper implements HostPolicy {
           .removeIf(last -> fits(last.getKey(), last.getValue() + expectedBytes, headroom));
     }
     long now = ports.scheduler().nowNanos();
-    // Replicas leave a host that is within two margins of its bound.
-    if (!refusedBytes.isEmpty()
-        || !lender.shortTables().isEmpty()
-        || tables.all().stream().anyMatch(table -> disk.tightness(table.number()) > 1)) {
+    if (!refusedBytes.isEmpty() || !lender.shortTables().isEmpty() || disk.isNearABound()) {
       waryUntilNanos = now + WARY_NANOS;
     }
     boolean wary = waryUntilNanos - now > 0;

@@ -1,6 +1,7 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.LayoutCommand;
@@ -32,6 +33,15 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
 
   List<HostSelector> drained() {
     return state.getDrainedList().stream().map(HostSelector::decode).toList();
+  }
+
+  /** An order whose hosts have all been removed must not meet the next host of that name. */
+  void endDrainsOfNone(List<Roster.Host> hosts) {
+    for (HostSelector target : drained()) {
+      if (hosts.stream().map(Terrain::site).noneMatch(target::covers)) {
+        var _ = commit(LayoutCommand.newBuilder().setUndrain(target.toString()));
+      }
+    }
   }
 
   long bytesPerSecond() {

@@ -77,6 +77,16 @@ final class OwnRules {
         : (int) Terrain.MARGINS.stream().filter(each -> table.shortOfDisk(site, each)).count();
   }
 
+  /** Whether it is so near a {@code freedisk} bound that replicas leave it, or soon will. */
+  boolean isNearABound() {
+    Site site = site(0);
+    return tables.all().stream()
+        .anyMatch(
+            table ->
+                table.shortOfDisk(site, Terrain.HEADROOM)
+                    || table.shortOfDisk(site, 2 * Terrain.HEADROOM, false));
+  }
+
   /** What must be free to keep the replicas of every table whose bound is within reach. */
   long wantedFreeBytes(long reachableBytes) {
     long bound = 0;

@@ -124,6 +124,7 @@ final class Planner {
   void watch() {
     controller.onLeadership(this::leadershipChanged);
     roster.onChange(this::hostsChanged);
+    roster.onChange(this::endDrainsOfNone);
     health.onChange(this::hostsChanged);
     orders.onChange(this::planSoon);
     group.onChange(this::configurationChanged);
@@ -190,7 +191,14 @@ final class Planner {
   private void glance() {
     glance = ports.scheduler().after(GLANCE_NANOS, this::glance);
     absences.logIfDue();
+    endDrainsOfNone();
     checkDisks();
+  }
+
+  private void endDrainsOfNone() {
+    if (controller.leading()) {
+      orders.endDrainsOfNone(roster.hosts());
+    }
   }
 
   private void checkDisks() {
@@ -407,7 +415,11 @@ final class Planner {
       log(outcome);
       moves.addAll(outcome.moves());
     }
-    rescued = turn.rescue() && moves.size() > FEW_SHARDS;
+    boolean lacksRoom = outcomes.stream().anyMatch(Turn.Outcome::lacksRoom);
+    if (lacksRoom) {
+      markAllDue();
+    }
+    rescued = turn.rescue() && moves.size() > FEW_SHARDS && !lacksRoom;
     return moves.isEmpty() ? Async.DONE : map.move(moves);
   }
 

@@ -12,8 +12,10 @@ import io.tenure.placement.Domain;
 import io.tenure.placement.Explainer;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Policy;
+import io.tenure.placement.Reshuffle;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -146,6 +148,36 @@ final class TablePlan {
     }
     drafts.forEach(d -> recordMet(d.shard(), primaries.order(d.shard(), d.hosts())));
     return at < shards.size() ? at : 0;
+  }
+
+  /** Moves other replicas aside where only a cap on hosts' replicas keeps a shard from a host. */
+  void makeRoom() {
+    if (!Reshuffle.canHelp(policy)) {
+      return;
+    }
+    List<ShardState> movable =
+        shards.stream()
+            .filter(shard -> !changes.containsKey(shard.getPlacement().getIndex()))
+            .filter(shard -> !shard.getRecovering() && !beyondReach(shard) && !waitsItsTurn(shard))
+            .toList();
+    var layouts = new ArrayList<>(movable.stream().map(TablePlan::placed).toList());
+    var reshuffle = new Reshuffle(policy, placer, layouts);
+    var mended = new BitSet();
+    for (int at = 0; at < movable.size(); at++) {
+      if (!movable.get(at).getPlacement().getUnmet().isEmpty()
+          || !layouts.get(at).stream().allMatch(terrain::well)
+          || (!putOff && layouts.get(at).stream().anyMatch(terrain::draining))) {
+        mended.set(at, reshuffle.mend(at));
+      }
+    }
+    for (int at = 0; at < movable.size(); at++) {
+      ShardState shard = movable.get(at);
+      List<String> hosts = layouts.get(at);
+      if (!placed(shard).containsAll(hosts)) {
+        boolean met = mended.get(at) || shard.getPlacement().getUnmet().isEmpty();
+        record(shard, primaries.order(shard, hosts), met, Terms.isVacant(shard));
+      }
+    }
   }
 
   /** Evens out replicas, and once those are even, primaries. */

@@ -33,8 +33,12 @@ final class Tables {
 
     /** Whether a host fails to clear a strict {@code freedisk} bound by this fraction. */
     boolean shortOfDisk(Site host, double headroom) {
+      return shortOfDisk(host, headroom, true);
+    }
+
+    boolean shortOfDisk(Site host, double headroom, boolean strict) {
       for (Rule rule : policy.rules()) {
-        if (rule.strict()
+        if (rule.strict() == strict
             && rule.tag().equals(Site.FREEDISK)
             && rule.excludes(host.withHeadroom(headroom), policy.replicas())) {
           return true;

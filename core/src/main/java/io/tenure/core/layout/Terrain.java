@@ -70,6 +70,18 @@ public final class Terrain {
     }
   }
 
+  private Terrain(Terrain other) {
+    survey = other.survey;
+    hosts.putAll(other.hosts);
+    shards.putAll(other.shards);
+    held.putAll(other.held);
+  }
+
+  /** One on which moves can be tried. */
+  Terrain copy() {
+    return new Terrain(this);
+  }
+
   /** A host's fixed tags, built-in ones included. */
   public static Site site(Roster.Host host) {
     var tags = new TreeMap<>(host.tags());

@@ -3,6 +3,8 @@ package io.tenure.core.layout;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.terms.Successor;
+import io.tenure.placement.Reshuffle;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -40,10 +42,20 @@ record Turn(
       boolean conforming,
       boolean putOff,
       boolean mendingWaits,
-      int stoppedAt) {}
+      int stoppedAt) {
+    /** Whether it leaves a shard refusing saves, for which the next turn may make room. */
+    boolean lacksRoom() {
+      return Reshuffle.canHelp(table.policy())
+          && moves.stream().anyMatch(move -> !move.placement().getUnmet().isEmpty());
+    }
+  }
 
+  /** Tables with a cap on hosts' replicas go last, or the others would take them past it. */
   List<Outcome> take(Terrain terrain, MoveBudget budget) {
-    return parts.stream().map(part -> plan(part, terrain, budget)).toList();
+    return parts.stream()
+        .sorted(Comparator.comparing(part -> Reshuffle.canHelp(part.table().policy())))
+        .map(part -> plan(part, terrain, budget))
+        .toList();
   }
 
   private Outcome plan(Part part, Terrain terrain, MoveBudget budget) {
@@ -54,6 +66,9 @@ record Turn(
       return new Outcome(part.table(), moves(plan), true, false, false, 0);
     }
     int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);
+    if (stoppedAt == 0) {
+      plan.makeRoom();
+    }
     boolean conforming = !plan.changes().isEmpty();
     if (stoppedAt == 0 && !conforming) {
       plan.balance();

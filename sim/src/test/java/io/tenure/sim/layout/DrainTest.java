@@ -7,10 +7,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.layout.StopCheck;
 import io.tenure.sim.world.Machine;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DrainTest {
+  @Test
+  void aNewHostWithARemovedOnesNameIsNotDrained() {
+    Rig rig = Rig.of(6, 6, 16, BY_RACK);
+    rig.ask(layout -> layout.drain("h6"));
+    rig.settle().host("h6").powerOff();
+    rig.world.runFor(ofSeconds(10));
+    rig.world.await(rig.group.node("use").controller().recover(List.of("h6"), false));
+
+    rig.host("h6").disk().wipe();
+    rig.host("h6").start();
+    rig.world.runFor(ofSeconds(30));
+
+    assertThat(rig.status().drains()).isEmpty();
+    assertThat(rig.loads()).containsKey("h6");
+  }
+
   @Test
   void aDrainedRackIsEmptyAcrossRestartsUntilItIsUndrained() {
     Rig rig = Rig.of(8, 4, 128, BY_RACK).populate(32, 1_000).settle();
