@@ -16,6 +16,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.api.ObjectRoutes;
 import io.tenure.host.api.SessionRoutes;
+import io.tenure.host.api.TransferRoutes;
 import io.tenure.host.disk.FolderDisk;
 import io.tenure.host.http.Handlers;
 import io.tenure.host.http.HttpConnection;
@@ -218,6 +219,7 @@ public final class Host implements AutoCloseable {
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
     new SessionRoutes().addTo(router, gateway, new Origins(node.group()));
     new ObjectRoutes().addTo(router, gateway);
+    new TransferRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));

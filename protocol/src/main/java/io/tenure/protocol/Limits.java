@@ -18,5 +18,19 @@ public final class Limits {
   /** Claimants queued for one object. */
   public static final int WAITERS = 256;
 
+  public static final int ATOMIC_OBJECTS = 8;
+
+  /** The largest state, with room for one letter. */
+  public static final int TRANSACTION_BYTES = STATE_BYTES + (32 << 10);
+
+  public static final int LETTER_BYTES = 16 << 10;
+  public static final int INBOX_LETTERS = 1024;
+  public static final int INBOX_BYTES = 256 << 10;
+  public static final int OUTBOX_LETTERS = 128;
+  public static final int OUTBOX_BYTES = 96 << 10;
+
+  /** What an object may keep beside its state: both boxes, the keys of posts, and open tickets. */
+  public static final int ENVELOPE_BYTES = 448 << 10;
+
   private Limits() {}
 }

@@ -1,14 +1,41 @@
 package io.tenure.protocol;
 
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.RequestOrBuilder;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
 
 /** What clients and hosts both need to know of a request. */
 public final class Requests {
+  /** A lease states this once letters, posts, looks and atomic writes are served. */
+  public static final int TRANSFERS_LEVEL = 3;
+
   private Requests() {}
 
-  /** The size of the state that it carries. */
+  /** The size of the states and letters that it carries. */
   public static int stateBytes(RequestOrBuilder request) {
-    return (request.hasMint() ? request.getMint().getState() : request.getWrite().getState())
-        .size();
+    return switch (request.getCallCase()) {
+      case MINT -> request.getMint().getState().size();
+      case TRANSACT -> request.getTransact().getSerializedSize();
+      case POST -> request.getPost().getBody().size();
+      default -> request.getWrite().getState().size();
+    };
+  }
+
+  public static ObjectRef nameOf(Part part) {
+    Hold hold = part.getWrite().getHold();
+    return name(hold.getClassName(), hold.getId());
+  }
+
+  public static ObjectRef name(String className, String id) {
+    return ObjectRef.newBuilder().setClassName(className).setId(id).build();
+  }
+
+  /** The notice for an owner: that its object is wanted, or that a letter has come. */
+  public static Response notice(Tenancy tenancy) {
+    Response.Builder notice = Response.newBuilder();
+    return (tenancy.getMail() ? notice.setMail(tenancy) : notice.setWanted(tenancy)).build();
   }
 }

@@ -37,6 +37,7 @@ class ArchitectureTest {
           List.of("move"),
           List.of("handover"),
           List.of("catalog", "backup"),
+          List.of("transfer"),
           List.of("gateway"));
 
   private static final Set<String> UNSEEDED =

@@ -276,7 +276,7 @@ public final class Restores {
               return new Slices<SavedObject, Done>(
                       work,
                       Work.BULK,
-                      object -> object.getState().size(),
+                      object -> object.getState().size() + object.getEnvelope().size(),
                       object -> rewriter.put(restore, table, seat.getId(), object))
                   .run(objects, WorkScheduler.NO_DEADLINE);
             })

@@ -12,6 +12,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -86,7 +87,9 @@ final class Rewriter {
   Async<Done> put(long restore, int table, int home, SavedObject object) {
     String id = object.getId();
     Refusals.checkId(id);
-    Refusals.checkState(object.getState().size());
+    if (bodyOf(object).wrapping() != Head.Wrapping.BARE) {
+      Refusals.requireEnvelopes(configView);
+    }
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setObject(object).build();
     int first = firstHomeIfMinted(id);
     if (first == 0) {
@@ -156,7 +159,9 @@ final class Rewriter {
   }
 
   private Async<Done> bury(SeatRecord record, boolean lost) {
-    return record.change(head(Head.Kind.DELETED).setLost(lost), ByteString.EMPTY);
+    return record.change(
+        head(Head.Kind.DELETED).setLost(lost).setPostsAfterMs(record.head().getPostsAfterMs()),
+        ByteString.EMPTY);
   }
 
   /** Zero for a name. */
@@ -239,7 +244,9 @@ final class Rewriter {
     if (isRewritten(head)) {
       // The first try may have reached too few replicas to count.
       ByteString state =
-          rewrite.hasObject() ? rewrite.getObject().getState() : record.body(Memory.Use.LEAVING);
+          rewrite.hasObject()
+              ? bodyOf(rewrite.getObject()).body()
+              : record.body(Memory.Use.LEAVING);
       return record.change(head.toBuilder(), state).map(done -> ClusterRpc.DONE);
     }
     if (first == 0
@@ -254,7 +261,8 @@ final class Rewriter {
             if (first != 0 && first != record.seat()) {
               held.addTrail(first);
             }
-            yield record.change(held, rewrite.getObject().getState());
+            Wrapped body = bodyOf(rewrite.getObject());
+            yield record.change(held.setWrapping(body.wrapping()), body.body());
           }
           case POINT_TO ->
               record.change(
@@ -284,6 +292,10 @@ final class Rewriter {
       }
     }
     return Math.max(next, (long) era() << ERA_SHIFT);
+  }
+
+  private static Wrapped bodyOf(SavedObject object) {
+    return Wrapped.imported(object.getEnvelope(), object.getState());
   }
 
   private Head.Builder head(Head.Kind kind) {

@@ -3,6 +3,7 @@ package io.tenure.core.backup;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.store.Store;
@@ -45,6 +46,8 @@ final class ShardReading {
   /** The page's last record, if that lacks its state. */
   private @Nullable Key unread;
 
+  private Head unreadHead = Head.getDefaultInstance();
+
   ShardReading(Cut cut, ServedShard served, BeforeImages images, CutPageRequest first) {
     this.cut = cut;
     this.served = served;
@@ -76,11 +79,16 @@ final class ShardReading {
     }
     cut.requireLive();
     CutPage.Builder whole = kept.toBuilder();
-    whole
-        .getRecordsBuilder(kept.getRecordsCount() - 1)
-        .getObjectBuilder()
-        .setState(served.primary().body(images.place(unread), Permit.WITHIN_STEP));
+    read(
+        images.place(unread),
+        unreadHead,
+        whole.getRecordsBuilder(kept.getRecordsCount() - 1).getObjectBuilder());
     return whole.build();
+  }
+
+  private void read(ByteString place, Head head, SavedObject.Builder into) {
+    var body = Wrapped.of(head.getWrapping(), served.primary().body(place, Permit.WITHIN_STEP));
+    into.setState(body.state()).setEnvelope(body.exported(head));
   }
 
   /** For an image that is taken after the scan began, which may therefore miss it. */
@@ -143,15 +151,14 @@ final class ShardReading {
     int bytes = served.primary().bodyBytes(place);
     unread = bytes > bytesLeft ? key : null;
     // The page's size bounds the others.
-    ByteString state =
-        unread != null ? ByteString.EMPTY : served.primary().body(place, Permit.WITHIN_STEP);
+    unreadHead = head;
+    var object = SavedObject.newBuilder().setId(key.id()).setVersion(head.getVersion());
+    if (unread == null) {
+      read(place, head, object);
+    }
     draft.addRecords(
         CutRecord.newBuilder()
-            .setObject(
-                SavedObject.newBuilder()
-                    .setId(key.id())
-                    .setVersion(head.getVersion())
-                    .setState(state))
+            .setObject(object)
             .setSeat(key.subject())
             .setHolderSince(key.list())
             .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())

@@ -11,6 +11,7 @@ import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -43,7 +44,15 @@ public final class Importer {
    *
    * @param home the cluster to create it in; null for this one
    */
-  public record Line(String id, ByteString state, long version, @Nullable String home) {}
+  public record Line(String id, Wrapped body, long version, @Nullable String home) {
+    public Line(String id, ByteString state, long version, @Nullable String home) {
+      this(id, Wrapped.bare(state), version, home);
+    }
+
+    public ByteString state() {
+      return body.state();
+    }
+  }
 
   private final WorkScheduler work;
   private final ConfigView configView;
@@ -102,7 +111,7 @@ public final class Importer {
     try {
       Refusals.checkId(line.id());
       Refusals.checkState(line.state().size());
-      return configView.minted(line.id()).isEmpty();
+      return configView.minted(line.id()).isEmpty() && line.body().wrapping() == Head.Wrapping.BARE;
     } catch (Refusal bad) {
       return false;
     }
@@ -117,7 +126,7 @@ public final class Importer {
             line -> line.state().size(),
             line ->
                 restorer.restore(
-                    className, line.home(), line.id(), line.version(), line.state(), fence));
+                    className, line.home(), line.id(), line.version(), line.body(), fence));
     List<Line> rest = lines.stream().filter(line -> !known.containsKey(line)).toList();
     return slices
         .run(rest, WorkScheduler.NO_DEADLINE)

@@ -19,6 +19,9 @@ public final class Inspector {
   private final Directory directory;
   private final Survey survey;
 
+  /** The seat that has the object, or is carrying it for another. */
+  public record Found(int seat, Head head, ClusterAnswer answer) {}
+
   public Inspector(ConfigView configView, Directory directory, Survey survey) {
     this.configView = configView;
     this.directory = directory;
@@ -30,6 +33,11 @@ public final class Inspector {
     Refusals.checkId(id);
     int table = configView.objectClass(className).getTable();
     Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
+    return find(table, id, peek).map(found -> describe(table, id, peek, found));
+  }
+
+  /** Refused as {@link #show} is. */
+  public Async<Found> find(int table, String id, Peek peek) {
     configView.requireNoRewriting();
     int era = configView.group().configuration().getEra();
     return survey
@@ -39,7 +47,7 @@ public final class Inspector {
             sightings ->
                 sightings
                     .latest()
-                    .map(latest -> Async.of(describe(table, id, peek, sightings, latest)))
+                    .map(latest -> Async.of(found(table, id, sightings, latest)))
                     .orElseGet(() -> explainAbsence(table, id, sightings)));
   }
 
@@ -63,7 +71,7 @@ public final class Inspector {
             });
   }
 
-  private Async<ObjectInfo> explainAbsence(int table, String id, Survey.Sightings sightings) {
+  private Async<Found> explainAbsence(int table, String id, Survey.Sightings sightings) {
     return directory
         .firstHome(table, id)
         .then(
@@ -75,9 +83,7 @@ public final class Inspector {
             });
   }
 
-  private ObjectInfo describe(
-      int table, String id, Peek peek, Survey.Sightings sightings, Survey.Sighting latest) {
-    ClusterAnswer answer = latest.answer();
+  private Found found(int table, String id, Survey.Sightings sightings, Survey.Sighting latest) {
     Head head = latest.head();
     if (head.getKind() == Head.Kind.MOVED) {
       boolean isKept =
@@ -96,7 +102,17 @@ public final class Inspector {
     if (head.getKind() == Head.Kind.DELETED) {
       throw head.getLost() ? Refusals.lost() : Refusals.notFound();
     }
-    int holder = ConfigView.holder(ConfigView.current(configView.chain(table, latest.seat())));
+    return new Found(latest.seat(), head, latest.answer());
+  }
+
+  private ObjectInfo describe(int table, String id, Peek peek, Found found) {
+    Head head = found.head();
+    ClusterAnswer answer = found.answer();
+    if (head.getWrapping() == Head.Wrapping.PREPARED) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE, "an atomic write of the object is still being finished", 50);
+    }
+    int holder = ConfigView.holder(ConfigView.current(configView.chain(table, found.seat())));
     var info =
         ObjectInfo.of(
             id,

@@ -2,6 +2,7 @@ package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HostNote;
 import java.util.Base64;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param home null where a listing knows only the name
  * @param owner the owning session's label, if there is one and it was asked for
  * @param state in base64, if asked for
+ * @param envelope with the state, its letters and open tickets, if it has any; in base64
  * @param placement where the replicas are and why, if asked for
  * @param directory with the placement of a name, the clusters that keep its directory entry
  */
@@ -25,6 +27,7 @@ public record ObjectInfo(
     @Nullable String epoch,
     long version,
     @Nullable String state,
+    @Nullable String envelope,
     @Nullable List<Place> placement,
     @Nullable List<String> directory) {
 
@@ -32,7 +35,7 @@ public record ObjectInfo(
   public record Place(String host, String replica, String why) {}
 
   static ObjectInfo nameOnly(String id) {
-    return new ObjectInfo(id, false, null, null, null, 0, null, null, null);
+    return new ObjectInfo(id, false, null, null, null, 0, null, null, null, null);
   }
 
   static ObjectInfo of(
@@ -40,8 +43,10 @@ public record ObjectInfo(
       String home,
       Head head,
       @Nullable String owner,
-      @Nullable ByteString state,
+      @Nullable ByteString body,
       @Nullable List<HostNote> placement) {
+    Wrapped parts = body == null ? null : Wrapped.of(head.getWrapping(), body);
+    ByteString envelope = parts == null ? ByteString.EMPTY : parts.exported(head);
     return new ObjectInfo(
         id,
         head.getKind() == Head.Kind.DELETED,
@@ -49,7 +54,8 @@ public record ObjectInfo(
         owner,
         Long.toString(Epochs.of(head)),
         head.getVersion(),
-        state == null ? null : Base64.getEncoder().encodeToString(state.toByteArray()),
+        parts == null ? null : base64(parts.state()),
+        envelope.isEmpty() ? null : base64(envelope),
         placement == null
             ? null
             : placement.stream()
@@ -59,6 +65,11 @@ public record ObjectInfo(
   }
 
   ObjectInfo withDirectory(List<String> clusters) {
-    return new ObjectInfo(id, deleted, home, owner, epoch, version, state, placement, clusters);
+    return new ObjectInfo(
+        id, deleted, home, owner, epoch, version, state, envelope, placement, clusters);
+  }
+
+  private static String base64(ByteString bytes) {
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 }

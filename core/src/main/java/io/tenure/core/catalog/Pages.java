@@ -406,7 +406,10 @@ public final class Pages {
     }
     Head head = served.read(key.bytes(), Head.getDefaultInstance());
     boolean current = key.list() == ConfigView.current(chain).getHolderSince();
-    if (current && head.getKind() != Head.Kind.MOVED && !head.getUnconfirmed()) {
+    if (current
+        && head.getKind() != Head.Kind.MOVED
+        && !head.getUnconfirmed()
+        && head.getWrapping() != Head.Wrapping.PREPARED) {
       listed
           .setHead(head)
           .setState(states != null ? served.primary().body(key.bytes(), states) : ByteString.EMPTY);

@@ -12,6 +12,7 @@ import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
@@ -20,6 +21,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ public final class Restorer {
                   served,
                   request,
                   Access.CURRENT,
-                  record -> create(record, request.getRestore(), fence))
+                  record -> create(record, request.getRestore(), request.getWrapping(), fence))
               .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build());
         });
   }
@@ -62,7 +64,7 @@ public final class Restorer {
    */
   public Async<RestoreOutcome> restore(
       String className, @Nullable String home, String id, long version, ByteString state) {
-    return restore(className, home, id, version, state, EraFence.begin(configView));
+    return restore(className, home, id, version, Wrapped.bare(state), EraFence.begin(configView));
   }
 
   Async<RestoreOutcome> restore(
@@ -70,21 +72,28 @@ public final class Restorer {
       @Nullable String home,
       String id,
       long version,
-      ByteString state,
+      Wrapped body,
       EraFence fence) {
     Refusals.checkId(id);
-    Refusals.checkState(state.size());
+    Refusals.checkState(body.state().size());
+    if (body.wrapping() != Head.Wrapping.BARE) {
+      Refusals.requireEnvelopes(configView);
+    }
     int table = configView.objectClass(className).getTable();
     int seat = seatOf(home);
     if (configView.minted(id).isPresent()) {
       return Async.of(RestoreOutcome.RESTORE_KEPT);
     }
-    var contents = Contents.newBuilder().setVersion(version).setState(state);
+    var contents = Contents.newBuilder().setVersion(version).setState(body.body());
     return directory
         .resolve(Directory.name(table, id), seat)
         .then(
             entry ->
-                rpc.askHolder(fence.request(table, entry.getFirstHome(), id).setRestore(contents)))
+                rpc.askHolder(
+                    fence
+                        .request(table, entry.getFirstHome(), id)
+                        .setRestore(contents)
+                        .setWrapping(body.wrapping())))
         .map(ClusterAnswer::getRestored)
         .recover(
             refusal ->
@@ -136,8 +145,13 @@ public final class Restorer {
         && !configView.losses().wasRestoredAsLost(record.served().table(), record.id());
   }
 
+  /** Envelopes are not compared, since hosts deliver letters as soon as they are imported. */
   static boolean hasState(SeatRecord record, ByteString state) {
-    return record.head().getKind() == Head.Kind.HELD && record.hasBody(state);
+    Head head = record.head();
+    return head.getKind() == Head.Kind.HELD
+        && (head.getWrapping() == Head.Wrapping.BARE
+            ? record.hasBody(state)
+            : Wrapped.parse(record.body(Memory.Use.READING)).state().equals(state));
   }
 
   /** A host that is not active may have missed the group's closing for a restore. */
@@ -148,14 +162,17 @@ public final class Restorer {
     }
   }
 
-  private Async<RestoreOutcome> create(SeatRecord record, Contents contents, EraFence fence) {
+  private Async<RestoreOutcome> create(
+      SeatRecord record, Contents contents, Head.Wrapping wrapping, EraFence fence) {
     requireOpen(fence);
     if (isUnused(record)) {
       return record
-          .change(fresh(record.head(), contents.getVersion()), contents.getState())
+          .change(
+              fresh(record.head(), contents.getVersion()).setWrapping(wrapping),
+              contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
-    return hasState(record, contents.getState())
+    return hasState(record, Wrapped.of(wrapping, contents.getState()).state())
         ? Custody.secure(record).map(secure -> RestoreOutcome.RESTORE_IDENTICAL)
         : record.served().confirm().map(confirmed -> RestoreOutcome.RESTORE_KEPT);
   }

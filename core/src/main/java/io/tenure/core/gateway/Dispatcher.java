@@ -20,6 +20,7 @@ import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts clients' calls: to the sessions, to a shard here, or on to the host that serves it. */
@@ -112,7 +113,16 @@ final class Dispatcher implements Gateway {
       case CALL_NOT_SET -> Async.of(ObjectCalls.done(Done.DONE).setOrigin(origins.own()));
       case ACTIVATE, MINT, PREFETCH, RESERVE, WRITE, READ, RELEASE, DELETE ->
           intake.admit(request, () -> route(caller, request));
+      case TRANSACT, INBOX -> ifUpgraded(request, () -> route(caller, request));
+      case POST -> ifUpgraded(request, () -> objectCalls.transfers().post(request.getPost()));
+      case LOOK -> ifUpgraded(request, () -> objectCalls.transfers().look(request.getLook()));
     };
+  }
+
+  private Async<Response.Builder> ifUpgraded(
+      Request request, Supplier<Async<Response.Builder>> call) {
+    Refusals.requireEnvelopes(configView);
+    return intake.admit(request, call);
   }
 
   private Async<Response.Builder> route(Caller caller, Request request) {

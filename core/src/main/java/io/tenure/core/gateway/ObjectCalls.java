@@ -15,11 +15,13 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.transfer.Transfers;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -35,7 +37,8 @@ record ObjectCalls(
     Mints mints,
     Activations activations,
     Prefetches prefetches,
-    OwnerCalls ownerCalls) {
+    OwnerCalls ownerCalls,
+    Transfers transfers) {
 
   Async<Response.Builder> perform(
       Caller caller, Request request, Target target, ObjectClass objectClass, ServedShard served) {
@@ -53,7 +56,11 @@ record ObjectCalls(
       return olderSessions.refuseClaim(session.id());
     }
     return switch (request.getCallCase()) {
-      case ACTIVATE, MINT -> granted(claim(served, request, target), objectClass, session);
+      case ACTIVATE, MINT ->
+          granted(
+              claim(served, request, target).then(grant -> unwrap(served, request, target, grant)),
+              objectClass,
+              session);
       case RESERVE ->
           mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
       case PREFETCH -> {
@@ -63,17 +70,47 @@ record ObjectCalls(
       case WRITE ->
           ownerCalls
               .write(served, request.getWrite())
-              .map(w -> Response.newBuilder().setWritten(w));
+              .handle(
+                  w -> Async.of(Response.newBuilder().setWritten(w)),
+                  no -> ifWrapped(served, request, no));
       case READ ->
-          ownerCalls.read(served, request.getRead()).map(c -> Response.newBuilder().setContents(c));
+          ownerCalls
+              .read(served, request.getRead())
+              .handle(
+                  c -> Async.of(Response.newBuilder().setContents(c)),
+                  no -> ifWrapped(served, request, no));
       case RELEASE -> ownerCalls.release(served, request.getRelease()).map(ObjectCalls::done);
-      case DELETE -> ownerCalls.delete(served, request.getDelete()).map(ObjectCalls::done);
+      case DELETE ->
+          ownerCalls
+              .delete(served, request.getDelete())
+              .map(ObjectCalls::done)
+              .recover(no -> ifWrapped(served, request, no));
+      case TRANSACT, INBOX -> transfers.perform(served, request);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }
 
   static Response.Builder done(Done unused) {
     return Response.newBuilder().setDone(Empty.getDefaultInstance());
+  }
+
+  private Async<Response.Builder> ifWrapped(ServedShard served, Request request, Refusal refusal) {
+    return refusal.equals(Refusals.WRAPPED)
+        ? transfers.perform(served, request)
+        : Async.refused(refusal);
+  }
+
+  private Async<Grant.Builder> unwrap(
+      ServedShard served, Request request, Target target, Grant.Builder grant) {
+    if (!grant.getWrapped()) {
+      return Async.of(grant);
+    }
+    var object =
+        Hold.newBuilder()
+            .setClassName(target.className())
+            .setId(target.id())
+            .setSession(target.session());
+    return transfers.unwrap(served, object, request.getActivate(), grant);
   }
 
   private static boolean isClaim(Request request) {

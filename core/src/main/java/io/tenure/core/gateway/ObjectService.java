@@ -58,6 +58,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.transfer.Transfers;
 import io.tenure.core.view.Control;
 import io.tenure.core.view.Views;
 import io.tenure.core.work.Work;
@@ -107,7 +108,8 @@ public final class ObjectService {
     var waiters = new Waiters(ports.scheduler());
     var callers = new ClosableSessions(sessions, group, controller);
     var endedActivations = new EndedActivations(ports.probe(), controller, shards, map);
-    var grants = new Grants(configView, callers, records, owners, endedActivations);
+    var grants =
+        new Grants(ports.scheduler(), configView, callers, records, owners, endedActivations);
     var ownerCalls = new OwnerCalls(callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);
@@ -140,13 +142,26 @@ public final class ObjectService {
             announcements);
 
     new Predecessor(configView, records, owners).serve(rpc);
+    inspector = new Inspector(configView, directory, survey);
+    var transfers =
+        new Transfers(
+            ports, configView, rpc, callers, records, owners, ownerCalls, directory, inspector);
     var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
     var recopier = new Recopier(ports, configView, rpc, records);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
     var chores =
-        new Chores(configView, bequests, sessions, records, carrier, shipper, recopier, looseEnds);
+        new Chores(
+            configView,
+            bequests,
+            sessions,
+            records,
+            carrier,
+            shipper,
+            recopier,
+            looseEnds,
+            transfers::note);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
@@ -161,7 +176,6 @@ public final class ObjectService {
             servedShards,
             chores);
 
-    inspector = new Inspector(configView, directory, survey);
     pages = new Pages(ports, configView, servedShards, rpc, arrivals);
     restorer = new Restorer(configView, rpc, records, directory, survey);
     importer = new Importer(work, configView, rpc, records, restorer);
@@ -198,7 +212,8 @@ public final class ObjectService {
                 new Mints(records, grants),
                 activations,
                 new Prefetches(activations),
-                ownerCalls),
+                ownerCalls,
+                transfers),
             intake);
   }
 

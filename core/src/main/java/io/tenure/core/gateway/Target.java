@@ -47,6 +47,13 @@ record Target(String className, String id, long session) {
         Refusals.checkState(request.getWrite().getState().size());
         yield of(request.getWrite().getHold());
       }
+      case TRANSACT -> {
+        if (request.getTransact().getPartsCount() == 0) {
+          throw new Refusal(ErrorCode.INVALID, "an atomic write names at least one object");
+        }
+        yield of(request.getTransact().getParts(0).getWrite().getHold());
+      }
+      case INBOX -> of(request.getInbox());
       case READ -> of(request.getRead());
       case RELEASE -> of(request.getRelease());
       case DELETE -> of(request.getDelete());

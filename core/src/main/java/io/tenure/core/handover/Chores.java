@@ -36,6 +36,12 @@ public final class Chores {
   private final Shipper shipper;
   private final LooseEnds looseEnds;
   private final Recopier recopier;
+  private final Finding courier;
+
+  /** Shown each record that a tidying sweep leaves, on behalf of a later layer. */
+  public interface Finding {
+    void note(ServedShard served, Key key, Head head);
+  }
 
   public Chores(
       ConfigView configView,
@@ -45,7 +51,9 @@ public final class Chores {
       Carrier carrier,
       Shipper shipper,
       Recopier recopier,
-      LooseEnds looseEnds) {
+      LooseEnds looseEnds,
+      Finding courier) {
+    this.courier = courier;
     this.configView = configView;
     this.bequests = bequests;
     this.sessions = sessions;
@@ -124,6 +132,7 @@ public final class Chores {
           Head head = record.head(Head.getDefaultInstance());
           looseEnds.noteStored(served, key.subject(), key.id(), head);
           recopier.note(served, key, head);
+          courier.note(served, key, head);
         }
         return false;
       }

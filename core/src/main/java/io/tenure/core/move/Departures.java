@@ -290,6 +290,8 @@ public final class Departures {
             .setMovedTo(fetch.getForSeat())
             .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
             .setVersion(head.getVersion())
+            .setWrapping(head.getWrapping())
+            .setPostsAfterMs(head.getPostsAfterMs())
             .setLost(grants.isLost(head, fetch.getClaim()));
     if (configView.minted(id).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);

@@ -22,6 +22,9 @@ record Transfer(int from, Head head, ByteString state) {
             .setKind(moved.getCarrying())
             .setGeneration(moved.getGeneration())
             .setVersion(moved.getVersion())
+            .setWrapping(
+                moved.getCarrying() == Head.Kind.HELD ? moved.getWrapping() : Head.Wrapping.BARE)
+            .setPostsAfterMs(moved.getPostsAfterMs())
             .setLost(moved.getLost())
             .addAllTrail(moved.getTrailList())
             .build();

@@ -1,6 +1,8 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Release;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
 public final class Grants {
+  private final Scheduler clock;
   private final ConfigView configView;
   private final Sessions sessions;
   private final SeatRecords records;
@@ -31,11 +34,13 @@ public final class Grants {
   private final EndedActivations endedActivations;
 
   public Grants(
+      Scheduler clock,
       ConfigView configView,
       Sessions sessions,
       SeatRecords records,
       Owners owners,
       EndedActivations endedActivations) {
+    this.clock = clock;
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -173,9 +178,15 @@ public final class Grants {
       return record.served().refuse(ended());
     }
     Refusal bar = barToCreating(tombstone, claim);
-    return bar == null
-        ? install(record, fresh(tombstone).build(), ByteString.EMPTY, claim)
-        : record.refuse(bar);
+    if (bar != null) {
+      return record.refuse(bar);
+    }
+    Head.Builder fresh = fresh(tombstone);
+    if (isLost(tombstone, claim) && configView.group().groupRuns(Release.V0_4)) {
+      // The keys of its posts were lost with it, and it may have passed on what they brought.
+      fresh.setPostsAfterMs(Math.max(fresh.getPostsAfterMs(), clock.wallMillis()));
+    }
+    return install(record, fresh.build(), ByteString.EMPTY, claim);
   }
 
   /** The head of a new object, where there was this tombstone or blank. */
@@ -184,6 +195,7 @@ public final class Grants {
         .setKind(Head.Kind.HELD)
         .setGeneration(before.getGeneration() + 1)
         .addAllTrail(before.getTrailList())
+        .setPostsAfterMs(before.getPostsAfterMs())
         .setCreated(true);
   }
 
@@ -231,6 +243,7 @@ public final class Grants {
         .setEpoch(Epochs.of(head))
         .setVersion(head.getVersion())
         .setState(state)
+        .setWrapped(head.getWrapping() != Head.Wrapping.BARE)
         .setCreated(head.getCreated());
   }
 }

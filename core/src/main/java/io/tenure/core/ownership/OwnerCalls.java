@@ -22,6 +22,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What an owner may do with its object. Each call proves its epoch against the record. */
 public final class OwnerCalls {
@@ -43,33 +44,47 @@ public final class OwnerCalls {
         write.getHold(),
         Access.Owner.SAVE,
         record -> {
-          long version = write.getVersion();
-          long last = record.head().getVersion();
-          boolean repeat = version == last && record.hasBody(write.getState());
-          if (!record.head().getOwned() && !(repeat && write.getRelease() && isAtRest(record))) {
-            return served.refuse(stale());
-          }
-          if (version != last + 1 && !repeat) {
-            return served.refuse(
-                new Refusal(
-                    ErrorCode.WRONG_VERSION,
-                    "the object is at version " + last + ", so the next write is " + (last + 1)));
-          }
-
-          PrimaryHandle primary = served.primary();
-          Head.Builder next = record.head().toBuilder().setVersion(version);
-          Async<Done> commit =
-              repeat && record.head().getOwned() != write.getRelease()
-                  ? record.saveAgain(write.getState())
-                  : record.change(next.setOwned(!write.getRelease()), write.getState());
-          return (write.getRelease() ? letGo(record, commit) : commit)
-              .map(
-                  done ->
-                      Written.newBuilder()
-                          .setVersion(version)
-                          .setRelaxed(primary.relaxed())
-                          .build());
+          requireBare(record);
+          boolean repeat =
+              write.getVersion() == record.head().getVersion() && record.hasBody(write.getState());
+          Refusal objection = objection(record, write, repeat);
+          return objection != null
+              ? served.refuse(objection)
+              : save(record, write, repeat, record.head().toBuilder(), write.getState())
+                  .map(Written.Builder::build);
         });
+  }
+
+  /**
+   * Why the record cannot take the write; null if it can.
+   *
+   * @param repeat whether it made the record's present version
+   */
+  public static @Nullable Refusal objection(SeatRecord record, Write write, boolean repeat) {
+    if (!record.head().getOwned() && !(repeat && write.getRelease() && isAtRest(record))) {
+      return stale();
+    }
+    long last = record.head().getVersion();
+    return write.getVersion() == last + 1 || repeat
+        ? null
+        : new Refusal(
+            ErrorCode.WRONG_VERSION,
+            "the object is at version " + last + ", so the next write is " + (last + 1));
+  }
+
+  /** Commits a write to which there is no objection. */
+  public Async<Written.Builder> save(
+      SeatRecord record, Write write, boolean repeat, Head.Builder next, ByteString body) {
+    PrimaryHandle primary = record.served().primary();
+    Async<Done> commit =
+        repeat && record.head().getOwned() != write.getRelease()
+            ? record.saveAgain(body)
+            : record.change(
+                next.setVersion(write.getVersion()).setOwned(!write.getRelease()), body);
+    return (write.getRelease() ? letGo(record, commit) : commit)
+        .map(
+            done ->
+                Written.newBuilder().setVersion(write.getVersion()).setRelaxed(primary.relaxed()));
   }
 
   public Async<Contents> read(ServedShard served, Hold hold) {
@@ -82,6 +97,7 @@ public final class OwnerCalls {
             return served.refuse(stale());
           }
 
+          requireBare(record);
           var contents =
               Contents.newBuilder()
                   .setVersion(record.head().getVersion())
@@ -107,25 +123,43 @@ public final class OwnerCalls {
         hold,
         Access.Owner.SAVE,
         record -> {
-          Head head = record.head();
-          if (head.getKind() == Head.Kind.DELETED) {
-            return Custody.secure(record);
+          if (hold.hasVersion()) {
+            throw Refusals.WRAPPED;
           }
-          if (!head.getOwned()) {
-            return served.refuse(stale());
-          }
-
-          // It makes room, so full disks do not hold it up; but it is a write like any other.
-          Refusal misplaced = served.primary().whyMisplaced();
-          if (misplaced != null) {
-            throw misplaced;
-          }
-          var tombstone = head.toBuilder().setKind(Head.Kind.DELETED);
-          return letGo(
-              record,
-              record.change(
-                  tombstone.clearOwned().clearCreated().clearVersion(), ByteString.EMPTY));
+          requireBare(record);
+          return bury(record, record.head().getPostsAfterMs());
         });
+  }
+
+  /**
+   * Deletes the object, unless this is a repeat.
+   *
+   * @param postsAfterMs for the next object of its name
+   */
+  public Async<Done> bury(SeatRecord record, long postsAfterMs) {
+    Head head = record.head();
+    if (head.getKind() == Head.Kind.DELETED) {
+      return Custody.secure(record);
+    }
+    if (!head.getOwned()) {
+      return record.served().refuse(stale());
+    }
+    // It makes room, so full disks do not hold it up; but it is a write like any other.
+    Refusal misplaced = record.served().primary().whyMisplaced();
+    if (misplaced != null) {
+      throw misplaced;
+    }
+    var tombstone =
+        head.toBuilder().setKind(Head.Kind.DELETED).clearWrapping().setPostsAfterMs(postsAfterMs);
+    return letGo(
+        record,
+        record.change(tombstone.clearOwned().clearCreated().clearVersion(), ByteString.EMPTY));
+  }
+
+  private static void requireBare(SeatRecord record) {
+    if (record.head().getWrapping() != Head.Wrapping.BARE) {
+      throw Refusals.WRAPPED;
+    }
   }
 
   /** Whether a released object is still here, and no heir has read it. */
@@ -162,7 +196,7 @@ public final class OwnerCalls {
         });
   }
 
-  private static Refusal stale() {
+  public static Refusal stale() {
     return new Refusal(
         ErrorCode.STALE_EPOCH, "this session does not own the object at that epoch any more");
   }

@@ -84,6 +84,18 @@ public final class Owners {
     connections.put(session, connection);
   }
 
+  /** Tells the object's owner, if it has one, that a letter has come. */
+  public void tellMail(SeatRecord record) {
+    long session = record.head().getSession();
+    if (record.head().getOwned() && sessions.live(session) != null) {
+      Tenancy notice = tenancy(record).toBuilder().setMail(true).build();
+      Predicate<Tenancy> connection = connections.get(session);
+      if (connection == null || !connection.test(notice)) {
+        sessions.tellDoubted(notice);
+      }
+    }
+  }
+
   /** Null if the object is free: released, or its owner's session is dead, or the grant revoked. */
   public Sessions.@Nullable Session of(SeatRecord record) {
     Head head = record.head();

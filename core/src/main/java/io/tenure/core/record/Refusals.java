@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
@@ -12,6 +13,10 @@ import java.util.function.Supplier;
 
 /** The refusals that several protocols share. */
 public final class Refusals {
+  /** An owner's call has met an envelope, and is to be made again by those who know them. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A refusal has no stack trace.
+  public static final Refusal WRAPPED = unavailable("the object has letters or open tickets");
+
   private Refusals() {}
 
   /** For a step that grants and writes nothing: if its outcome is unknown, the call's is not. */
@@ -47,6 +52,15 @@ public final class Refusals {
   public static void checkState(int bytes) {
     if (bytes > Limits.STATE_BYTES) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most " + Limits.STATE_BYTES + " bytes");
+    }
+  }
+
+  /** An older host would show an envelope as the state, and drop it at the next write. */
+  public static void requireEnvelopes(ConfigView configView) {
+    if (!configView.group().groupRuns(new Release(Integer.MAX_VALUE))) {
+      throw unavailable(
+          "letters, posts, looks and atomic writes begin once every host of the group runs release"
+              + " 0.4.0; `tenure status` shows which do not");
     }
   }
 

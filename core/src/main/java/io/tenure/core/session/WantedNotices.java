@@ -109,7 +109,9 @@ final class WantedNotices {
 
   private static void tell(Lease.Builder lease, SessionWanted wanted, Notice notice, long now) {
     notice.due = false;
-    if (wanted.getOnlyIfStray()) {
+    if (wanted.getTenancy().getMail()) {
+      lease.addMail(wanted.getTenancy());
+    } else if (wanted.getOnlyIfStray()) {
       lease.addDoubted(wanted.getTenancy());
     } else {
       lease.addWanted(wanted.getTenancy());

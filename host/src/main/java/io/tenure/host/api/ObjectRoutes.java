@@ -14,17 +14,21 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Transaction;
 import io.tenure.protocol.wire.Write;
+import io.tenure.protocol.wire.Written;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A game server's calls about objects. */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
 public final class ObjectRoutes {
-  private static final String OBJECT = "/v1/objects/{class}/{id}/";
+  static final String OBJECT = "/v1/objects/{class}/{id}/";
 
   enum Choice {
     FAIL,
@@ -58,7 +62,16 @@ public final class ObjectRoutes {
 
   record Proof(String session, String epoch) {}
 
-  record Save(String session, String epoch, String version, byte[] state, boolean release) {}
+  record Save(
+      String session,
+      String epoch,
+      String version,
+      byte[] state,
+      boolean release,
+      @Nullable List<TransferRoutes.Sending> send,
+      @Nullable List<String> consume) {}
+
+  record Removal(String session, String epoch, @Nullable String version, boolean discard) {}
 
   record Granted(
       @Nullable String id,
@@ -66,7 +79,8 @@ public final class ObjectRoutes {
       long version,
       byte[] state,
       boolean created,
-      boolean needsStanding)
+      boolean needsStanding,
+      @Nullable Integer letters)
       implements Bulky {
     @Override
     public int bytes() {
@@ -74,7 +88,11 @@ public final class ObjectRoutes {
     }
   }
 
-  record Saved(long version, boolean relaxed) {}
+  record Saved(
+      long version,
+      boolean relaxed,
+      @Nullable Integer letters,
+      @Nullable List<TransferRoutes.Received> inbox) {}
 
   record State(long version, byte[] state) implements Bulky {
     @Override
@@ -123,10 +141,7 @@ public final class ObjectRoutes {
         Role.GAME_SERVER,
         Save.class,
         (call, body) ->
-            calls
-                .send(call, write(call, body))
-                .map(Response::getWritten)
-                .map(written -> new Saved(written.getVersion(), written.getRelaxed())));
+            calls.send(call, write(call, body)).map(Response::getWritten).map(ObjectRoutes::saved));
     router.post(
         OBJECT + "read",
         Role.GAME_SERVER,
@@ -147,9 +162,8 @@ public final class ObjectRoutes {
     router.post(
         OBJECT + "delete",
         Role.GAME_SERVER,
-        Proof.class,
-        (call, body) ->
-            calls.send(call, Request.newBuilder().setDelete(hold(call, body))).map(_ -> Done.DONE));
+        Removal.class,
+        (call, body) -> calls.send(call, delete(call, body)).map(_ -> Done.DONE));
   }
 
   private static Request.Builder dated(Request.Builder claim, @Nullable String position) {
@@ -196,16 +210,36 @@ public final class ObjectRoutes {
   }
 
   private static Request.Builder write(Call call, Save save) {
-    return Request.newBuilder()
-        .setWrite(
-            Write.newBuilder()
-                .setHold(hold(call, new Proof(save.session(), save.epoch())))
-                .setVersion(unsigned("version", save.version()))
-                .setRelease(save.release())
-                .setState(UnsafeByteOperations.unsafeWrap(save.state())));
+    var write =
+        Write.newBuilder()
+            .setHold(hold(call, new Proof(save.session(), save.epoch())))
+            .setVersion(unsigned("version", save.version()))
+            .setRelease(save.release())
+            .setState(UnsafeByteOperations.unsafeWrap(save.state()));
+    if (save.send() == null && save.consume() == null) {
+      return Request.newBuilder().setWrite(write);
+    }
+    Part.Builder part = TransferRoutes.part(write, save.send(), save.consume());
+    return Request.newBuilder().setTransact(Transaction.newBuilder().addParts(part));
   }
 
-  private static Hold.Builder hold(Call call, Proof proof) {
+  private static Saved saved(Written written) {
+    return new Saved(
+        written.getVersion(),
+        written.getRelaxed(),
+        written.getLetters() == 0 ? null : written.getLetters(),
+        written.hasInbox() ? TransferRoutes.received(written.getInbox()) : null);
+  }
+
+  private static Request.Builder delete(Call call, Removal body) {
+    Hold.Builder hold =
+        hold(call, new Proof(body.session(), body.epoch())).setDiscard(body.discard());
+    return Request.newBuilder()
+        .setDelete(
+            body.version() == null ? hold : hold.setVersion(unsigned("version", body.version())));
+  }
+
+  static Hold.Builder hold(Call call, Proof proof) {
     return Hold.newBuilder()
         .setClassName(call.path("class"))
         .setId(call.path("id"))
@@ -221,6 +255,7 @@ public final class ObjectRoutes {
         grant.getVersion(),
         grant.getState().toByteArray(),
         grant.getCreated(),
-        grant.getNeedsStanding());
+        grant.getNeedsStanding(),
+        grant.getLetters() == 0 ? null : grant.getLetters());
   }
 }

@@ -46,7 +46,8 @@ public final class SessionRoutes {
       @Nullable String position,
       List<Notice> wanted,
       List<Notice> revoked,
-      List<Notice> doubted) {}
+      List<Notice> doubted,
+      @Nullable List<Notice> mail) {}
 
   record Notice(@JsonProperty("class") String className, String id, String epoch) {}
 
@@ -107,7 +108,8 @@ public final class SessionRoutes {
         position(lease),
         notices(lease.getWantedList()),
         notices(lease.getRevokedList()),
-        notices(lease.getDoubtedList()));
+        notices(lease.getDoubtedList()),
+        lease.getMailCount() == 0 ? null : notices(lease.getMailList()));
   }
 
   private static @Nullable String position(Lease lease) {

@@ -29,7 +29,16 @@ public record Problem(
       case INVALID -> 400;
       case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
-      case OWNED, STALE_EPOCH, WRONG_VERSION, CHANGE_PENDING, MIXED_CHANGE, CONFLICT -> 409;
+      case OWNED,
+          STALE_EPOCH,
+          WRONG_VERSION,
+          CHANGE_PENDING,
+          MIXED_CHANGE,
+          CONFLICT,
+          FULL,
+          TOO_OLD,
+          NOT_EMPTY ->
+          409;
       case SESSION_EXPIRED, LOST -> 410;
       case TOO_LARGE -> 413;
       case OVERLOADED -> 429;

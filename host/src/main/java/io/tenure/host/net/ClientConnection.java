@@ -98,7 +98,7 @@ final class ClientConnection extends Framed implements Caller {
     if (!channel.isActive() || outbox.isFull()) {
       return false;
     }
-    answers.pass(0, () -> outbox.add(Response.newBuilder().setWanted(tenancy).build()));
+    answers.pass(0, () -> outbox.add(Requests.notice(tenancy)));
     return true;
   }
 

@@ -5,6 +5,7 @@ import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.HttpLease;
 import io.tenure.core.port.Address;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -80,7 +81,7 @@ final class ClientSocket implements Connection, Caller {
     if (likeHttp.getAsBoolean()) {
       return false;
     }
-    answer(Response.newBuilder().setWanted(tenancy).build());
+    answer(Requests.notice(tenancy));
     return !closed;
   }
 

@@ -61,6 +61,14 @@ public final class Recorder implements Observer {
     if (request.hasMint()) {
       return minting(request.getMint());
     }
+    if (request.hasTransact()) {
+      return request.getTransact().getPartsList().stream()
+          .map(part -> began(Request.newBuilder().setWrite(part.getWrite()).build()))
+          .reduce(verdict -> {}, Consumer::andThen);
+    }
+    if (request.hasInbox() || request.hasPost() || request.hasLook()) {
+      return verdict -> {};
+    }
     Call described = describe(request);
     if (!sampled.test(described.object())) {
       return verdict -> {};
@@ -146,7 +154,17 @@ public final class Recorder implements Observer {
       case READ -> begin(Op.READ, request.getRead());
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
-      case MINT, RESERVE, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET ->
+      case TRANSACT,
+          INBOX,
+          POST,
+          LOOK,
+          MINT,
+          RESERVE,
+          OPEN_SESSION,
+          RENEW,
+          CLOSE_SESSION,
+          ROUTES,
+          CALL_NOT_SET ->
           throw new IllegalArgumentException(request.getCallCase() + " is not recorded");
     };
   }

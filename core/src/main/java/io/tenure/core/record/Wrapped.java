@@ -1,0 +1,85 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.ErrorCode;
+import java.nio.ByteBuffer;
+
+/**
+ * A record's body, taken apart. Only its head says whether there is an envelope, so no state can be
+ * mistaken for one. An empty envelope is not stored.
+ */
+public record Wrapped(Envelope envelope, ByteString state) {
+  private static final Envelope NONE = Envelope.getDefaultInstance();
+
+  public static Wrapped of(Head.Wrapping wrapping, ByteString body) {
+    return wrapping == Head.Wrapping.BARE || body.isEmpty() ? bare(body) : parse(body);
+  }
+
+  public static Wrapped bare(ByteString state) {
+    return new Wrapped(NONE, state);
+  }
+
+  /** For a body that is known to have an envelope: its length, the envelope, and the state. */
+  public static Wrapped parse(ByteString body) {
+    int end = Integer.BYTES + body.substring(0, Integer.BYTES).asReadOnlyByteBuffer().getInt();
+    return new Wrapped(
+        ServedShard.parse(body.substring(Integer.BYTES, end), NONE), body.substring(end));
+  }
+
+  /** From a line of a backup or an export, which anyone may have edited. */
+  public static Wrapped imported(ByteString envelope, ByteString state) {
+    Refusals.checkState(state.size());
+    if (envelope.size() + state.size() > Limits.STATE_BYTES + Limits.ENVELOPE_BYTES) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "the envelope is larger than any that hosts make");
+    }
+    try {
+      Envelope parsed = DiscardUnknownFieldsParser.wrap(Envelope.parser()).parseFrom(envelope);
+      if (parsed.getSerializedSize() == envelope.size()) {
+        return new Wrapped(parsed, state);
+      }
+    } catch (InvalidProtocolBufferException malformed) {
+      // Refused below, as is one with fields that this release would drop.
+    }
+    throw new Refusal(
+        ErrorCode.INVALID, "the envelope is damaged or of a later release; take the line anew");
+  }
+
+  /** The envelope for such a line, without what matters only to the present owner. Often empty. */
+  public ByteString exported(Head head) {
+    if (envelope.equals(NONE) && head.getPostsAfterMs() == 0) {
+      return ByteString.EMPTY;
+    }
+    return envelope.toBuilder()
+        .clearLastWrite()
+        .clearAtomicEpoch()
+        .setPostsAfterMs(Math.max(envelope.getPostsAfterMs(), head.getPostsAfterMs()))
+        .build()
+        .toByteString();
+  }
+
+  /** What the head must say of this body. */
+  public Head.Wrapping wrapping() {
+    if (envelope.hasPrepared() && !envelope.getPrepared().getInDoubt()) {
+      return Head.Wrapping.PREPARED;
+    }
+    if (envelope.hasDecided() || envelope.getOutboxCount() + envelope.getBookingsCount() > 0) {
+      return Head.Wrapping.BUSY;
+    }
+    return envelope.equals(NONE) ? Head.Wrapping.BARE : Head.Wrapping.AT_REST;
+  }
+
+  public ByteString body() {
+    int length = envelope.getSerializedSize();
+    return length == 0
+        ? state
+        : ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, length))
+            .concat(envelope.toByteString())
+            .concat(state);
+  }
+}

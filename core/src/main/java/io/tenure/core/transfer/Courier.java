@@ -1,0 +1,361 @@
+package io.tenure.core.transfer;
+
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Booking;
+import io.tenure.core.wire.DecidedWrite;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Outbound;
+import io.tenure.core.wire.PreparedWrite;
+import io.tenure.core.wire.StepAnswer;
+import io.tenure.core.wire.TransferStep;
+import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Letter;
+import io.tenure.protocol.wire.ObjectRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes the tickets of the objects that this host serves, with no help from game servers. It goes
+ * by the envelope alone, holds no lock while it asks, and may repeat any step. What it forgets, the
+ * housekeeper finds again.
+ */
+final class Courier {
+  private static final long FIRST_REVIEW_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long LAST_REVIEW_NANOS = Duration.ofSeconds(16).toNanos();
+
+  /** A step that is under way is usually made by then. */
+  private static final long HURRY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Well within the time that a cluster request has. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int ROUND_BYTES = 2_000;
+
+  private final Ports ports;
+  private final ConfigView configView;
+  private final Steps steps;
+  private final Finder finder;
+  private final Map<Place, Round> rounds = new HashMap<>();
+
+  private enum Kind {
+    TELL_SURE,
+    TELL_APPLY,
+    ASK_VERDICT,
+    BOOK,
+    DELIVER,
+    CHECK_BOOKING
+  }
+
+  private record Task(Kind kind, long number) {}
+
+  Courier(Ports ports, ConfigView configView, Steps steps, Finder finder) {
+    this.ports = ports;
+    this.configView = configView;
+    this.steps = steps;
+    this.finder = finder;
+  }
+
+  static boolean hasWork(Head head) {
+    return head.getKind() == Head.Kind.HELD
+        && (head.getWrapping() == Head.Wrapping.BUSY
+            || head.getWrapping() == Head.Wrapping.PREPARED);
+  }
+
+  /** For a record that came with tickets open, or that a sweep has met. */
+  void note(Place place) {
+    if (!rounds.containsKey(place) && hasRoom()) {
+      round(place).reviewIn(0);
+    }
+  }
+
+  /** Starts what an envelope calls for. It has been committed or confirmed under that fence. */
+  void follow(Place place, Envelope envelope, EraFence fence) {
+    boolean open =
+        envelope.hasDecided()
+            || envelope.getOutboxCount() + envelope.getBookingsCount() > 0
+            || (envelope.hasPrepared() && !envelope.getPrepared().getInDoubt());
+    Round known = rounds.get(place);
+    if (open && (known != null || hasRoom())) {
+      round(place).follow(envelope, fence);
+    } else if (known != null) {
+      known.end();
+    }
+  }
+
+  /** Makes a call, and again for a while if an open ticket holds it up. */
+  <T> Async<T> patiently(Place place, Supplier<Async<T>> call) {
+    return until(ports.scheduler().nowNanos() + PATIENCE_NANOS, place, call);
+  }
+
+  private <T> Async<T> until(long endNanos, Place place, Supplier<Async<T>> call) {
+    return Async.attempt(call)
+        .recover(
+            refusal ->
+                Tickets.isOpen(refusal) && endNanos - ports.scheduler().nowNanos() > 0
+                    ? progress(place).then(_ -> until(endNanos, place, call))
+                    : Async.refused(refusal));
+  }
+
+  /** Completes when it is worth trying again. */
+  private Async<Done> progress(Place place) {
+    boolean known = rounds.containsKey(place);
+    Round round = round(place);
+    round.hurried |= !known;
+    round.reviewIn(known ? HURRY_NANOS : 0);
+    var next = new Async<Done>();
+    round.waiting.add(next);
+    return next;
+  }
+
+  private boolean hasRoom() {
+    return rounds.size() < Memory.mostNotes(ports.heapBytes(), ROUND_BYTES);
+  }
+
+  private Round round(Place place) {
+    return rounds.computeIfAbsent(place, Round::new);
+  }
+
+  /** The work on one record. Each task is tried once between two reviews. */
+  private final class Round {
+    private final Place place;
+    private final Map<Task, Async<?>> started = new HashMap<>();
+    private final List<Async<Done>> waiting = new ArrayList<>(0);
+
+    /** The tickets that the last review met. The other side closes most before the next. */
+    private Set<Long> met = Set.of();
+
+    private int envelopeBytes;
+    private long delayNanos = FIRST_REVIEW_NANOS;
+    private Scheduler.@Nullable Timer timer;
+    private long dueNanos;
+    private boolean hurried;
+    private boolean ended;
+
+    Round(Place place) {
+      this.place = place;
+    }
+
+    void follow(Envelope envelope, EraFence fence) {
+      if (envelope.getSerializedSize() != envelopeBytes) {
+        envelopeBytes = envelope.getSerializedSize();
+        delayNanos = FIRST_REVIEW_NANOS;
+        wake();
+      }
+      reviewIn(delayNanos);
+      if (envelope.hasDecided()) {
+        DecidedWrite decided = envelope.getDecided();
+        Kind kind = decided.getAllSure() ? Kind.TELL_APPLY : Kind.TELL_SURE;
+        start(kind, decided.getTicket(), () -> tell(decided, fence));
+      }
+      for (Outbound letter : envelope.getOutboxList()) {
+        if (letter.getTicket() == 0) {
+          start(Kind.BOOK, letter.getId(), () -> book(letter, fence));
+        } else {
+          start(Kind.DELIVER, letter.getId(), () -> deliver(letter, fence));
+        }
+      }
+    }
+
+    void reviewIn(long nanos) {
+      long due = ports.scheduler().nowNanos() + nanos;
+      if (!ended && (timer == null || due - dueNanos < 0)) {
+        cancelTimer();
+        dueNanos = due;
+        timer = ports.scheduler().after(nanos, this::review);
+      }
+    }
+
+    void end() {
+      ended = true;
+      rounds.remove(place, this);
+      cancelTimer();
+      wake();
+    }
+
+    private void review() {
+      timer = null;
+      if (!place.served().serving() || !steps.mayServe(place)) {
+        end();
+        return;
+      }
+      started.values().removeIf(Async::isDone);
+      delayNanos = Math.min(2 * delayNanos, LAST_REVIEW_NANOS);
+      hurried |= !waiting.isEmpty();
+      wake();
+      Async.attempt(
+              () -> {
+                var fence = EraFence.begin(configView);
+                return steps
+                    .make(place, fence, draft -> draft.envelope.build())
+                    .map(envelope -> askAboutOverdue(envelope, fence));
+              })
+          .always(() -> reviewIn(delayNanos));
+    }
+
+    private Done askAboutOverdue(Envelope envelope, EraFence fence) {
+      var now = new HashSet<Long>();
+      PreparedWrite part = envelope.getPrepared();
+      if (envelope.hasPrepared() && !part.getInDoubt() && isOverdue(part.getTicket(), now)) {
+        start(Kind.ASK_VERDICT, part.getTicket(), () -> askVerdict(part, fence));
+      }
+      for (Booking booking : envelope.getBookingsList()) {
+        if (isOverdue(booking.getTicket(), now)) {
+          start(Kind.CHECK_BOOKING, booking.getTicket(), () -> check(booking, fence));
+        }
+      }
+      met = now;
+      hurried = false;
+      return Done.DONE;
+    }
+
+    private boolean isOverdue(long ticket, Set<Long> now) {
+      now.add(ticket);
+      return hurried || met.contains(ticket);
+    }
+
+    private void start(Kind kind, long number, Supplier<Async<?>> work) {
+      var task = new Task(kind, number);
+      if (!ended && !started.containsKey(task)) {
+        var outcome = new Async<Done>();
+        started.put(task, outcome);
+        Async.attempt(() -> work.get().map(_ -> Done.DONE)).forwardTo(outcome);
+      }
+    }
+
+    private Async<?> tell(DecidedWrite decided, EraFence fence) {
+      var step = TransferStep.newBuilder().setDecided(decided.toBuilder().clearOthers());
+      return Async.all(
+              decided.getOthersList().stream().map(to -> askIfThere(to, step, fence)).toList())
+          .then(_ -> change(fence, draft -> Tickets.noteHeard(draft, decided)));
+    }
+
+    private Async<?> askVerdict(PreparedWrite part, EraFence fence) {
+      long ticket = part.getTicket();
+      ports.probe().count("transfer_verdict_asked");
+      return askIfThere(part.getDecider(), TransferStep.newBuilder().setVerdict(ticket), fence)
+          .then(
+              verdict ->
+                  verdict.getYes()
+                      ? change(fence, draft -> Tickets.hear(draft, ticket, true))
+                      : drop(ticket, fence));
+    }
+
+    /** No later primary may hear from a decider that was lost, and does not know it. */
+    private Async<Done> drop(long ticket, EraFence fence) {
+      ports.probe().count("transfer_part_dropped");
+      return place
+          .served()
+          .pin(configView.version())
+          .then(_ -> change(fence, draft -> Tickets.drop(draft, ticket)));
+    }
+
+    private Async<?> book(Outbound letter, EraFence fence) {
+      var wanted =
+          Booking.newBuilder()
+              .setFrom(place.name(configView))
+              .setLetter(letter.getId())
+              .setBodyBytes(letter.getBody().size());
+      return ask(letter.getTo(), TransferStep.newBuilder().setBook(wanted), fence)
+          .handle(
+              booked -> change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket())),
+              refusal -> {
+                if (!Finder.isGone(refusal)
+                    && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
+                  throw refusal;
+                }
+                ports.probe().count("transfer_letter_returned");
+                return change(fence, draft -> Mail.giveBack(draft, letter, refusal.code()));
+              });
+    }
+
+    /** The receiver may have had it and passed it on, so it is not returned if that one is gone. */
+    private Async<?> deliver(Outbound letter, EraFence fence) {
+      var delivered =
+          Letter.newBuilder()
+              .setId(letter.getTicket())
+              .setFrom(place.name(configView))
+              .setBody(letter.getBody());
+      return askIfThere(letter.getTo(), TransferStep.newBuilder().setDeliver(delivered), fence)
+          .then(_ -> change(fence, draft -> Mail.forget(draft, letter)));
+    }
+
+    private Async<?> check(Booking booking, EraFence fence) {
+      return askIfThere(booking.getFrom(), TransferStep.newBuilder().setCheck(booking), fence)
+          .then(
+              wanted ->
+                  wanted.getYes()
+                      ? Async.DONE
+                      : change(fence, draft -> Mail.dropBooking(draft, booking.getTicket())));
+    }
+
+    /** An object that is gone knows no ticket, and has nothing left to do. */
+    private Async<StepAnswer> askIfThere(ObjectRef to, TransferStep.Builder step, EraFence fence) {
+      return ask(to, step, fence)
+          .recover(
+              refusal ->
+                  Finder.isGone(refusal)
+                      ? Async.of(StepAnswer.getDefaultInstance())
+                      : Async.refused(refusal));
+    }
+
+    /** An envelope that was restored into another group may name a class that this one lacks. */
+    private Async<StepAnswer> ask(ObjectRef to, TransferStep.Builder step, EraFence fence) {
+      return finder
+          .ask(to, place.seat(), step, fence)
+          .recover(
+              refusal -> {
+                var sure = new Async<StepAnswer>();
+                configView
+                    .group()
+                    .confirm(
+                        refusal,
+                        confirmed ->
+                            sure.refuse(
+                                confirmed.code() == ErrorCode.INVALID
+                                        && refusal.restsOn().isPresent()
+                                    ? Refusals.notFound()
+                                    : confirmed));
+                return sure;
+              });
+    }
+
+    private Async<Done> change(EraFence fence, Consumer<Draft> step) {
+      return steps.make(
+          place,
+          fence,
+          draft -> {
+            step.accept(draft);
+            return Done.DONE;
+          });
+    }
+
+    private void wake() {
+      List<Async<Done>> woken = List.copyOf(waiting);
+      waiting.clear();
+      woken.forEach(each -> ports.scheduler().soon(() -> each.complete(Done.DONE)));
+    }
+
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+    }
+  }
+}

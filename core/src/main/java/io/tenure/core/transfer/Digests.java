@@ -1,0 +1,40 @@
+package io.tenure.core.transfer;
+
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Transaction;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/** What is remembered of a call, in order to know its repeat. */
+final class Digests {
+  private static final int BYTES = 16;
+
+  private Digests() {}
+
+  /** Empty for a write with no letters and no others, whose state tells its repeat. */
+  static ByteString of(List<Part> parts) {
+    Part first = parts.getFirst();
+    if (parts.size() == 1 && first.getSendCount() + first.getConsumeCount() == 0) {
+      return ByteString.EMPTY;
+    }
+    var rest = Transaction.newBuilder().addAllParts(parts);
+    rest.getPartsBuilder(0).clearWrite();
+    return ByteString.copyFrom(sha256(rest.build().toByteArray()), 0, BYTES);
+  }
+
+  static long ofKey(Post post) {
+    return ByteBuffer.wrap(sha256(post.getKeyBytes().toByteArray())).getLong();
+  }
+
+  private static byte[] sha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tenure.core.transfer;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.Wrapped;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
+import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.Contents;
+
+/** An object as the steps of one turn leave it. A step that refuses must not have changed it. */
+final class Draft {
+  final SeatRecord record;
+  final Envelope.Builder envelope;
+  private final Wrapped before;
+  private final Head.Builder head;
+  private ByteString state;
+  private boolean hasNewMail;
+
+  /** A record that does not hold the object has an empty envelope, which must stay so. */
+  Draft(SeatRecord record) {
+    this.record = record;
+    head = record.head().toBuilder();
+    before =
+        isHeld()
+            ? Wrapped.of(head.getWrapping(), record.body(Memory.Use.READING))
+            : Wrapped.bare(ByteString.EMPTY);
+    envelope = before.envelope().toBuilder();
+    state = before.state();
+  }
+
+  boolean isHeld() {
+    return head.getKind() == Head.Kind.HELD;
+  }
+
+  ByteString state() {
+    return state;
+  }
+
+  Contents contents() {
+    return Contents.newBuilder().setVersion(head.getVersion()).setState(state).build();
+  }
+
+  /** Makes the next version, and forgets how the last one came about. */
+  void write(ByteString next) {
+    state = next;
+    head.setVersion(head.getVersion() + 1);
+    envelope.clearLastWrite().clearAtomicEpoch();
+  }
+
+  /** As when a loss is accepted. */
+  void startAfresh() {
+    write(ByteString.EMPTY);
+    head.clearVersion().setCreated(true);
+  }
+
+  void noteMail() {
+    hasNewMail = true;
+  }
+
+  boolean hasNewMail() {
+    return hasNewMail;
+  }
+
+  Wrapped wrapped() {
+    return new Wrapped(envelope.build(), state);
+  }
+
+  Head.Builder head(Wrapped body) {
+    return head.setWrapping(body.wrapping());
+  }
+
+  /** With no change it still makes sure that what the steps saw is the latest. */
+  Async<Done> commit() {
+    Wrapped after = wrapped();
+    if (!after.envelope().equals(before.envelope())) {
+      return record.change(head(after), after.body());
+    }
+    return isHeld() ? record.confirm() : Async.DONE;
+  }
+}

@@ -1,0 +1,162 @@
+package io.tenure.core.transfer;
+
+import io.tenure.core.catalog.Inspector;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Peek;
+import io.tenure.core.wire.StepAnswer;
+import io.tenure.core.wire.TransferStep;
+import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.ObjectRef;
+import java.util.LinkedHashMap;
+
+/** Takes a step to an object, wherever it is. It never moves one. */
+final class Finder {
+  private static final int HINT_BYTES = 600;
+
+  private final ConfigView configView;
+  private final ClusterRpc rpc;
+  private final Directory directory;
+  private final Inspector inspector;
+  private final long mostHints;
+
+  /** The seats at which objects last answered, if those were not the first asked. */
+  private final LinkedHashMap<ObjectRef, Integer> hints = new LinkedHashMap<>();
+
+  Finder(
+      Ports ports,
+      ConfigView configView,
+      ClusterRpc rpc,
+      Directory directory,
+      Inspector inspector) {
+    this.configView = configView;
+    this.rpc = rpc;
+    this.directory = directory;
+    this.inspector = inspector;
+    mostHints = Memory.mostNotes(ports.heapBytes(), HINT_BYTES) / 4;
+  }
+
+  /** Whether the refusal is certain word that there is no such object, and so no such ticket. */
+  static boolean isGone(Refusal refusal) {
+    return refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.LOST;
+  }
+
+  /**
+   * Unless a refusal is the step's own, or {@link #isGone}, the step may have been made.
+   *
+   * @param near the seat to try first
+   */
+  Async<StepAnswer> ask(ObjectRef to, int near, TransferStep.Builder step, EraFence fence) {
+    return Async.attempt(() -> new Trip(to, step.build(), fence).start(near));
+  }
+
+  /** One step on its way. An answer with no {@code step} means that the trail has ended. */
+  private final class Trip {
+    private final ObjectRef to;
+    private final TransferStep step;
+    private final EraFence fence;
+    private final int table;
+    private int near;
+
+    Trip(ObjectRef to, TransferStep step, EraFence fence) {
+      this.to = to;
+      this.step = step;
+      this.fence = fence;
+      table = configView.objectClass(to.getClassName()).getTable();
+    }
+
+    Async<StepAnswer> start(int seat) {
+      near = seat;
+      return follow(hints.getOrDefault(to, near), 0)
+          .then(first -> first.hasStep() ? Async.of(first) : byDirectory())
+          .recover(
+              refusal ->
+                  mayBeElsewhere(refusal) ? Async.of(ClusterRpc.DONE) : Async.refused(refusal))
+          .then(led -> led.hasStep() ? Async.of(led) : bySurvey())
+          .map(ClusterAnswer::getStep);
+    }
+
+    private Async<ClusterAnswer> byDirectory() {
+      Async<Integer> lead =
+          configView.minted(to.getId()).isPresent()
+              ? directory.firstHome(table, to.getId())
+              : directory
+                  .hint(Directory.name(table, to.getId()))
+                  .map(
+                      entry ->
+                          entry.getHintSeat() != 0 ? entry.getHintSeat() : entry.getFirstHome());
+      return lead.then(seat -> seat == 0 ? Async.of(ClusterRpc.DONE) : follow(seat, 0));
+    }
+
+    /** Only this can show that there is no such object. */
+    private Async<ClusterAnswer> bySurvey() {
+      hints.remove(to);
+      return inspector
+          .find(table, to.getId(), Peek.getDefaultInstance())
+          .then(found -> follow(found.seat(), 0))
+          .map(
+              answer -> {
+                if (!answer.hasStep()) {
+                  throw Refusals.onItsWay();
+                }
+                return answer;
+              });
+    }
+
+    private Async<ClusterAnswer> follow(int seat, long generation) {
+      return askAt(seat)
+          .then(
+              answer -> {
+                Head head = answer.getHead();
+                if (answer.hasStep()) {
+                  remember(seat);
+                }
+                return head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
+                    ? follow(head.getMovedTo(), head.getGeneration())
+                    : Async.of(answer);
+              });
+    }
+
+    /**
+     * A retired cluster is asked first while it may have owners: their last saves wait for this.
+     */
+    private Async<ClusterAnswer> askAt(int seat) {
+      ClusterRequest.Builder request = fence.request(table, seat, to.getId()).setStep(step);
+      return Async.attempt(
+          () ->
+              Steps.mayStillOwn(configView, table, seat) && !rpc.seemsDark(seat)
+                  ? rpc.ask(seat, request).recover(_ -> rpc.askHolder(request))
+                  : rpc.askHolder(request));
+    }
+
+    private void remember(int seat) {
+      if (seat == near) {
+        hints.remove(to);
+        return;
+      }
+      hints.putLast(to, seat);
+      if (hints.size() > mostHints) {
+        hints.pollFirstEntry();
+      }
+    }
+  }
+
+  /** A seat that cannot be reached may have only a pointer. */
+  private static boolean mayBeElsewhere(Refusal refusal) {
+    return switch (refusal.code()) {
+      case UNAVAILABLE -> !Tickets.isOpen(refusal);
+      case STRANDED -> true;
+      default -> false;
+    };
+  }
+}

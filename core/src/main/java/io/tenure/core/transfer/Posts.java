@@ -1,0 +1,71 @@
+package io.tenure.core.transfer;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.PostKey;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Letter;
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Posted;
+import java.time.Duration;
+
+/**
+ * The rules for letters that no object sends. The receiver remembers the latest keys, and refuses
+ * any post that is as old as one that it has forgotten.
+ */
+final class Posts {
+  private static final int KEYS_KEPT = 64;
+
+  /** A busy receiver keeps more, so that posts which overtake each other are not too old. */
+  private static final int MOST_KEYS_KEPT = 2048;
+
+  private static final long KEPT_MS = Duration.ofMinutes(10).toMillis();
+
+  private Posts() {}
+
+  static Posted take(Draft draft, Post post, long id) {
+    long hash = Digests.ofKey(post);
+    Envelope.Builder envelope = draft.envelope;
+    if (envelope.getKeysList().stream().anyMatch(key -> key.getHash() == hash)) {
+      draft.noteMail();
+      return Posted.newBuilder().setRepeat(true).build();
+    }
+    if (post.getIssuedAtMs() <= forgottenThrough(draft)) {
+      throw new Refusal(
+          ErrorCode.TOO_OLD,
+          "the receiver has forgotten the keys of that time, so this post may have been delivered;"
+              + " if you know that it was not, post it with a later issuedAt");
+    }
+    Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
+    envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));
+    draft.noteMail();
+    remember(envelope, PostKey.newBuilder().setHash(hash).setIssuedAtMs(post.getIssuedAtMs()));
+    return Posted.getDefaultInstance();
+  }
+
+  /** What the object's tombstone hands on to the next object of its name. */
+  static long latestIssue(Draft draft) {
+    int keys = draft.envelope.getKeysCount();
+    return Math.max(
+        forgottenThrough(draft), keys == 0 ? 0 : draft.envelope.getKeys(keys - 1).getIssuedAtMs());
+  }
+
+  private static long forgottenThrough(Draft draft) {
+    return Math.max(draft.envelope.getPostsAfterMs(), draft.record.head().getPostsAfterMs());
+  }
+
+  private static void remember(Envelope.Builder envelope, PostKey.Builder key) {
+    int at = envelope.getKeysCount();
+    while (at > 0 && envelope.getKeys(at - 1).getIssuedAtMs() > key.getIssuedAtMs()) {
+      at--;
+    }
+    envelope.addKeys(at, key);
+    long latest = envelope.getKeys(envelope.getKeysCount() - 1).getIssuedAtMs();
+    while (envelope.getKeysCount() > MOST_KEYS_KEPT
+        || (envelope.getKeysCount() > KEYS_KEPT
+            && envelope.getKeys(0).getIssuedAtMs() < latest - KEPT_MS)) {
+      envelope.setPostsAfterMs(envelope.getKeys(0).getIssuedAtMs()).removeKeys(0);
+    }
+  }
+}

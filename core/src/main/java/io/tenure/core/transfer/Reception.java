@@ -1,0 +1,78 @@
+package io.tenure.core.transfer;
+
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.StepAnswer;
+import io.tenure.core.wire.TransferStep;
+import io.tenure.protocol.wire.Empty;
+
+/** Makes the steps that other objects and callers send to the objects of this host. */
+record Reception(
+    ConfigView configView,
+    Sessions sessions,
+    Steps steps,
+    Courier courier,
+    Saves saves,
+    Mail mail,
+    Tickets tickets) {
+  /** If the record does not hold the object, the answer has only its head. */
+  Async<ClusterAnswer> receive(ServedShard served, ClusterRequest request) {
+    var fence = EraFence.of(configView, request);
+    var place = new Place(served, request.getSubject(), request.getId());
+    TransferStep step = request.getStep();
+    if (step.hasPrepare()) {
+      return sessions
+          .catchUp(step.getPrepare().getPart().getWrite().getHold().getSession())
+          .then(_ -> saves.prepare(served, step.getPrepare(), fence))
+          .map(_ -> ClusterRpc.DONE);
+    }
+    if (step.hasLook()) {
+      return courier.patiently(place, () -> look(place, fence));
+    }
+    return steps.make(place, fence, draft -> answer(draft, step));
+  }
+
+  /** No heir can have the object while this host has standing, so no standby need be asked. */
+  private Async<ClusterAnswer> look(Place place, EraFence fence) {
+    TransferStep look = TransferStep.newBuilder().setLook(Empty.getDefaultInstance()).build();
+    return steps
+        .enter(
+            place,
+            record -> {
+              fence.check();
+              var draft = new Draft(record);
+              ClusterAnswer seen = answer(draft, look);
+              return (configView.group().active() ? Async.DONE : draft.commit()).map(_ -> seen);
+            })
+        .then(seen -> place.served().confirm().map(_ -> seen));
+  }
+
+  private ClusterAnswer answer(Draft draft, TransferStep step) {
+    if (!draft.isHeld()) {
+      return ClusterAnswer.newBuilder().setHead(draft.record.head()).build();
+    }
+    var answer = StepAnswer.newBuilder();
+    switch (step.getKindCase()) {
+      case VERDICT -> answer.setYes(tickets.verdict(draft, step.getVerdict()));
+      case DECIDED ->
+          Tickets.hear(draft, step.getDecided().getTicket(), step.getDecided().getAllSure());
+      case BOOK -> answer.setTicket(mail.book(draft, step.getBook()));
+      case DELIVER -> Mail.deliver(draft, step.getDeliver());
+      case CHECK -> answer.setYes(Mail.mayUse(draft, step.getCheck()));
+      case POST -> answer.setPosted(Posts.take(draft, step.getPost(), mail.newId()));
+      case LOOK -> {
+        Tickets.requireSettled(draft);
+        answer.setContents(draft.contents());
+      }
+      case PREPARE, KIND_NOT_SET -> throw Refusals.unavailable("this host does not know the step");
+    }
+    return ClusterAnswer.newBuilder().setStep(answer).build();
+  }
+}

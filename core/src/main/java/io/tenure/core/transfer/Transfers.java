@@ -1,0 +1,133 @@
+package io.tenure.core.transfer;
+
+import io.tenure.core.catalog.Inspector;
+import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.OwnerCalls;
+import io.tenure.core.ownership.Owners;
+import io.tenure.core.port.Ports;
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.StepAnswer;
+import io.tenure.core.wire.TransferStep;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Written;
+import java.util.List;
+
+/** Where clients' calls enter this package. An object that has no envelope never comes here. */
+public final class Transfers {
+  private final Ports ports;
+  private final ConfigView configView;
+  private final Finder finder;
+  private final Courier courier;
+  private final Saves saves;
+  private final AtomicWrites atomicWrites;
+
+  public Transfers(
+      Ports ports,
+      ConfigView configView,
+      ClusterRpc rpc,
+      Sessions sessions,
+      SeatRecords records,
+      Owners owners,
+      OwnerCalls ownerCalls,
+      Directory directory,
+      Inspector inspector) {
+    this.ports = ports;
+    this.configView = configView;
+    var mail = new Mail(ports);
+    var tickets = new Tickets();
+    var steps = new Steps(ports.scheduler(), configView, sessions, records, owners);
+    finder = new Finder(ports, configView, rpc, directory, inspector);
+    courier = new Courier(ports, configView, steps, finder);
+    saves = new Saves(configView, ownerCalls, mail, courier);
+    atomicWrites = new AtomicWrites(configView, rpc, mail, tickets, saves);
+    steps.onMade(courier::follow);
+    records.onChange(record -> note(record.served(), record.key(), record.head()));
+    rpc.serve(
+        ClusterRequest.KindCase.STEP,
+        new Reception(configView, sessions, steps, courier, saves, mail, tickets)::receive);
+  }
+
+  /** For a record that has changed, or that a sweep has met. */
+  public void note(ServedShard served, Key key, Head head) {
+    if (Courier.hasWork(head)) {
+      courier.note(new Place(served, key.subject(), key.id()));
+    }
+  }
+
+  /** A write, read or delete that has met an envelope, or a call that is about letters. */
+  public Async<Response.Builder> perform(ServedShard served, Request request) {
+    Response.Builder response = Response.newBuilder();
+    return switch (request.getCallCase()) {
+      case WRITE ->
+          write(served, List.of(Part.newBuilder().setWrite(request.getWrite()).build()))
+              .map(response::setWritten);
+      case TRANSACT -> {
+        CallLimits.check(request.getTransact(), configView);
+        yield write(served, request.getTransact().getPartsList()).map(response::setWritten);
+      }
+      case READ -> saves.read(served, request.getRead()).map(response::setContents);
+      case INBOX -> saves.inbox(served, request.getInbox()).map(response::setInbox);
+      case DELETE ->
+          saves
+              .delete(served, request.getDelete())
+              .map(_ -> response.setDone(Empty.getDefaultInstance()));
+      default -> throw new IllegalStateException("not an owner's call: " + request.getCallCase());
+    };
+  }
+
+  /** For a grant that is {@code wrapped}. */
+  public Async<Grant.Builder> unwrap(
+      ServedShard served, Hold.Builder object, Activate claim, Grant.Builder grant) {
+    return saves.unwrap(served, object.setEpoch(grant.getEpoch()).build(), claim, grant);
+  }
+
+  public Async<Response.Builder> post(Post post) {
+    CallLimits.check(post, configView, ports.scheduler().wallMillis());
+    return ask(post.getTo(), TransferStep.newBuilder().setPost(post))
+        .handle(
+            answer -> Async.of(Response.newBuilder().setPosted(answer.getPosted())),
+            refusal -> {
+              throw switch (refusal.code()) {
+                case FULL, TOO_OLD, NOT_FOUND, LOST, STRANDED -> refusal;
+                default ->
+                    new Refusal(refusal.failure().toBuilder().setCode(ErrorCode.UNKNOWN).build());
+              };
+            });
+  }
+
+  public Async<Response.Builder> look(ObjectRef name) {
+    CallLimits.check(name, configView);
+    return ask(name, TransferStep.newBuilder().setLook(Empty.getDefaultInstance()))
+        .map(answer -> Response.newBuilder().setContents(answer.getContents()));
+  }
+
+  private Async<StepAnswer> ask(ObjectRef name, TransferStep.Builder step) {
+    return finder.ask(name, configView.ownSeat(), step, EraFence.begin(configView));
+  }
+
+  private Async<Written> write(ServedShard served, List<Part> parts) {
+    return parts.size() > 1
+        ? atomicWrites.write(served, parts)
+        : saves.write(
+            served, parts.getFirst(), Digests.of(parts), null, EraFence.begin(configView));
+  }
+}

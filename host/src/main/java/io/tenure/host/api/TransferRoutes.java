@@ -1,0 +1,175 @@
+package io.tenure.host.api;
+
+import static io.tenure.host.api.GameCalls.unsigned;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.gateway.Gateway;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.http.Bulky;
+import io.tenure.host.http.Call;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.Router;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Inbox;
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Outgoing;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Transaction;
+import io.tenure.protocol.wire.Write;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Atomic writes, inboxes, posts and looks. Letters are sent with {@link ObjectRoutes}' write. */
+@SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
+public final class TransferRoutes {
+  record Sending(
+      @JsonProperty("class") String className,
+      String id,
+      byte[] body,
+      @Nullable String returnAfterMs) {
+    Outgoing toWire() {
+      return Outgoing.newBuilder()
+          .setTo(Requests.name(className, id))
+          .setBody(UnsafeByteOperations.unsafeWrap(body))
+          .setReturnAfterMs(returnAfterMs == null ? 0 : unsigned("returnAfterMs", returnAfterMs))
+          .build();
+    }
+  }
+
+  record Name(@JsonProperty("class") String className, String id) {}
+
+  record Received(String letter, @Nullable Name from, byte[] body, @Nullable ErrorCode returned) {}
+
+  record Letters(List<Received> inbox) implements Bulky {
+    @Override
+    public int bytes() {
+      return inbox.stream().mapToInt(letter -> letter.body().length).sum();
+    }
+  }
+
+  record OneWrite(
+      @JsonProperty("class") String className,
+      String id,
+      String epoch,
+      String version,
+      byte[] state,
+      @Nullable List<String> consume) {}
+
+  record Writes(String session, List<OneWrite> writes) {}
+
+  record AllSaved(List<Long> versions) {}
+
+  record Posting(String key, String issuedAt, byte[] body) {}
+
+  record Delivered(boolean repeat) {}
+
+  public void addTo(Router router, Gateway gateway) {
+    var calls = new GameCalls(gateway);
+    router.post(
+        "/v1/write",
+        Role.GAME_SERVER,
+        Writes.class,
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setTransact(transaction(body)))
+                .map(
+                    _ ->
+                        new AllSaved(
+                            body.writes().stream()
+                                .map(each -> unsigned("version", each.version()))
+                                .toList())));
+    router.post(
+        ObjectRoutes.OBJECT + "inbox",
+        Role.GAME_SERVER,
+        ObjectRoutes.Proof.class,
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setInbox(ObjectRoutes.hold(call, body)))
+                .map(response -> new Letters(received(response.getInbox()))));
+    router.post(
+        ObjectRoutes.OBJECT + "letters",
+        Role.GAME_SERVER,
+        Posting.class,
+        (call, body) ->
+            calls
+                .send(call, Request.newBuilder().setPost(post(call, body)))
+                .map(response -> new Delivered(response.getPosted().getRepeat())));
+    router.get(
+        ObjectRoutes.OBJECT + "look",
+        Role.GAME_SERVER,
+        call ->
+            calls
+                .send(call, Request.newBuilder().setLook(nameIn(call)))
+                .map(Response::getContents)
+                .map(
+                    seen ->
+                        new ObjectRoutes.State(seen.getVersion(), seen.getState().toByteArray())));
+  }
+
+  static Part.Builder part(
+      Write.Builder write, @Nullable List<Sending> send, @Nullable List<String> consume) {
+    Part.Builder part = Part.newBuilder().setWrite(write);
+    listed("send", send).forEach(letter -> part.addSend(letter.toWire()));
+    listed("consume", consume).forEach(id -> part.addConsume(unsigned("a letter to consume", id)));
+    return part;
+  }
+
+  static List<Received> received(Inbox inbox) {
+    return inbox.getLettersList().stream()
+        .map(
+            letter ->
+                new Received(
+                    Long.toUnsignedString(letter.getId()),
+                    letter.hasFrom()
+                        ? new Name(letter.getFrom().getClassName(), letter.getFrom().getId())
+                        : null,
+                    letter.getBody().toByteArray(),
+                    letter.hasReturned() ? letter.getReturned() : null))
+        .toList();
+  }
+
+  private static <T> List<T> listed(String name, @Nullable List<T> list) {
+    if (list != null && list.stream().anyMatch(Objects::isNull)) {
+      throw new Refusal(ErrorCode.INVALID, name + " may not contain null");
+    }
+    return list == null ? List.of() : list;
+  }
+
+  private static Transaction.Builder transaction(Writes body) {
+    var transaction = Transaction.newBuilder();
+    for (OneWrite each : listed("writes", body.writes())) {
+      var hold =
+          Hold.newBuilder()
+              .setClassName(each.className())
+              .setId(each.id())
+              .setSession(unsigned("session", body.session()))
+              .setEpoch(unsigned("epoch", each.epoch()));
+      var write =
+          Write.newBuilder()
+              .setHold(hold)
+              .setVersion(unsigned("version", each.version()))
+              .setState(UnsafeByteOperations.unsafeWrap(each.state()));
+      transaction.addParts(part(write, null, each.consume()));
+    }
+    return transaction;
+  }
+
+  private static Post.Builder post(Call call, Posting body) {
+    return Post.newBuilder()
+        .setTo(nameIn(call))
+        .setKey(body.key())
+        .setIssuedAtMs(unsigned("issuedAt", body.issuedAt()))
+        .setBody(UnsafeByteOperations.unsafeWrap(body.body()));
+  }
+
+  private static ObjectRef nameIn(Call call) {
+    return Requests.name(call.path("class"), call.path("id"));
+  }
+}
