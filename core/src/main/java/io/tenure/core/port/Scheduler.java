@@ -5,8 +5,17 @@ import java.util.function.Supplier;
 
 /** Time, and work that waits for it. */
 public interface Scheduler {
-  /** Monotonic. Only differences mean anything, and only within one process. */
+  /**
+   * Monotonic. Only differences mean anything, and only within one process. It may stand still
+   * while a task runs, at a moment after all of that task's input had come: to everyone else, the
+   * task took no time and its output was late.
+   */
   long nowNanos();
+
+  /** Reads the clock again, which is dear. For timing work within one task. */
+  default long freshNanos() {
+    return nowNanos();
+  }
 
   /** For showing to people. Nothing is decided by it. */
   long wallMillis();

@@ -187,10 +187,10 @@ final class Bundles {
     Async.attempt(() -> carrier.apply(bundle.build()))
         .whenDone(
             answer -> {
-              long began = scheduler.nowNanos();
+              long began = scheduler.freshNanos();
               shardsBySeat.put(seat, answer.getShards());
               handOut(first, others, answer.getOutcomesList());
-              work.charge(kind, scheduler.nowNanos() - began);
+              work.charge(kind, scheduler.freshNanos() - began);
             },
             refusal -> {
               first.refuse(refusal);

@@ -135,7 +135,7 @@ final class Background {
 
   boolean moved(long bytes) {
     stepBytes += bytes;
-    return scheduler.nowNanos() - stepBeganNanos < SLICE_NANOS
+    return scheduler.freshNanos() - stepBeganNanos < SLICE_NANOS
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
@@ -236,10 +236,10 @@ final class Background {
 
   /** Returns what it cost. */
   private long step(Job<?> job) {
-    stepBeganNanos = scheduler.nowNanos();
+    stepBeganNanos = scheduler.freshNanos();
     stepBytes = job.bytes();
     job.start();
-    long tookNanos = scheduler.nowNanos() - stepBeganNanos;
+    long tookNanos = scheduler.freshNanos() - stepBeganNanos;
     return tookNanos + STEP_NANOS + (long) (stepBytes * NANOS_PER_BYTE);
   }
 

@@ -37,7 +37,7 @@ public final class Lag {
 
   /** A timer whose lateness is a reading. */
   Scheduler.Timer after(long delayNanos, Runnable task) {
-    long due = scheduler.nowNanos() + delayNanos;
+    long due = scheduler.freshNanos() + delayNanos;
     return scheduler.after(
         delayNanos,
         () -> {

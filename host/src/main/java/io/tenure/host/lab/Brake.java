@@ -23,7 +23,7 @@ final class Brake {
     nextDrag.cancel();
     if (slowness.stallMs() > 0) {
       stall(
-          loop.nowNanos(),
+          loop.freshNanos(),
           MILLISECONDS.toNanos(slowness.stallMs()),
           MILLISECONDS.toNanos(slowness.everyMs()));
     }
@@ -36,9 +36,9 @@ final class Brake {
   private void stall(long dueNanos, long stallNanos, long everyNanos) {
     nextStall =
         loop.after(
-            dueNanos - loop.nowNanos(),
+            dueNanos - loop.freshNanos(),
             () -> {
-              sleep(dueNanos + stallNanos - loop.nowNanos());
+              sleep(dueNanos + stallNanos - loop.freshNanos());
               stall(dueNanos + everyNanos, stallNanos, everyNanos);
             });
   }
@@ -59,9 +59,9 @@ final class Brake {
   }
 
   private void sleep(long nanos) {
-    long end = loop.nowNanos() + nanos;
-    while (end - loop.nowNanos() > 0) {
-      LockSupport.parkNanos(end - loop.nowNanos());
+    long end = loop.freshNanos() + nanos;
+    while (end - loop.freshNanos() > 0) {
+      LockSupport.parkNanos(end - loop.freshNanos());
     }
   }
 }

@@ -118,7 +118,7 @@ final class ClassCounter {
   private void step() {
     long began = scheduler.nowNanos();
     while (counting != null || !due.isEmpty()) {
-      if (scheduler.nowNanos() - began > SLICE_NANOS) {
+      if (scheduler.freshNanos() - began > SLICE_NANOS) {
         scheduler.after(STEP_NANOS, this::step);
         return;
       }
