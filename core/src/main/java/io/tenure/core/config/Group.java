@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -96,6 +97,11 @@ public interface Group {
    * One of the few hosts through which this one reaches a seat's cluster; null if none is known.
    */
   @Nullable Address contact(Seat seat);
+
+  /**
+   * Calls any host of the seat's cluster, and more if that is slow, so it must be safe to repeat.
+   */
+  <R extends Message> Async<R> call(Seat seat, Message request, Class<R> reply, long timeoutNanos);
 
   /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
   void contacted(Seat seat, Address contact, boolean answered);

@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
@@ -53,6 +54,7 @@ public final class GroupMember implements Group {
   private final LeaseGrantor grantor;
   private final HostLease lease;
   private final PartingLeases partings;
+  private final LapsedStanding lapsed;
   private final Settlement settlement;
   private final Denials denials;
   private final GroupSurveyor surveyor;
@@ -94,7 +96,8 @@ public final class GroupMember implements Group {
     var finisher = new Finisher(parts, acceptor, proposer);
     standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease);
-    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, envoy);
+    lapsed = new LapsedStanding(parts, acceptor, otherEras);
+    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, lapsed, envoy);
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor =
         new GroupSurveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
@@ -316,6 +319,12 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public <R extends Message> Async<R> call(
+      Seat seat, Message request, Class<R> reply, long timeoutNanos) {
+    return parts.calls().call(seat.getClusterId(), request, reply, timeoutNanos);
+  }
+
+  @Override
   public void contacted(Seat seat, Address contact, boolean answered) {
     contacts.contacted(seat.getClusterId(), contact, answered);
   }
@@ -358,6 +367,7 @@ public final class GroupMember implements Group {
       standing.renew();
       rollbacks.tick(lease.knowsOfStanding());
       partings.tick();
+      lapsed.review();
       witnesses.review();
       settlement.review();
       grantor.forgetExpired();

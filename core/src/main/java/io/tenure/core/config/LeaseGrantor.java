@@ -31,6 +31,7 @@ final class LeaseGrantor {
   private final VersionAcceptor acceptor;
   private final SeatLease standing;
   private final PartingLeases partings;
+  private final LapsedStanding lapsed;
   private final Envoy envoy;
   private final Map<Peer, Given> given = new LinkedHashMap<>();
   private long leadingSinceNanos;
@@ -41,12 +42,14 @@ final class LeaseGrantor {
       VersionAcceptor acceptor,
       SeatLease standing,
       PartingLeases partings,
+      LapsedStanding lapsed,
       Envoy envoy) {
     this.parts = parts;
     this.roster = roster;
     this.acceptor = acceptor;
     this.standing = standing;
     this.partings = partings;
+    this.lapsed = lapsed;
     this.envoy = envoy;
     leadingSinceNanos = parts.nowNanos();
     parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
@@ -116,6 +119,7 @@ final class LeaseGrantor {
     return reply
         .addAllPartings(partings.won())
         .addAllPartedSeats(partings.parted())
+        .addAllPartedSeats(lapsed.seats())
         .setSeat(standing.seat())
         .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
         .setSoonerNanos(soonerNanos(from, now))

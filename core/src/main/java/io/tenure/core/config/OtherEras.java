@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds hosts that were declared lost but run on. They still ask the other clusters for standing,
@@ -133,11 +134,20 @@ public final class OtherEras {
             silence -> Async.of(List.of()));
   }
 
-  private Async<OtherEraReply> answer(OtherEraRequest request) {
+  /** On the leader: whether any controller of that name may have standing from this host. */
+  boolean heardLatelyFrom(String cluster) {
+    return lately().anyMatch(by -> by.cluster().equals(cluster));
+  }
+
+  private Stream<Asker> lately() {
     long outwait = Settings.outwaitNanos(parts.settings().standing());
     heardNanos.values().removeIf(at -> parts.nowNanos() - at > outwait);
+    return heardNanos.keySet().stream();
+  }
+
+  private Async<OtherEraReply> answer(OtherEraRequest request) {
     boolean heard =
-        heardNanos.keySet().stream()
+        lately()
             .anyMatch(
                 by -> by.cluster().equals(request.getCluster()) && by.era() != request.getEra());
     return Async.of(OtherEraReply.newBuilder().setHeard(heard).build());

@@ -13,9 +13,13 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterCalls {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1_500);
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Of a call's timeout, after which the next door is tried too. */
+  private static final double SLOW_SHARE = 0.13;
+
   private static final int TRIES = 3;
 
   private final Ports ports;
@@ -33,6 +40,7 @@ public final class ClusterCalls {
   private final Controller controller;
   private final Cards cards;
   private final Contacts contacts;
+  private final Set<Runnable> unanswered = new LinkedHashSet<>();
 
   public ClusterCalls(
       Ports ports, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
@@ -41,6 +49,8 @@ public final class ClusterCalls {
     this.controller = controller;
     this.cards = cards;
     this.contacts = contacts;
+    controller.onLeadership(
+        () -> ports.scheduler().soon(() -> List.copyOf(unanswered).forEach(Runnable::run)));
   }
 
   public <R extends Message> Async<R> call(long cluster, Message request, Class<R> replyType) {
@@ -53,7 +63,8 @@ public final class ClusterCalls {
     if (refused != null) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, refused));
     }
-    return call(cluster, door -> messenger.call(door, request, replyType, timeoutNanos));
+    return call(
+        cluster, timeoutNanos, door -> messenger.call(door, request, replyType, timeoutNanos));
   }
 
   /** Has this cluster's leader answer a kind of request, once it has made sure that it leads. */
@@ -75,15 +86,29 @@ public final class ClusterCalls {
         (from, sent) -> {
           Q request = noteSender.apply(from, sent);
           requireAddressedHere(to.applyAsLong(request));
-          if (controller.leading()) {
-            return controller.confirmLeadership().then(confirmed -> handler.apply(request));
-          }
-          Address leader = controller.leader();
-          if (leader == null || from.cluster().equals(ports.self().cluster())) {
-            throw new Refusal(ErrorCode.UNAVAILABLE, "its controller has no leader");
-          }
-          return messenger.call(leader, request, replyType, TIMEOUT_NANOS);
+          Supplier<Async<R>> attempt =
+              () -> {
+                if (controller.leading()) {
+                  return controller.confirmLeadership().then(confirmed -> handler.apply(request));
+                }
+                Address leader = controller.leader();
+                if (leader == null || from.cluster().equals(ports.self().cluster())) {
+                  throw new Refusal(ErrorCode.UNAVAILABLE, "its controller has no leader");
+                }
+                return messenger.call(leader, request, replyType, TIMEOUT_NANOS);
+              };
+          return atAnyLeader(attempt);
         });
+  }
+
+  /** A cluster whose leader falls silent answers as soon as it has another, and is not dark. */
+  private <R> Async<R> atAnyLeader(Supplier<Async<R>> attempt) {
+    var result = new Async<R>();
+    Runnable again = () -> Async.attempt(attempt).whenDone(result::complete, _ -> {});
+    unanswered.add(again);
+    result.always(() -> unanswered.remove(again));
+    Async.attempt(attempt).whenDone(result::complete, result::refuse);
+    return result;
   }
 
   /** Refuses a request that was meant for whichever cluster had this address before. */
@@ -95,12 +120,16 @@ public final class ClusterCalls {
   }
 
   <R> Async<R> call(long cluster, Function<Address, Async<R>> attempt) {
+    return call(cluster, TIMEOUT_NANOS, attempt);
+  }
+
+  private <R> Async<R> call(long cluster, long timeoutNanos, Function<Address, Async<R>> attempt) {
     List<Address> doors =
         cluster == controller.clusterId() ? List.of(ownDoor()) : contacts.doors(cluster);
     if (doors.isEmpty()) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
     }
-    var call = new Call<>(cluster, doors, attempt);
+    var call = new Call<>(cluster, doors, (long) (timeoutNanos * SLOW_SHARE), attempt);
     call.tryNext();
     return call.result;
   }
@@ -114,12 +143,15 @@ public final class ClusterCalls {
     private final Async<R> result = new Async<>();
     private final long cluster;
     private final List<Address> doors;
+    private final long slowNanos;
     private final Function<Address, Async<R>> attempt;
+    private final List<Address> awaited = new ArrayList<>();
     private Scheduler.@Nullable Timer hedge;
     private int tried;
     private int failed;
 
-    Call(long cluster, List<Address> doors, Function<Address, Async<R>> attempt) {
+    Call(long cluster, List<Address> doors, long slowNanos, Function<Address, Async<R>> attempt) {
+      this.slowNanos = slowNanos;
       this.cluster = cluster;
       this.doors = doors;
       this.attempt = attempt;
@@ -134,18 +166,26 @@ public final class ClusterCalls {
       Address door =
           cluster == controller.clusterId() ? ownDoor() : doors.get(tried % doors.size());
       tried++;
+      awaited.add(door);
       long roundTrip = MICROSECONDS.toNanos(cards.roundTripMicros(controller.clusterId(), cluster));
-      hedge = ports.scheduler().after(roundTrip + SLOW_NANOS, this::tryNext);
+      hedge = ports.scheduler().after(roundTrip + slowNanos, this::tryNext);
       attempt.apply(door).whenDone(reply -> answered(door, reply), why -> refused(door, why));
     }
 
     private void answered(Address door, R reply) {
       cancelHedge();
+      // The next call should not wait for a door that was overtaken. Its own answer undoes this.
+      if (!result.isDone()) {
+        awaited.stream()
+            .takeWhile(each -> !each.equals(door))
+            .forEach(slow -> contacts.contacted(cluster, slow, false));
+      }
       contacts.contacted(cluster, door, true);
       result.complete(reply);
     }
 
     private void refused(Address door, Refusal why) {
+      awaited.remove(door);
       if (why.code() == ErrorCode.UNKNOWN || why.code() == ErrorCode.FORBIDDEN) {
         contacts.contacted(cluster, door, false);
       }

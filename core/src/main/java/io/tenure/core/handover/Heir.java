@@ -467,6 +467,6 @@ public final class Heir implements SeatRecords.Inheritance {
             + " ms more for the standing of retired cluster "
             + holder.getCluster()
             + " to end",
-        (int) Math.min(leftMs, 2_000));
+        (int) Math.min(leftMs, 250));
   }
 }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -37,7 +36,6 @@ import java.util.stream.Stream;
 final class Previews {
   private static final long ASK_NANOS = SECONDS.toNanos(4);
   private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(500);
-  private static final int CONTACTS_TRIED = 2;
   // A search for every shard of the largest table, unless its rules are badly tangled.
   private static final long EFFORT_LIMIT = 32_768;
 
@@ -46,7 +44,6 @@ final class Previews {
       String cluster, List<ClassPreview> classes, String noRoom, String silence) {}
 
   private final String cluster;
-  private final Messenger messenger;
   private final Controller controller;
   private final Group group;
   private final Supplier<Async<Terrain>> terrain;
@@ -64,7 +61,6 @@ final class Previews {
       ShardRoom room,
       Orders orders) {
     this.cluster = cluster;
-    this.messenger = messenger;
     this.controller = controller;
     this.group = group;
     this.terrain = terrain;
@@ -178,8 +174,7 @@ final class Previews {
     for (Seat seat : joining.getSeatsList()) {
       if (seat.getRemovedVersion() == 0) {
         boolean own = seat.getClusterId() == controller.clusterId();
-        answers.add(
-            answer(seat.getCluster(), own ? here(request) : ask(seat, request, CONTACTS_TRIED)));
+        answers.add(answer(seat.getCluster(), own ? here(request) : ask(seat, request)));
       }
     }
     if (answers.isEmpty()) {
@@ -195,21 +190,11 @@ final class Previews {
         refusal -> Async.of(new Answer(cluster, List.of(), "", cluster + ": " + refusal.reason())));
   }
 
-  private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request, int tries) {
-    Address contact = group.contact(seat);
-    if (contact == null) {
-      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known"));
-    }
+  private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request) {
     // In an outage the operator should not wait long for a cluster that is known to be silent.
     long patience =
         group.seemsDark(seat) ? group.roundTripNanos(seat) + LAST_CHANCE_NANOS : ASK_NANOS;
-    return messenger
-        .call(contact, request, ClassPreviewReply.class, patience)
-        .recover(
-            refusal -> {
-              group.contacted(seat, contact, refusal.code() != ErrorCode.UNKNOWN);
-              return tries > 1 ? ask(seat, request, tries - 1) : Async.refused(refusal);
-            });
+    return group.call(seat, request, ClassPreviewReply.class, patience);
   }
 
   private Async<ClassPreviewReply> here(ClassPreviewRequest request) {

@@ -309,7 +309,9 @@ public final class ClusterSessions implements Sessions {
     if (leader == null || leader.equals(ports.self().address())) {
       return here.apply(request);
     }
-    Async<A> answer = messenger.call(leader, request, answerType, Timings.RENEWAL_FORWARD_NANOS);
+    // However slow the network, an answer is of use for a lease. A silent leader is given up
+    // sooner.
+    Async<A> answer = messenger.call(leader, request, answerType, settings.sessionTtl().toNanos());
     forwarded.add(answer);
     answer.always(() -> forwarded.remove(answer));
     return answer;

@@ -61,22 +61,13 @@ final class Describer {
         : ask(leader, true, LEADER_NANOS).recover(_ -> asKnownHere());
   }
 
-  /** Through a second contact if the first is silent. Never refused. */
+  /** Never refused. */
   Async<Inside> other(Seat seat) {
-    return throughContact(seat)
-        .recover(_ -> throughContact(seat))
+    return node.group()
+        .call(seat, DescribeCluster.getDefaultInstance(), ClusterDescription.class, CLUSTER_NANOS)
+        .map(Describer::decode)
         .recover(
             refusal -> Async.of(Inside.unknown(List.of("gave no details: " + refusal.reason()))));
-  }
-
-  private Async<Inside> throughContact(Seat seat) {
-    Address contact = node.group().contact(seat);
-    if (contact == null) {
-      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "none of its hosts is known here"));
-    }
-    Async<Inside> answer = ask(contact, false, CLUSTER_NANOS);
-    answer.whenDone(_ -> {}, _ -> node.group().contacted(seat, contact, false));
-    return answer;
   }
 
   private Async<Inside> ask(Address host, boolean forwarded, long timeoutNanos) {

@@ -28,14 +28,16 @@ public final class Parting {
 
   /** The seats that were retired so, and whose own lists are still there. */
   public static List<Seat> unfinished(Configuration configuration) {
-    if (configuration.getSeatsList().stream().noneMatch(Seat::getParting)) {
-      return List.of();
-    }
+    return handingOver(configuration).stream().filter(Seat::getParting).toList();
+  }
+
+  /** The seats that were retired in any way, and whose own lists are still there. */
+  public static List<Seat> handingOver(Configuration configuration) {
     return configuration.getChainsList().stream()
         .filter(chain -> !ChainId.isDirectory(chain) && chain.getListsCount() > 1)
         .filter(chain -> chain.getLists(0).getHolderSince() == 0)
         .map(chain -> Seats.byId(configuration, chain.getSubject()))
-        .filter(Seat::getParting)
+        .filter(seat -> seat.getRemovedVersion() != 0)
         .distinct()
         .toList();
   }
