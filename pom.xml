@@ -131,6 +131,16 @@
         <artifactId>jackson-dataformat-csv</artifactId>
         <version>3.3.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.github.victools</groupId>
+        <artifactId>jsonschema-generator</artifactId>
+        <version>5.0.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.networknt</groupId>
+        <artifactId>json-schema-validator</artifactId>
+        <version>3.0.9</version>
+      </dependency>
       <!-- Jackson's own, 3.0.1, fails on a character beyond U+FFFF at the end of its buffer. -->
       <dependency>
         <groupId>org.snakeyaml</groupId>

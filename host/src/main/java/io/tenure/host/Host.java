@@ -20,6 +20,7 @@ import io.tenure.host.api.TransferRoutes;
 import io.tenure.host.disk.FolderDisk;
 import io.tenure.host.http.Handlers;
 import io.tenure.host.http.HttpConnection;
+import io.tenure.host.http.OpenApi;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
@@ -221,6 +222,7 @@ public final class Host implements AutoCloseable {
     new ObjectRoutes().addTo(router, gateway);
     new TransferRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
+    OpenApi.serve(router, loop);
     HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
 

@@ -3,6 +3,7 @@ package io.tenure.host.api;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.catalog.Importer;
+import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
@@ -81,28 +82,38 @@ public final class CatalogRoutes implements RouteSet {
   @Override
   public void addTo(Router router, Node node) {
     Memory memory = node.work().memory();
-    router.get(
-        "/v1/objects/{class}/{id}",
-        Role.READER,
-        call ->
-            node.objects()
-                .inspector()
-                .show(
-                    call.path("class"),
-                    call.path("id"),
-                    call.flag("state"),
-                    call.flag("placement")));
+    router
+        .get(
+            "/v1/objects/{class}/{id}",
+            Role.READER,
+            call ->
+                node.objects()
+                    .inspector()
+                    .show(
+                        call.path("class"),
+                        call.path("id"),
+                        call.flag("state"),
+                        call.flag("placement")))
+        .describe(
+            "showObject",
+            ObjectInfo.class,
+            "Shows an object without claiming it",
+            "state",
+            "placement");
     router.get(
         "/v1/catalog/{class}",
         Role.READER,
         call -> Async.of(node.objects().pages().sources(call.path("class"))));
     router.get("/v1/catalog/{class}/page", Role.READER, call -> page(node, call));
-    router.post(
-        "/v1/catalog/{class}",
-        Role.OPERATOR,
-        Batch.class,
-        (call, batch) ->
-            memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)));
+    router
+        .post(
+            "/v1/catalog/{class}",
+            Role.OPERATOR,
+            Batch.class,
+            (call, batch) ->
+                memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)))
+        .describe(
+            "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
   }
 
   private static Async<?> page(Node node, Call call) {

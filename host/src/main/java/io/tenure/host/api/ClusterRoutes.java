@@ -70,53 +70,78 @@ public final class ClusterRoutes implements RouteSet {
   public void addTo(Router router, Node node) {
     ClusterController controller = node.controller();
     ColdStart coldStart = node.group().coldStart();
-    router.get("/v1/cluster", Role.OPERATOR, call -> Async.of(controller.status()));
-    router.post(
-        "/v1/cluster/init",
-        Role.OPERATOR,
-        Init.class,
-        (call, body) ->
-            controller.init(
-                Objects.requireNonNullElse(body.shards(), ClusterController.DEFAULT_SHARDS)));
-    router.get(
-        "/v1/cluster/recover",
-        Role.OPERATOR,
-        call -> controller.planRecovery().map(plan -> plan.withColdStart(coldStart.question())));
-    router.post(
-        "/v1/cluster/recover",
-        Role.OPERATOR,
-        Recover.class,
-        (call, body) ->
-            (body.gather() ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
-                .then(_ -> controller.recover(body.lost(), body.rebuild(), body.options())));
+    router
+        .get("/v1/cluster", Role.OPERATOR, call -> Async.of(controller.status()))
+        .describe(
+            "cluster", ClusterController.Status.class, "Shows this cluster's controller and hosts");
+    router
+        .post(
+            "/v1/cluster/init",
+            Role.OPERATOR,
+            Init.class,
+            (call, body) ->
+                controller.init(
+                    Objects.requireNonNullElse(body.shards(), ClusterController.DEFAULT_SHARDS)))
+        .describe(
+            "initCluster", ClusterController.Formed.class, "Forms a cluster from running hosts");
+    router
+        .get(
+            "/v1/cluster/recover",
+            Role.OPERATOR,
+            call -> controller.planRecovery().map(plan -> plan.withColdStart(coldStart.question())))
+        .describe(
+            "planRecovery", ClusterController.RecoveryPlan.class, "Shows what a recovery would do");
+    router
+        .post(
+            "/v1/cluster/recover",
+            Role.OPERATOR,
+            Recover.class,
+            (call, body) ->
+                (body.gather() ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
+                    .then(_ -> controller.recover(body.lost(), body.rebuild(), body.options())))
+        .describe(
+            "recover",
+            ClusterController.RecoveryPlan.class,
+            "Recovers a cluster that has lost hosts for good");
     RebuildQuestions questions = node.aftermath().questions();
-    router.post(
-        "/v1/cluster/switched-off",
-        Role.OPERATOR,
-        Consent.class,
-        (call, body) -> questions.switchedOff().map(_ -> body));
-    router.post(
-        "/v1/cluster/unchanged",
-        Role.OPERATOR,
-        Consent.class,
-        (call, body) -> questions.unchanged(call.principal()).map(Kept::of));
-    router.post(
-        "/v1/cluster/keep-older",
-        Role.OPERATOR,
-        Consent.class,
-        (call, body) -> questions.keepOlder(call.principal()).map(Kept::of));
-    router.post(
-        "/v1/cluster/ignore-silent",
-        Role.OPERATOR,
-        Consent.class,
-        (call, body) -> node.group().ignoreSilentClusters().map(Ignored::new));
-    router.post(
-        "/v1/cluster/current",
-        Role.OPERATOR,
-        Consent.class,
-        (call, body) ->
-            coldStart
-                .declareCurrent()
-                .map(_ -> new Current(node.group().configuration().getVersion())));
+    router
+        .post(
+            "/v1/cluster/switched-off",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) -> questions.switchedOff().map(_ -> body))
+        .describe("switchedOff", Consent.class, "Says that the lost hosts are switched off");
+    router
+        .post(
+            "/v1/cluster/unchanged",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) -> questions.unchanged(call.principal()).map(Kept::of))
+        .describe("unchanged", Kept.class, "Says that the lost hosts did no work alone");
+    router
+        .post(
+            "/v1/cluster/keep-older",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) -> questions.keepOlder(call.principal()).map(Kept::of))
+        .describe("keepOlder", Kept.class, "Serves copies that may be older");
+    router
+        .post(
+            "/v1/cluster/ignore-silent",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) -> node.group().ignoreSilentClusters().map(Ignored::new))
+        .describe("ignoreSilent", Ignored.class, "Goes on without the clusters that do not answer");
+    router
+        .post(
+            "/v1/cluster/current",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) ->
+                coldStart
+                    .declareCurrent()
+                    .map(_ -> new Current(node.group().configuration().getVersion())))
+        .describe(
+            "confirmCurrent", Current.class, "Says that this cluster's disks were not put back");
   }
 }

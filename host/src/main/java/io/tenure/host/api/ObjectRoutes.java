@@ -103,67 +103,90 @@ public final class ObjectRoutes {
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
-    router.post(
-        OBJECT + "activate",
-        Role.GAME_SERVER,
-        Claim.class,
-        (call, body) ->
-            calls
-                .send(call, dated(activate(call, body), body.position()))
-                .map(ObjectRoutes::granted));
-    router.post(
-        "/v1/objects/{class}",
-        Role.GAME_SERVER,
-        NewObject.class,
-        (call, body) ->
-            calls
-                .send(call, dated(Request.newBuilder().setMint(mint(call, body)), body.position()))
-                .map(ObjectRoutes::granted));
-    router.post(
-        "/v1/objects/{class}/reserve",
-        Role.GAME_SERVER,
-        Reservation.class,
-        (call, body) ->
-            calls
-                .send(
-                    call,
-                    Request.newBuilder()
-                        .setReserve(
-                            mint(call, new NewObject(body.session(), body.request(), null, null))))
-                .map(_ -> Done.DONE));
-    router.post(
-        OBJECT + "prefetch",
-        Role.GAME_SERVER,
-        Announcement.class,
-        (call, body) -> calls.send(call, prefetch(call, body)).map(_ -> Done.DONE));
-    router.post(
-        OBJECT + "write",
-        Role.GAME_SERVER,
-        Save.class,
-        (call, body) ->
-            calls.send(call, write(call, body)).map(Response::getWritten).map(ObjectRoutes::saved));
-    router.post(
-        OBJECT + "read",
-        Role.GAME_SERVER,
-        Proof.class,
-        (call, body) ->
-            calls
-                .send(call, Request.newBuilder().setRead(hold(call, body)))
-                .map(Response::getContents)
-                .map(read -> new State(read.getVersion(), read.getState().toByteArray())));
-    router.post(
-        OBJECT + "release",
-        Role.GAME_SERVER,
-        Proof.class,
-        (call, body) ->
-            calls
-                .send(call, Request.newBuilder().setRelease(hold(call, body)))
-                .map(_ -> Done.DONE));
-    router.post(
-        OBJECT + "delete",
-        Role.GAME_SERVER,
-        Removal.class,
-        (call, body) -> calls.send(call, delete(call, body)).map(_ -> Done.DONE));
+    router
+        .post(
+            OBJECT + "activate",
+            Role.GAME_SERVER,
+            Claim.class,
+            (call, body) ->
+                calls
+                    .send(call, dated(activate(call, body), body.position()))
+                    .map(ObjectRoutes::granted))
+        .describe("activate", Granted.class, "Becomes the owner of an object");
+    router
+        .post(
+            "/v1/objects/{class}",
+            Role.GAME_SERVER,
+            NewObject.class,
+            (call, body) ->
+                calls
+                    .send(
+                        call,
+                        dated(Request.newBuilder().setMint(mint(call, body)), body.position()))
+                    .map(ObjectRoutes::granted))
+        .describe("mint", Granted.class, "Creates and owns an object under a minted id");
+    router
+        .post(
+            "/v1/objects/{class}/reserve",
+            Role.GAME_SERVER,
+            Reservation.class,
+            (call, body) ->
+                calls
+                    .send(
+                        call,
+                        Request.newBuilder()
+                            .setReserve(
+                                mint(
+                                    call,
+                                    new NewObject(body.session(), body.request(), null, null))))
+                    .map(_ -> Done.DONE))
+        .describe("reserve", Done.class, "Keeps a request number for a later mint");
+    router
+        .post(
+            OBJECT + "prefetch",
+            Role.GAME_SERVER,
+            Announcement.class,
+            (call, body) -> calls.send(call, prefetch(call, body)).map(_ -> Done.DONE))
+        .describe("prefetch", Done.class, "Brings an object here for a later activation");
+    router
+        .post(
+            OBJECT + "write",
+            Role.GAME_SERVER,
+            Save.class,
+            (call, body) ->
+                calls
+                    .send(call, write(call, body))
+                    .map(Response::getWritten)
+                    .map(ObjectRoutes::saved))
+        .describe("write", Saved.class, "Saves a new state");
+    router
+        .post(
+            OBJECT + "read",
+            Role.GAME_SERVER,
+            Proof.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setRead(hold(call, body)))
+                    .map(Response::getContents)
+                    .map(read -> new State(read.getVersion(), read.getState().toByteArray())))
+        .describe("read", State.class, "Reads the state as its owner");
+    router
+        .post(
+            OBJECT + "release",
+            Role.GAME_SERVER,
+            Proof.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setRelease(hold(call, body)))
+                    .map(_ -> Done.DONE))
+        .describe("release", Done.class, "Lets an object go");
+    router
+        .post(
+            OBJECT + "delete",
+            Role.GAME_SERVER,
+            Removal.class,
+            (call, body) -> calls.send(call, delete(call, body)).map(_ -> Done.DONE))
+        .describe("deleteObject", Done.class, "Deletes an owned object");
   }
 
   private static Request.Builder dated(Request.Builder claim, @Nullable String position) {

@@ -26,17 +26,21 @@ public final class SessionListRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
-    router.get(
-        "/v1/sessions",
-        Role.OPERATOR,
-        _ -> Async.of(new Listing(node.sessions().all().stream().map(Listed::of).toList())));
-    router.post(
-        "/v1/sessions/{session}/end",
-        Role.OPERATOR,
-        call -> {
-          long session = GameCalls.unsigned("session", call.path("session"));
-          new Origins(node.group()).requireOwn(session);
-          return node.sessions().dismiss(session).map(Ended::new);
-        });
+    router
+        .get(
+            "/v1/sessions",
+            Role.OPERATOR,
+            _ -> Async.of(new Listing(node.sessions().all().stream().map(Listed::of).toList())))
+        .describe("listSessions", Listing.class, "Lists the cluster's sessions");
+    router
+        .post(
+            "/v1/sessions/{session}/end",
+            Role.OPERATOR,
+            call -> {
+              long session = GameCalls.unsigned("session", call.path("session"));
+              new Origins(node.group()).requireOwn(session);
+              return node.sessions().dismiss(session).map(Ended::new);
+            })
+        .describe("endSession", Ended.class, "Ends a hung game server's session");
   }
 }

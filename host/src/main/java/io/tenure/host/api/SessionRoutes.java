@@ -53,34 +53,40 @@ public final class SessionRoutes {
 
   public void addTo(Router router, Gateway gateway, Origins origins) {
     var calls = new GameCalls(gateway);
-    router.post(
-        "/v1/sessions",
-        Role.GAME_SERVER,
-        Open.class,
-        (call, body) -> {
-          if (body.group() != null) {
-            origins.requireGroup(body.group());
-          }
-          var open =
-              OpenSession.newBuilder().setLabel(Objects.requireNonNullElse(body.label(), ""));
-          return calls
-              .send(call, Request.newBuilder().setOpenSession(open))
-              .map(response -> opened(response.getLease()));
-        });
-    router.post(
-        "/v1/sessions/{session}/renew",
-        Role.GAME_SERVER,
-        call ->
-            calls
-                .send(call, Request.newBuilder().setRenew(session(call)))
-                .map(response -> renewed(response.getLease())));
-    router.delete(
-        "/v1/sessions/{session}",
-        Role.GAME_SERVER,
-        call ->
-            calls
-                .send(call, Request.newBuilder().setCloseSession(session(call)))
-                .map(_ -> Done.DONE));
+    router
+        .post(
+            "/v1/sessions",
+            Role.GAME_SERVER,
+            Open.class,
+            (call, body) -> {
+              if (body.group() != null) {
+                origins.requireGroup(body.group());
+              }
+              var open =
+                  OpenSession.newBuilder().setLabel(Objects.requireNonNullElse(body.label(), ""));
+              return calls
+                  .send(call, Request.newBuilder().setOpenSession(open))
+                  .map(response -> opened(response.getLease()));
+            })
+        .describe("openSession", Opened.class, "Opens a game server's session");
+    router
+        .post(
+            "/v1/sessions/{session}/renew",
+            Role.GAME_SERVER,
+            call ->
+                calls
+                    .send(call, Request.newBuilder().setRenew(session(call)))
+                    .map(response -> renewed(response.getLease())))
+        .describe("renewSession", Renewed.class, "Renews a session's lease, and gives its notices");
+    router
+        .delete(
+            "/v1/sessions/{session}",
+            Role.GAME_SERVER,
+            call ->
+                calls
+                    .send(call, Request.newBuilder().setCloseSession(session(call)))
+                    .map(_ -> Done.DONE))
+        .describe("closeSession", Done.class, "Closes a session, which frees its objects");
   }
 
   private static SessionRef.Builder session(Call call) {

@@ -8,6 +8,7 @@ import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.status.Reporter;
+import io.tenure.host.status.Status;
 
 /** Readiness, and the state of the whole group. */
 public final class StatusRoutes implements RouteSet {
@@ -17,20 +18,30 @@ public final class StatusRoutes implements RouteSet {
   public void addTo(Router router, Node node) {
     var reporter = new Reporter(node);
     var ready = new Health(true, node.ports().self().toString());
-    router.get("/v1/status", Role.ANYONE, _ -> reporter.status());
-    router.get(
-        "/v1/http-addresses",
-        Role.OPERATOR,
-        call ->
-            reporter
-                .status()
-                .then(status -> HttpAddresses.of(node, status, call.query("cluster"))));
-    router.get(
-        "/health",
-        Role.PUBLIC,
-        _ -> {
-          Refusal problem = reporter.problem();
-          return problem == null ? Async.of(ready) : Async.refused(problem);
-        });
+    router
+        .get("/v1/status", Role.ANYONE, _ -> reporter.status())
+        .describe("status", Status.class, "Shows the whole group");
+    router
+        .get(
+            "/v1/http-addresses",
+            Role.OPERATOR,
+            call ->
+                reporter
+                    .status()
+                    .then(status -> HttpAddresses.of(node, status, call.query("cluster"))))
+        .describe(
+            "httpAddresses",
+            HttpAddresses.Listing.class,
+            "Lists a cluster's HTTP addresses",
+            "cluster");
+    router
+        .get(
+            "/health",
+            Role.PUBLIC,
+            _ -> {
+              Refusal problem = reporter.problem();
+              return problem == null ? Async.of(ready) : Async.refused(problem);
+            })
+        .describe("health", Health.class, "Succeeds while this host can grant objects");
   }
 }

@@ -72,45 +72,58 @@ public final class TransferRoutes {
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
-    router.post(
-        "/v1/write",
-        Role.GAME_SERVER,
-        Writes.class,
-        (call, body) ->
-            calls
-                .send(call, Request.newBuilder().setTransact(transaction(body)))
-                .map(
-                    _ ->
-                        new AllSaved(
-                            body.writes().stream()
-                                .map(each -> unsigned("version", each.version()))
-                                .toList())));
-    router.post(
-        ObjectRoutes.OBJECT + "inbox",
-        Role.GAME_SERVER,
-        ObjectRoutes.Proof.class,
-        (call, body) ->
-            calls
-                .send(call, Request.newBuilder().setInbox(ObjectRoutes.hold(call, body)))
-                .map(response -> new Letters(received(response.getInbox()))));
-    router.post(
-        ObjectRoutes.OBJECT + "letters",
-        Role.GAME_SERVER,
-        Posting.class,
-        (call, body) ->
-            calls
-                .send(call, Request.newBuilder().setPost(post(call, body)))
-                .map(response -> new Delivered(response.getPosted().getRepeat())));
-    router.get(
-        ObjectRoutes.OBJECT + "look",
-        Role.GAME_SERVER,
-        call ->
-            calls
-                .send(call, Request.newBuilder().setLook(nameIn(call)))
-                .map(Response::getContents)
-                .map(
-                    seen ->
-                        new ObjectRoutes.State(seen.getVersion(), seen.getState().toByteArray())));
+    router
+        .post(
+            "/v1/write",
+            Role.GAME_SERVER,
+            Writes.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setTransact(transaction(body)))
+                    .map(
+                        _ ->
+                            new AllSaved(
+                                body.writes().stream()
+                                    .map(each -> unsigned("version", each.version()))
+                                    .toList())))
+        .describe("writeAtomically", AllSaved.class, "Saves several owned objects: all or none");
+    router
+        .post(
+            ObjectRoutes.OBJECT + "inbox",
+            Role.GAME_SERVER,
+            ObjectRoutes.Proof.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setInbox(ObjectRoutes.hold(call, body)))
+                    .map(response -> new Letters(received(response.getInbox()))))
+        .describe("inbox", Letters.class, "Reads an owned object's letters");
+    router
+        .post(
+            ObjectRoutes.OBJECT + "letters",
+            Role.GAME_SERVER,
+            Posting.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setPost(post(call, body)))
+                    .map(response -> new Delivered(response.getPosted().getRepeat())))
+        .describe(
+            "postLetter", Delivered.class, "Delivers a letter from no object, once for its key");
+    router
+        .get(
+            ObjectRoutes.OBJECT + "look",
+            Role.GAME_SERVER,
+            call ->
+                calls
+                    .send(call, Request.newBuilder().setLook(nameIn(call)))
+                    .map(Response::getContents)
+                    .map(
+                        seen ->
+                            new ObjectRoutes.State(
+                                seen.getVersion(), seen.getState().toByteArray())))
+        .describe(
+            "look",
+            ObjectRoutes.State.class,
+            "Gives the last saved state without owning the object");
   }
 
   static Part.Builder part(

@@ -32,33 +32,36 @@ public final class Router {
   record Match(Route route, Map<String, String> parts) {}
 
   private final List<Route> routes = new ArrayList<>();
+  private final List<Operation<?>> operations = new ArrayList<>();
 
   /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
-  public void get(String path, Role role, Function<Call, Async<?>> handler) {
-    add("GET", path, role, (call, body) -> () -> handler.apply(call));
-    add("HEAD", path, role, (call, body) -> () -> handler.apply(call));
+  public <A> Operation<A> get(String path, Role role, Function<Call, Async<A>> handler) {
+    bodiless("HEAD", path, role, handler);
+    return bodiless("GET", path, role, handler);
   }
 
-  public void delete(String path, Role role, Function<Call, Async<?>> handler) {
-    add("DELETE", path, role, (call, body) -> () -> handler.apply(call));
+  public <A> Operation<A> delete(String path, Role role, Function<Call, Async<A>> handler) {
+    return bodiless("DELETE", path, role, handler);
   }
 
   /** A POST that needs no body. */
-  public void post(String path, Role role, Function<Call, Async<?>> handler) {
-    add("POST", path, role, (call, body) -> () -> handler.apply(call));
+  public <A> Operation<A> post(String path, Role role, Function<Call, Async<A>> handler) {
+    return bodiless("POST", path, role, handler);
   }
 
   /** A POST whose body is a record, read by the strict rules of {@link Json}. */
-  public <B> void post(
-      String path, Role role, Class<B> bodyType, BiFunction<Call, B, Async<?>> handler) {
-    add(
-        "POST",
-        path,
-        role,
+  public <B, A> Operation<A> post(
+      String path, Role role, Class<B> bodyType, BiFunction<Call, B, Async<A>> handler) {
+    return add(
+        new Operation<>("POST", path, role, bodyType),
         (call, bytes) -> {
           B body = parse(bytes, bodyType);
           return () -> handler.apply(call, body);
         });
+  }
+
+  List<Operation<?>> operations() {
+    return operations;
   }
 
   List<Match> matching(List<String> segments) {
@@ -76,12 +79,20 @@ public final class Router {
     return List.of(path.split("/", -1));
   }
 
-  private void add(String method, String path, Role role, Reader reader) {
-    List<String> pattern = segments(path);
+  private <A> Operation<A> bodiless(
+      String method, String path, Role role, Function<Call, Async<A>> handler) {
+    return add(new Operation<>(method, path, role, null), (call, _) -> () -> handler.apply(call));
+  }
+
+  private <A> Operation<A> add(Operation<A> operation, Reader reader) {
+    String method = operation.method;
+    List<String> pattern = segments(operation.path);
     if (routes.stream().anyMatch(r -> r.method().equals(method) && r.pattern().equals(pattern))) {
-      throw new IllegalStateException("two handlers for " + method + " " + path);
+      throw new IllegalStateException("two handlers for " + method + " " + operation.path);
     }
-    routes.add(new Route(method, pattern, role, reader));
+    routes.add(new Route(method, pattern, operation.role, reader));
+    operations.add(operation);
+    return operation;
   }
 
   private static @Nullable Map<String, String> bind(List<String> pattern, List<String> segments) {

@@ -38,7 +38,9 @@ public final class Monitor {
     var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
     router.get("/live", Role.PUBLIC, _ -> Async.DONE);
     router.get("/metrics", Role.ANYONE, _ -> scrapes.get());
-    router.get("/v1/load", Role.OPERATOR, _ -> group.report());
+    router
+        .get("/v1/load", Role.OPERATOR, _ -> group.report())
+        .describe("load", GroupMeter.Report.class, "Shows the last seconds' load");
     return new MeteredGateway(node.gateway(), node.ports().scheduler(), tally);
   }
 }

@@ -41,7 +41,9 @@ public final class HttpAddresses {
             .setIncarnation(node.ports().self().incarnation())
             .build();
     node.messenger().serve(HttpInquiry.class, Messenger.Scope.GROUP, (_, _) -> Async.of(own));
-    router.get("/v1/http-address", Role.OPERATOR, _ -> Async.of(entry(own)));
+    router
+        .get("/v1/http-address", Role.OPERATOR, _ -> Async.of(entry(own)))
+        .describe("httpAddress", Entry.class, "Gives this host's HTTP address");
   }
 
   /** A null cluster is this host's own. */

@@ -48,11 +48,15 @@ public final class ClassRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
-    router.get(
-        "/v1/classes",
-        Role.OPERATOR,
-        call -> node.group().operator().current().map(ClassRoutes::listing));
-    router.post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body));
+    router
+        .get(
+            "/v1/classes",
+            Role.OPERATOR,
+            call -> node.group().operator().current().map(ClassRoutes::listing))
+        .describe("listClasses", Listing.class, "Lists the classes");
+    router
+        .post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body))
+        .describe("applyClasses", Applied.class, "Creates or changes classes");
   }
 
   public static Listing listing(Configuration configuration) {

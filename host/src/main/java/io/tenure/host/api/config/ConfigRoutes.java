@@ -4,6 +4,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -22,46 +23,67 @@ public final class ConfigRoutes implements RouteSet {
   @Override
   public void addTo(Router router, Node node) {
     GroupMember group = node.group();
-    router.get(
-        "/v1/config",
-        Role.ANYONE,
-        call -> group.operator().current().map(held -> ConfigDocument.of(held, group.settled())));
-    router.get(
-        "/v1/config/history",
-        Role.OPERATOR,
-        call ->
-            group.operator().current().map(held -> ConfigDocument.history(held, group.settled())));
-    router.get("/v1/config/status", Role.OPERATOR, call -> group.operator().status());
-    router.post(
-        "/v1/config",
-        Role.OPERATOR,
-        ChangeBodies.Inject.class,
-        (call, body) -> answer(node, call, body, injection(body)));
-    router.post(
-        "/v1/config/add",
-        Role.OPERATOR,
-        ChangeBodies.Add.class,
-        (call, body) -> answer(node, call, body, new ConfigChange.Add(body.clusters())));
-    router.post(
-        "/v1/config/retire",
-        Role.OPERATOR,
-        ChangeBodies.Retire.class,
-        (call, body) ->
-            answer(
-                node,
-                call,
-                body,
-                new ConfigChange.Retire(body.clusters(), body.strand(), body.heir())));
-    router.post(
-        "/v1/config/abandon",
-        Role.OPERATOR,
-        ChangeBodies.Abandon.class,
-        (call, body) -> answer(node, call, body, new ConfigChange.Abandon(body.cluster())));
-    router.post(
-        "/v1/config/give-up",
-        Role.OPERATOR,
-        ChangeBodies.GiveUp.class,
-        (call, body) -> giveUp(node, call, body));
+    router
+        .get(
+            "/v1/config",
+            Role.ANYONE,
+            call ->
+                group.operator().current().map(held -> ConfigDocument.of(held, group.settled())))
+        .describe("config", ConfigDocument.class, "Shows the configuration");
+    router
+        .get(
+            "/v1/config/history",
+            Role.OPERATOR,
+            call ->
+                group
+                    .operator()
+                    .current()
+                    .map(held -> ConfigDocument.history(held, group.settled())))
+        .describe(
+            "configHistory", ConfigDocument.History.class, "Lists the configuration's versions");
+    router
+        .get("/v1/config/status", Role.OPERATOR, call -> group.operator().status())
+        .describe("configStatus", GroupStatus.class, "Shows how far the configuration has spread");
+    router
+        .post(
+            "/v1/config",
+            Role.OPERATOR,
+            ChangeBodies.Inject.class,
+            (call, body) -> answer(node, call, body, injection(body)))
+        .describe("injectConfig", ConfigDocument.class, "Sets which clusters are joined");
+    router
+        .post(
+            "/v1/config/add",
+            Role.OPERATOR,
+            ChangeBodies.Add.class,
+            (call, body) -> answer(node, call, body, new ConfigChange.Add(body.clusters())))
+        .describe("addClusters", ConfigDocument.class, "Joins clusters");
+    router
+        .post(
+            "/v1/config/retire",
+            Role.OPERATOR,
+            ChangeBodies.Retire.class,
+            (call, body) ->
+                answer(
+                    node,
+                    call,
+                    body,
+                    new ConfigChange.Retire(body.clusters(), body.strand(), body.heir())))
+        .describe("retireClusters", ConfigDocument.class, "Retires clusters");
+    router
+        .post(
+            "/v1/config/abandon",
+            Role.OPERATOR,
+            ChangeBodies.Abandon.class,
+            (call, body) -> answer(node, call, body, new ConfigChange.Abandon(body.cluster())))
+        .describe("abandonCluster", ConfigDocument.class, "Abandons a retired cluster's objects");
+    router
+        .post(
+            "/v1/config/give-up",
+            Role.OPERATOR,
+            ChangeBodies.GiveUp.class,
+            (call, body) -> giveUp(node, call, body))
+        .describe("giveUp", ConfigDocument.class, "Gives up lost shards or records");
   }
 
   private static Async<ConfigDocument> giveUp(Node node, Call call, ChangeBodies.GiveUp body) {

@@ -1,0 +1,139 @@
+package io.tenure.cli.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import io.tenure.cli.HostClient;
+import io.tenure.host.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Calls running hosts by their own description alone, and holds each body and answer to it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class OpenApiTest {
+  private static final Pattern IN_THE_MANUAL = Pattern.compile("`(GET|POST|DELETE) (/v1/[^`? ]*)");
+  private static final String JSON = "/content/application~1json/schema";
+
+  private record Operation(String method, String path, JsonNode entry) {}
+
+  private final Map<String, Operation> operations = new HashMap<>();
+  private LocalGroup group;
+  private JsonNode document;
+
+  @BeforeAll
+  void up(@TempDir Path folder) throws IOException {
+    group = new LocalGroup(folder, null, null);
+    document = group.client(0).get("/v1/openapi.json", JsonNode.class);
+    for (var path : document.get("paths").properties()) {
+      for (var method : path.getValue().properties()) {
+        JsonNode entry = method.getValue();
+        var operation = new Operation(method.getKey(), path.getKey(), entry);
+        assertThat(operations.put(entry.get("operationId").asString(), operation)).isNull();
+      }
+    }
+  }
+
+  @AfterAll
+  void down() throws IOException {
+    group.close();
+    assertThat(group.bugs).isEmpty();
+  }
+
+  @Test
+  void everyCallOfTheManualIsDescribed() throws IOException {
+    Set<String> named = new TreeSet<>();
+    try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
+      for (Path page : pages) {
+        IN_THE_MANUAL
+            .matcher(Files.readString(page))
+            .results()
+            .forEach(call -> named.add(shape(call.group(1), call.group(2))));
+      }
+    }
+    named.removeAll(List.of("get /v1/counters", "get /v1/openapi.json"));
+    assertThat(operations.values().stream().map(each -> shape(each.method(), each.path())))
+        .containsAll(named);
+  }
+
+  @Test
+  void aGameServersCallsFitIt() {
+    String session = call("openSession", Map.of("label", "x")).get("session").asString();
+    var claim = Map.of("session", session, "request", "1", "create", true, "ifOwned", "TAKE");
+    String epoch = call("activate", claim, "inventory", "ada").get("epoch").asString();
+    var proof = Map.of("session", session, "epoch", epoch);
+    var save = Map.of("session", session, "epoch", epoch, "version", "1", "state", "AQID");
+    call("write", save, "inventory", "ada");
+    assertThat(call("read", proof, "inventory", "ada").get("state").asString()).isEqualTo("AQID");
+    call("showObject", null, "inventory", "ada");
+    call("listSessions", null);
+    call("release", proof, "inventory", "ada");
+    call("mint", Map.of("session", session, "request", "2"), "inventory");
+    call("renewSession", null, session);
+    call("closeSession", null, session);
+  }
+
+  @Test
+  void anOperatorsViewsFitIt() {
+    List.of("status", "health", "config", "configHistory", "configStatus", "listClasses", "cluster")
+        .forEach(id -> call(id, null));
+    List.of("repair", "load", "httpAddress", "httpAddresses").forEach(id -> call(id, null));
+    call("safeToStop", null, "h1");
+  }
+
+  @Test
+  void aBodyThatLacksARequiredKeyDoesNotFit() {
+    assertThatThrownBy(() -> call("read", Map.of("session", "1"), "inventory", "ada"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("epoch");
+  }
+
+  /** The manual writes a path's variables in capitals. */
+  private static String shape(String method, String path) {
+    return method.toLowerCase(Locale.ROOT) + " " + path.replaceAll("\\{\\w+}|[A-Z]+", "*");
+  }
+
+  private JsonNode call(String id, Object body, String... variables) {
+    Operation operation = operations.get(id);
+    String path = operation.path().replaceAll("\\{\\w+}", "%s").formatted((Object[]) variables);
+    if (body != null) {
+      assertFits(Json.STRICT.valueToTree(body), operation.entry().at("/requestBody" + JSON));
+    }
+    HostClient host = group.client(0);
+    JsonNode answer =
+        switch (operation.method()) {
+          case "get" -> host.get(path, JsonNode.class);
+          case "delete" -> host.delete(path, JsonNode.class);
+          default -> host.post(path, body == null ? Map.of() : body, JsonNode.class);
+        };
+    assertFits(answer, operation.entry().at("/responses/200" + JSON));
+    return answer;
+  }
+
+  /** More strictly than a client may: today's answers have no key that is not described. */
+  private void assertFits(JsonNode value, JsonNode schema) {
+    JsonNode components = document.get("components").deepCopy();
+    components.get("schemas").values().stream()
+        .filter(each -> each.has("properties"))
+        .forEach(each -> ((ObjectNode) each).put("additionalProperties", false));
+    ObjectNode whole = ((ObjectNode) schema.deepCopy()).set("components", components);
+    var registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+    assertThat(registry.getSchema(whole).validate(value)).as("%s", value).isEmpty();
+  }
+}
