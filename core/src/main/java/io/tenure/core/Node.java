@@ -82,9 +82,7 @@ public final class Node {
             controller,
             roster,
             group,
-            sessions,
             shards,
-            shards.map(),
             layout);
   }
 

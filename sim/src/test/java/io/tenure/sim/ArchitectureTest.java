@@ -1,5 +1,6 @@
 package io.tenure.sim;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -12,6 +13,23 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tenure.core.backup.BackupService;
+import io.tenure.core.backup.Restores;
+import io.tenure.core.config.GroupView;
+import io.tenure.core.controller.Countersigns;
+import io.tenure.core.controller.Hosts;
+import io.tenure.core.controller.LongMap;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.gateway.Origins;
+import io.tenure.core.gossip.Reach;
+import io.tenure.core.handover.HandoverTally;
+import io.tenure.core.record.ConfigView;
+import io.tenure.core.session.LiveSessions;
+import io.tenure.core.session.SessionCalls;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.view.ViewPublisher;
 import java.util.List;
 import java.util.Set;
 import java.util.Timer;
@@ -76,6 +94,55 @@ class ArchitectureTest {
           .allowEmptyShould(true)
           .check(CODE);
     }
+  }
+
+  /** What the code that serves shards may use of control's packages: values, and messages. */
+  private static final DescribedPredicate<JavaClass> IN_THE_VIEW =
+      belongToAnyOf(
+          Hosts.class,
+          Roster.Host.class,
+          LongMap.class,
+          GroupView.class,
+          Reach.class,
+          LiveSessions.class,
+          Sessions.Session.class,
+          SessionCalls.class,
+          Countersigns.class);
+
+  @Test
+  void shardsAreServedFromTheViewAlone() {
+    DescribedPredicate<JavaClass> control =
+        resideInAnyPackage(
+                "..core.controller..",
+                "..core.config",
+                "..core.gossip",
+                "..core.session",
+                "..core.shard.terms")
+            .or(belongToAnyOf(ShardMap.class, ViewPublisher.class))
+            // These are pure functions of a configuration.
+            .and(not(simpleNameIn("ChainId", "ChainIndex", "Places")));
+    noClasses()
+        .that(
+            resideInAnyPackage("..core.shard.replication..", "..core.shard.copying")
+                .or(resideInAnyPackage(packages(LAYERS.indexOf(List.of("record")), LAYERS.size())))
+                // The first two wire the sides together; the others act for the whole cluster.
+                .and(
+                    not(
+                        belongToAnyOf(
+                            ObjectService.class,
+                            BackupService.class,
+                            HandoverTally.class,
+                            Restores.class,
+                            Origins.class,
+                            ConfigView.class))))
+        .should()
+        .dependOnClassesThat(control.and(not(IN_THE_VIEW)))
+        .check(CODE);
+  }
+
+  private static DescribedPredicate<JavaClass> simpleNameIn(String... names) {
+    return DescribedPredicate.describe(
+        "are so named", type -> List.of(names).contains(type.getSimpleName()));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tenure.core.backup;
 
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Survey;
 import io.tenure.core.port.Ports;
@@ -9,7 +8,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.session.LiveSessions;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.WorkScheduler;
@@ -25,9 +24,7 @@ public final class BackupService {
       Ports ports,
       Messenger messenger,
       WorkScheduler work,
-      Controller controller,
       GroupMember group,
-      ClusterSessions sessions,
       Shards shards,
       ServedShards servedShards,
       Survey survey,
@@ -36,7 +33,10 @@ public final class BackupService {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
     IntSupplier leases =
-        () -> Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0);
+        () -> {
+          LiveSessions sessions = configView.view().sessions();
+          return Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0);
+        };
     var cuts = new Cuts(ports, work, configView, servedShards, shards, rpc, leases, tidy);
     var musters = new Musters(ports, messenger, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);

@@ -68,7 +68,7 @@ final class Rewriter {
       throw new Refusal(ErrorCode.CONFLICT, "the configuration changed during the restore");
     }
     // The group opens only when no host is active under this version, so no late request gets in.
-    if (!configView.group().active()) {
+    if (!configView.active()) {
       throw Refusals.unavailable("this host is out of touch with its controller or the group");
     }
   }

@@ -59,8 +59,8 @@ public final class Inspector {
     long version =
         sightings.all().stream().mapToLong(each -> each.answer().getVersion()).max().orElse(0);
     return configView
-        .group()
-        .catchUp(version)
+        .control()
+        .catchUpWithGroup(version)
         .map(
             caughtUp -> {
               configView.requireNoRewriting();

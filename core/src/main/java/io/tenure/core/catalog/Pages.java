@@ -242,7 +242,9 @@ public final class Pages {
     return rpc.ask(seat, ClusterRequest.newBuilder().setTable(asked).setPage(request))
         .map(permit::keep)
         // Then the next stamp from this host tells the reader of any change that the page shows.
-        .then(answer -> configView.group().catchUp(answer.getVersion()).map(caughtUp -> answer))
+        .then(
+            answer ->
+                configView.control().catchUpWithGroup(answer.getVersion()).map(caughtUp -> answer))
         .map(
             answer ->
                 new Page(

@@ -157,7 +157,7 @@ public final class Restorer {
   /** A host that is not active may have missed the group's closing for a restore. */
   void requireOpen(EraFence fence) {
     fence.check();
-    if (!configView.group().active()) {
+    if (!configView.active()) {
       throw Refusals.unavailable("this host is out of touch with its controller or the group");
     }
   }

@@ -1,7 +1,7 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Release;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -10,7 +10,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.ObjectClass;
@@ -30,8 +29,7 @@ final class Dispatcher implements Gateway {
 
   private final ConfigView configView;
   private final ServedShards servedShards;
-  private final Sessions sessions;
-  private final Controller controller;
+  private final ClosableSessions sessions;
   private final RouteWatchers routes;
   private final ObjectCalls objectCalls;
   private final Intake intake;
@@ -53,17 +51,15 @@ final class Dispatcher implements Gateway {
       Messenger messenger,
       ConfigView configView,
       ServedShards servedShards,
-      Sessions sessions,
-      Controller controller,
+      ClosableSessions sessions,
       RouteWatchers routes,
       ObjectCalls objectCalls,
       Intake intake) {
-    origins = new Origins(configView.group());
+    origins = new Origins(configView::group);
     this.intake = intake;
     this.configView = configView;
     this.servedShards = servedShards;
     this.sessions = sessions;
-    this.controller = controller;
     this.routes = routes;
     this.objectCalls = objectCalls;
     messenger.serve(
@@ -84,7 +80,7 @@ final class Dispatcher implements Gateway {
 
   private void refuse(Async<Response> response, long id, Refusal refusal) {
     configView
-        .group()
+        .control()
         .confirm(
             refusal,
             sure -> respond(response, id, Response.newBuilder().setFailure(sure.failure())));
@@ -127,12 +123,12 @@ final class Dispatcher implements Gateway {
 
   private Async<Response.Builder> route(Caller caller, Request request) {
     Destination to = locate(request);
-    if (to.served() != null || request.getRoutesPosition() <= controller.position()) {
+    if (to.served() != null || request.getRoutesPosition() <= configView.view().position()) {
       return deliverWhenServed(caller, request, to);
     }
     // The caller has a later map, which may well say that this host is the primary.
     return intake.after(
-        controller.catchUp(request.getRoutesPosition()).recover(_ -> Async.DONE),
+        configView.control().catchUp(request.getRoutesPosition()).recover(_ -> Async.DONE),
         request,
         () -> deliverWhenServed(caller, request, locate(request)));
   }
@@ -176,7 +172,7 @@ final class Dispatcher implements Gateway {
   private Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
     var call =
         ForwardedCall.newBuilder()
-            .setRequest(request.toBuilder().setRoutesPosition(controller.position()))
+            .setRequest(request.toBuilder().setRoutesPosition(configView.view().position()))
             .setPrincipal(caller.principal());
     int timeoutMs = Timings.FORWARD_MS + Target.waitMs(request.getActivate());
     return servedShards
@@ -188,7 +184,7 @@ final class Dispatcher implements Gateway {
 
   private Response.Builder leased(Lease lease) {
     // The client sends it back, and over HTTP a host of 0.3.1 refuses a key that it does not know.
-    long position = controller.clusterRuns(Release.V0_4) ? controller.position() : 0;
+    long position = configView.view().clusterRuns(Release.V0_4) ? configView.view().position() : 0;
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()

@@ -8,6 +8,7 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -29,7 +30,7 @@ import io.tenure.protocol.wire.Response;
 /** A call about an object, at the host that serves it: checks the session and starts the work. */
 record ObjectCalls(
     ConfigView configView,
-    Sessions sessions,
+    ClosableSessions sessions,
     OlderSessions olderSessions,
     Owners owners,
     Grants grants,

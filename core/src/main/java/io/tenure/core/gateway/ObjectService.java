@@ -2,7 +2,6 @@ package io.tenure.core.gateway;
 
 import io.tenure.core.Settings;
 import io.tenure.core.backup.BackupService;
-import io.tenure.core.backup.ClosableSessions;
 import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
@@ -47,6 +46,7 @@ import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -55,8 +55,6 @@ import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
 import io.tenure.core.record.StateRepair;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.session.ClusterSessions;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.view.Control;
@@ -88,9 +86,7 @@ public final class ObjectService {
       Controller controller,
       Roster roster,
       GroupMember group,
-      ClusterSessions sessions,
       Shards shards,
-      ShardMap map,
       Layout layout) {
     var configView = new ConfigView(views, control, group);
     var servedShards = new ServedShards(ports, messenger, configView, shards);
@@ -103,11 +99,11 @@ public final class ObjectService {
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);
 
-    var owners = new Owners(ports, configView, sessions);
+    var owners = new Owners(ports, configView);
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
-    var callers = new ClosableSessions(sessions, group, controller);
-    var endedActivations = new EndedActivations(ports.probe(), controller, shards, map);
+    var callers = new ClosableSessions(configView);
+    var endedActivations = new EndedActivations(ports.probe(), configView, shards);
     var grants =
         new Grants(ports.scheduler(), configView, callers, records, owners, endedActivations);
     var ownerCalls = new OwnerCalls(callers, records, waiters);
@@ -146,22 +142,14 @@ public final class ObjectService {
     var transfers =
         new Transfers(
             ports, configView, rpc, callers, records, owners, ownerCalls, directory, inspector);
-    var looseEnds = new LooseEnds(ports, configView, rpc, sessions, records, arrivals);
+    var looseEnds = new LooseEnds(ports, configView, rpc, records, arrivals);
     var recopier = new Recopier(ports, configView, rpc, records);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
     var chores =
         new Chores(
-            configView,
-            bequests,
-            sessions,
-            records,
-            carrier,
-            shipper,
-            recopier,
-            looseEnds,
-            transfers::note);
+            configView, bequests, records, carrier, shipper, recopier, looseEnds, transfers::note);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
     bulkHandover =
@@ -185,9 +173,7 @@ public final class ObjectService {
             ports,
             messenger,
             work,
-            controller,
             group,
-            sessions,
             shards,
             servedShards,
             survey,
@@ -199,13 +185,11 @@ public final class ObjectService {
             configView,
             servedShards,
             callers,
-            controller,
-            new RouteWatchers(
-                ports.scheduler(), new RouteTable(controller, roster, group, shards, map)),
+            new RouteWatchers(ports.scheduler(), new RouteTable(views, shards)),
             new ObjectCalls(
                 configView,
                 callers,
-                new OlderSessions(configView, sessions),
+                new OlderSessions(configView),
                 owners,
                 grants,
                 endedActivations,

@@ -4,7 +4,6 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
@@ -14,7 +13,7 @@ import io.tenure.protocol.wire.ErrorCode;
  * Refuses the claims of a live session whose cluster has taken a new seat. A client drops all that
  * it holds at {@code SESSION_EXPIRED}, so that is said only once the session can do nothing more.
  */
-record OlderSessions(ConfigView configView, ClusterSessions sessions) {
+record OlderSessions(ConfigView configView) {
   boolean includes(long session) {
     Seat own = configView.group().seat();
     return own != null && Ids.seatOf(session) < own.getId();
@@ -30,7 +29,7 @@ record OlderSessions(ConfigView configView, ClusterSessions sessions) {
           "cluster %s was retired after this session was opened; save, and open a new session"
               .formatted(seat.getCluster()));
     }
-    return Refusals.harmless(sessions.dismiss(session))
+    return Refusals.harmless(configView.control().sessions().dismiss(session))
         .map(
             ended -> {
               // All that a retired seat's sessions held is with its heir by now.

@@ -1,19 +1,25 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.GroupView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Origin;
+import java.util.function.Supplier;
 
 /** Helps a client that has come to the wrong cluster, as when an address has changed hands. */
-public record Origins(Group group) {
+public record Origins(Supplier<GroupView> group) {
+  public Origins(GroupMember member) {
+    this(member::view);
+  }
+
   /** What a client checks before it sends anything else. */
   Origin own() {
-    long id = group.configuration().getGroup();
+    long id = group.get().configuration().getGroup();
     return Origin.newBuilder()
         .setGroup(id == 0 ? "" : Ids.groupTag(id))
-        .setCluster(group.cluster())
+        .setCluster(group.get().cluster())
         .build();
   }
 
@@ -32,16 +38,16 @@ public record Origins(Group group) {
    * may call it expired. One of an earlier cluster with this name has ended with that cluster.
    */
   public void requireOwn(long session) {
-    Configuration configuration = group.configuration();
+    Configuration configuration = group.get().configuration();
     int seat = Ids.seatOf(session);
     if (seat < 1 || seat > configuration.getSeatsCount()) {
       return;
     }
     String owner = configuration.getSeats(seat - 1).getCluster();
-    if (!owner.equals(group.cluster())) {
+    if (!owner.equals(group.get().cluster())) {
       throw Refusals.unavailable(
           "session %d belongs to cluster %s, and this host to %s; ask a host of %s"
-              .formatted(session, owner, group.cluster(), owner));
+              .formatted(session, owner, group.get().cluster(), owner));
     }
   }
 }

@@ -1,12 +1,10 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.config.Group;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Routes;
 import java.util.HashMap;
@@ -14,30 +12,25 @@ import java.util.Map;
 
 /** Tells clients where each shard's primary is, so that they can skip the forwarding hop. */
 final class RouteTable {
-  private final Controller controller;
-  private final Roster roster;
-  private final Group group;
+  private final Views views;
   private final Shards shards;
-  private final ShardMap map;
   private Routes routes = Routes.getDefaultInstance();
   // By table, what the routes say of its class.
   private final Map<Integer, Routes.ClassRoutes> built = new HashMap<>();
   private long position = -1;
   private long version;
 
-  RouteTable(Controller controller, Roster roster, Group group, Shards shards, ShardMap map) {
-    this.controller = controller;
-    this.roster = roster;
-    this.group = group;
+  RouteTable(Views views, Shards shards) {
+    this.views = views;
     this.shards = shards;
-    this.map = map;
   }
 
   /** Built once for each change, since every client asks after one. */
   Routes current() {
-    if (position != controller.position() || version != group.configuration().getVersion()) {
-      position = controller.position();
-      version = group.configuration().getVersion();
+    if (position != views.current().position()
+        || version != views.current().group().configuration().getVersion()) {
+      position = views.current().position();
+      version = views.current().group().configuration().getVersion();
       routes = build();
     }
     return routes;
@@ -45,10 +38,10 @@ final class RouteTable {
 
   /** Told when a primary or a host differs from the table last built; a backup changes no route. */
   void onOutdated(Runnable listener) {
-    roster.onChange(listener);
-    map.onChange(
-        changed -> {
-          if (changed.stream().anyMatch(this::outdates)) {
+    views.onHostsChange(listener);
+    views.onShardChange(
+        shard -> {
+          if (outdates(ShardId.unpack(shard))) {
             listener.run();
           }
         });
@@ -70,16 +63,16 @@ final class RouteTable {
     var table = Routes.newBuilder().setPosition(position);
     var numbers = new HashMap<Address, Integer>();
     var racks = new HashMap<String, Integer>();
-    for (Roster.Host host : roster.hosts()) {
+    for (Roster.Host host : views.current().hosts().hosts()) {
       if (host.up()) {
         numbers.put(host.peer().address(), table.getHostsCount());
         table.addHosts(host.peer().address().text());
         table.addRacks(racks.computeIfAbsent(host.rack(), _ -> racks.size()));
       }
     }
-    for (ObjectClass objectClass : group.configuration().getClassesList()) {
+    for (ObjectClass objectClass : views.current().group().configuration().getClassesList()) {
       var primaries = table.addClassesBuilder().setClassName(objectClass.getName());
-      for (int index = 0; index < controller.shardCount(); index++) {
+      for (int index = 0; index < views.current().shardCount(); index++) {
         Address primary = shards.primaryAddress(new ShardId(objectClass.getTable(), index));
         primaries.addPrimaries(primary == null ? -1 : numbers.getOrDefault(primary, -1));
       }

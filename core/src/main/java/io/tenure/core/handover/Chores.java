@@ -15,7 +15,6 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
@@ -30,7 +29,6 @@ import java.util.function.ToIntFunction;
 public final class Chores {
   private final ConfigView configView;
   private final Bequests bequests;
-  private final ClusterSessions sessions;
   private final SeatRecords records;
   private final Carrier carrier;
   private final Shipper shipper;
@@ -46,7 +44,6 @@ public final class Chores {
   public Chores(
       ConfigView configView,
       Bequests bequests,
-      ClusterSessions sessions,
       SeatRecords records,
       Carrier carrier,
       Shipper shipper,
@@ -56,7 +53,6 @@ public final class Chores {
     this.courier = courier;
     this.configView = configView;
     this.bequests = bequests;
-    this.sessions = sessions;
     this.records = records;
     this.carrier = carrier;
     this.shipper = shipper;
@@ -70,7 +66,8 @@ public final class Chores {
    */
   void requireNoOwners(Cohort cohort) {
     if (cohort.withOwners().stream()
-        .anyMatch(duty -> sessions.mayHaveOwners(seat -> seat == duty.subject()))) {
+        .anyMatch(
+            duty -> configView.view().sessions().mayHaveOwners(seat -> seat == duty.subject()))) {
       throw Refusals.unavailable("the owners of a lost shard's objects may not have stopped");
     }
   }
@@ -202,7 +199,9 @@ public final class Chores {
 
   private boolean isGarbage(ServedShard served, Key key) {
     return switch (key.kind()) {
-      case MARK -> !key.id().isEmpty() && sessions.live(Long.parseLong(key.id())) == null;
+      case MARK ->
+          !key.id().isEmpty()
+              && configView.view().sessions().live(Long.parseLong(key.id())) == null;
       case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
       case COPY -> isPassedOn(served, key, KeeperList::getIndex);
       case BEFORE_IMAGE -> !served.isNeededByBackup(key);
@@ -252,9 +251,12 @@ public final class Chores {
 
   /** Their grants may be from before the class was protected. */
   private Async<Done> noteOwners(ServedShard served, List<Head> heads) {
-    return sessions.noteOwners(
-        served.table(),
-        heads.stream().filter(Head::getOwned).map(Head::getSession).distinct().toList());
+    return configView
+        .control()
+        .sessions()
+        .noteOwners(
+            served.table(),
+            heads.stream().filter(Head::getOwned).map(Head::getSession).distinct().toList());
   }
 
   private static boolean isBehind(Head head, Duty duty) {

@@ -13,7 +13,6 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -41,7 +40,6 @@ public final class LooseEnds {
   private final Ports ports;
   private final ConfigView configView;
   private final ClusterRpc rpc;
-  private final Sessions sessions;
   private final SeatRecords records;
   private final Arrivals arrivals;
   private final ArrayDeque<End> queue = new ArrayDeque<>();
@@ -51,16 +49,10 @@ public final class LooseEnds {
   private record End(ServedShard served, int seat, String id, long dueNanos, int tries) {}
 
   public LooseEnds(
-      Ports ports,
-      ConfigView configView,
-      ClusterRpc rpc,
-      Sessions sessions,
-      SeatRecords records,
-      Arrivals arrivals) {
+      Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records, Arrivals arrivals) {
     this.ports = ports;
     this.configView = configView;
     this.rpc = rpc;
-    this.sessions = sessions;
     this.records = records;
     this.arrivals = arrivals;
     records.onChange(record -> note(record.served(), record.seat(), record.id(), record.head()));
@@ -91,7 +83,7 @@ public final class LooseEnds {
 
   /** A reservation that its session can no longer use. */
   private boolean isUnclaimed(Head head) {
-    return head.getReserved() && sessions.live(head.getSession()) == null;
+    return head.getReserved() && configView.view().sessions().live(head.getSession()) == null;
   }
 
   /**
@@ -232,7 +224,8 @@ public final class LooseEnds {
    */
   private Async<Done> barMintingAgain(SeatRecord record) {
     Ids.Minted minted = configView.minted(record.id()).orElseThrow();
-    if (Ids.seatOf(minted.session()) != record.seat() || sessions.live(minted.session()) == null) {
+    if (Ids.seatOf(minted.session()) != record.seat()
+        || configView.view().sessions().live(minted.session()) == null) {
       return Async.DONE;
     }
     return record

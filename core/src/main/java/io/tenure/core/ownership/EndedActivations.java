@@ -1,13 +1,12 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Probe;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Shards;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -34,8 +33,7 @@ public final class EndedActivations {
   private static final int GENERATION = 32_768;
 
   private final Probe probe;
-  private final Controller controller;
-  private final ShardMap map;
+  private final ConfigView configView;
 
   /** The position at which this host began to serve each of its shards. */
   private final Map<PrimaryHandle, Long> servedFrom = new HashMap<>();
@@ -52,10 +50,9 @@ public final class EndedActivations {
   private long forgottenBefore;
   private Async<Done> dating = Async.DONE;
 
-  public EndedActivations(Probe probe, Controller controller, Shards shards, ShardMap map) {
+  public EndedActivations(Probe probe, ConfigView configView, Shards shards) {
     this.probe = probe;
-    this.controller = controller;
-    this.map = map;
+    this.configView = configView;
     shards.onServe(this::servedFrom);
   }
 
@@ -74,7 +71,7 @@ public final class EndedActivations {
               .setMessage(
                   "this could be a late copy of a claim that has ended; repeat it with the position"
                       + " in this answer")
-              .setPosition(controller.position())
+              .setPosition(configView.view().position())
               .build());
     }
     long fingerprint = fingerprint(served, id, claimant);
@@ -108,7 +105,7 @@ public final class EndedActivations {
         primary,
         _ -> {
           primary.onEnd(() -> servedFrom.remove(primary));
-          return controller.position();
+          return configView.view().position();
         });
   }
 
@@ -126,8 +123,8 @@ public final class EndedActivations {
   /** Catching up commits an entry, whose position no client can have heard of before. */
   private void dateOlder() {
     if (dating.isDone()) {
-      dating = map.catchUp();
-      dating.whenDone(_ -> olderBefore = OptionalLong.of(controller.position()), _ -> {});
+      dating = configView.control().catchUpWithLeader();
+      dating.whenDone(_ -> olderBefore = OptionalLong.of(configView.view().position()), _ -> {});
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
@@ -14,7 +15,6 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Head;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Grants {
   private final Scheduler clock;
   private final ConfigView configView;
-  private final Sessions sessions;
+  private final ClosableSessions sessions;
   private final SeatRecords records;
   private final Owners owners;
   private final EndedActivations endedActivations;
@@ -36,7 +36,7 @@ public final class Grants {
   public Grants(
       Scheduler clock,
       ConfigView configView,
-      Sessions sessions,
+      ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
       EndedActivations endedActivations) {
@@ -77,8 +77,9 @@ public final class Grants {
     if (Ids.seatOf(session) != seat) {
       throw Refusals.superseded();
     }
-    if (!configView.group().active()) {
-      throw Refusals.unavailable("this host may not grant: " + configView.group().whyInactive());
+    if (!configView.active()) {
+      throw Refusals.unavailable(
+          "this host may not grant: " + configView.group().whyInactive(configView.nowNanos()));
     }
     return seat;
   }
@@ -182,7 +183,7 @@ public final class Grants {
       return record.refuse(bar);
     }
     Head.Builder fresh = fresh(tombstone);
-    if (isLost(tombstone, claim) && configView.group().groupRuns(Release.V0_4)) {
+    if (isLost(tombstone, claim) && configView.groupRuns(Release.V0_4)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
       fresh.setPostsAfterMs(Math.max(fresh.getPostsAfterMs(), clock.wallMillis()));
     }

@@ -2,6 +2,7 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Refusals;
@@ -11,7 +12,6 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.core.work.Memory;
@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** What an owner may do with its object. Each call proves its epoch against the record. */
 public final class OwnerCalls {
 
-  private final Sessions sessions;
+  private final ClosableSessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
 
-  public OwnerCalls(Sessions sessions, SeatRecords records, Waiters waiters) {
+  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters) {
 
     this.sessions = sessions;
     this.records = records;

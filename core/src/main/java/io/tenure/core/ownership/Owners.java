@@ -39,7 +39,6 @@ public final class Owners {
 
   private final Ports ports;
   private final ConfigView configView;
-  private final Sessions sessions;
   private final Map<Long, Predicate<Tenancy>> connections = new HashMap<>();
   private final LinkedHashMap<Tenancy, Dispute> disputes = new LinkedHashMap<>();
   private final Map<Long, Full> fullSessions = new HashMap<>();
@@ -68,15 +67,16 @@ public final class Owners {
     }
   }
 
-  public Owners(Ports ports, ConfigView configView, Sessions sessions) {
+  public Owners(Ports ports, ConfigView configView) {
     this.ports = ports;
     this.configView = configView;
-    this.sessions = sessions;
-    sessions.onDeath(
-        () -> {
-          connections.keySet().removeIf(id -> sessions.live(id) == null);
-          fullSessions.keySet().removeIf(id -> sessions.live(id) == null);
-        });
+    configView
+        .views()
+        .onSessionEnd(
+            session -> {
+              connections.remove(session);
+              fullSessions.remove(session);
+            });
   }
 
   /** Remembers how a live session can be told at once that an object is wanted. */
@@ -87,11 +87,11 @@ public final class Owners {
   /** Tells the object's owner, if it has one, that a letter has come. */
   public void tellMail(SeatRecord record) {
     long session = record.head().getSession();
-    if (record.head().getOwned() && sessions.live(session) != null) {
+    if (record.head().getOwned() && configView.view().sessions().live(session) != null) {
       Tenancy notice = tenancy(record).toBuilder().setMail(true).build();
       Predicate<Tenancy> connection = connections.get(session);
       if (connection == null || !connection.test(notice)) {
-        sessions.tellDoubted(notice);
+        configView.control().sessions().tellDoubted(notice);
       }
     }
   }
@@ -102,9 +102,9 @@ public final class Owners {
     if (!head.getOwned()) {
       return null;
     }
-    Sessions.Session session = sessions.live(head.getSession());
+    Sessions.Session session = configView.view().sessions().live(head.getSession());
     if (session == null) {
-      Async<Done> deadForGood = sessions.catchUp(head.getSession());
+      Async<Done> deadForGood = configView.catchUpWithSession(head.getSession());
       if (!deadForGood.isDone()) {
         throw Refusals.unavailable("this host is catching up with the sessions");
       }
@@ -125,7 +125,8 @@ public final class Owners {
         && !configView.losses().gone().isAbandoned(seat)
         && configView.unfinished(record.chain()).stream()
             .anyMatch(list -> list.getHolderSince() == 0)
-        && (!configView.isOurs(seat) || sessions.mayHaveOwners(each -> each == seat));
+        && (!configView.isOurs(seat)
+            || configView.view().sessions().mayHaveOwners(each -> each == seat));
   }
 
   /**
@@ -190,7 +191,7 @@ public final class Owners {
     Dispute dispute = dispute(tenancy, now);
     if (now - dispute.doubtedNanos >= REMINDER_NANOS) {
       dispute.doubtedNanos = now;
-      sessions.tellDoubted(tenancy);
+      configView.control().sessions().tellDoubted(tenancy);
     }
   }
 
@@ -222,7 +223,9 @@ public final class Owners {
     if (due) {
       ports.probe().count("grant_revoked");
       dispute.revoking = true;
-      sessions
+      configView
+          .control()
+          .sessions()
           .revoke(tenancy)
           .whenDone(
               done -> outwaited(tenancy),
@@ -242,7 +245,7 @@ public final class Owners {
     Predicate<Tenancy> connection = connections.get(tenancy.getSession());
     boolean sent = connection != null && connection.test(tenancy);
     if (!sent || dispute.told) {
-      sessions.tellWanted(tenancy);
+      configView.control().sessions().tellWanted(tenancy);
     }
     dispute.told = true;
     dispute.toldNanos = now;

@@ -1,9 +1,11 @@
 package io.tenure.core.record;
 
 import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Reach;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -86,8 +88,13 @@ public final class ConfigView {
     return null;
   }
 
-  public Group group() {
-    return group;
+  public GroupView group() {
+    return views.current().group();
+  }
+
+  /** See {@link Group#groupRuns}. */
+  public boolean groupRuns(Release release) {
+    return group.groupRuns(release);
   }
 
   public Views views() {
@@ -107,22 +114,27 @@ public final class ConfigView {
   }
 
   public Reach reach() {
-    return view().group().reach();
+    return group().reach();
   }
 
   /** See {@link GroupView#active}. */
   public boolean active() {
-    return view().group().active(nowNanos());
+    return group().active(nowNanos());
   }
 
   /** See {@link GroupView#heldForNanos}. */
   public long heldForNanos(long version) {
-    return view().group().heldForNanos(version, nowNanos());
+    return group().heldForNanos(version, nowNanos());
   }
 
   /** See {@link Control#checkDisks}. */
   public Async<Done> disksChecked() {
-    return view().group().knowsOfStanding() ? Async.DONE : control.checkDisks();
+    return group().knowsOfStanding() ? Async.DONE : control.checkDisks();
+  }
+
+  /** Completes, at once as a rule, when the session is live in the view or else dead for good. */
+  public Async<Done> catchUpWithSession(long session) {
+    return view().knowsOf(session) ? Async.DONE : control.sessions().catchUp(session);
   }
 
   public Losses losses() {
@@ -130,11 +142,11 @@ public final class ConfigView {
   }
 
   public long version() {
-    return view().group().configuration().getVersion();
+    return group().configuration().getVersion();
   }
 
   public ObjectClass objectClass(String name) {
-    for (ObjectClass candidate : view().group().configuration().getClassesList()) {
+    for (ObjectClass candidate : group().configuration().getClassesList()) {
       if (candidate.getName().equals(name)) {
         return candidate;
       }
@@ -146,35 +158,35 @@ public final class ConfigView {
   }
 
   public ObjectClass objectClass(int table) {
-    return view().group().configuration().getClassesList().stream()
+    return group().configuration().getClassesList().stream()
         .filter(candidate -> candidate.getTable() == table)
         .findAny()
         .orElseThrow(Refusals::superseded);
   }
 
   public String mintPrefix(long session) {
-    return Ids.mintPrefix(view().group().configuration().getGroup(), session);
+    return Ids.mintPrefix(group().configuration().getGroup(), session);
   }
 
   /** Empty for a name, which is any id that this group did not mint. */
   public Optional<Ids.Minted> minted(String id) {
-    return Ids.minted(view().group().configuration().getGroup(), id);
+    return Ids.minted(group().configuration().getGroup(), id);
   }
 
   public int seatCount() {
-    return view().group().configuration().getSeatsCount();
+    return group().configuration().getSeatsCount();
   }
 
   public Seat seat(int id) {
     if (id < 1 || id > seatCount()) {
       throw Refusals.unavailable("this host's configuration has no seat " + id);
     }
-    return view().group().configuration().getSeats(id - 1);
+    return group().configuration().getSeats(id - 1);
   }
 
   /** This cluster's seat; refuses while it has none. */
   public int ownSeat() {
-    Seat seat = view().group().seat();
+    Seat seat = group().seat();
     if (seat == null) {
       throw notJoined();
     }
@@ -187,7 +199,7 @@ public final class ConfigView {
 
   /** Refuses while a restore may have dropped objects that it has yet to put back. */
   public void requireNoRewriting() {
-    Configuration configuration = view().group().configuration();
+    Configuration configuration = group().configuration();
     if (configuration.hasRestore()
         && !configuration.getRestore().getBackup().endsWith(ONLY_LOOKS)) {
       throw Refusals.restoring();
@@ -197,8 +209,7 @@ public final class ConfigView {
   /** Whether a seat, present or past, is this very cluster's. */
   public boolean isOurs(int id) {
     Seat seat = seat(id);
-    return seat.getClusterId() == view().clusterId()
-        && seat.getCluster().equals(view().group().cluster());
+    return seat.getClusterId() == view().clusterId() && seat.getCluster().equals(group().cluster());
   }
 
   /** Null for a class or a seat that this host's configuration does not have. */
@@ -256,7 +267,7 @@ public final class ConfigView {
         _ ->
             chain.getListsList().reversed().stream()
                 .skip(1)
-                .filter(list -> list.getAbandoned() || !view().group().finished(chain, list))
+                .filter(list -> list.getAbandoned() || !group().finished(chain, list))
                 .toList());
   }
 
@@ -264,7 +275,7 @@ public final class ConfigView {
   public List<Superseded> unfinishedOfOurs() {
     if (ours == null) {
       ours = new ArrayList<>();
-      for (ListChain chain : view().group().configuration().getChainsList()) {
+      for (ListChain chain : group().configuration().getChainsList()) {
         for (KeeperList list : unfinished(chain)) {
           if (!list.getAbandoned() && list.getMembersList().stream().anyMatch(this::isOurs)) {
             ours.add(new Superseded(chain, list));
@@ -283,13 +294,13 @@ public final class ConfigView {
   private Refusal notJoined() {
     return new Refusal(
             ErrorCode.NOT_JOINED,
-            "cluster " + view().group().cluster() + " is not joined; use a cluster that is")
+            "cluster " + group().cluster() + " is not joined; use a cluster that is")
         .restingOn(version());
   }
 
   private List<Seat> findLastInherited(int heir) {
-    List<Seat> holders = Seats.holders(view().group().configuration());
-    return view().group().configuration().getSeatsList().stream()
+    List<Seat> holders = Seats.holders(group().configuration());
+    return group().configuration().getSeatsList().stream()
         .filter(seat -> seat.getId() != heir && holders.get(seat.getId() - 1).getId() == heir)
         .sorted(Comparator.comparingLong(Seat::getRemovedVersion).reversed())
         .limit(RECENT_SEATS)
@@ -297,7 +308,7 @@ public final class ConfigView {
   }
 
   private void index() {
-    Configuration configuration = view().group().configuration();
+    Configuration configuration = group().configuration();
     if (configuration.getVersion() != chains.version()) {
       chains = new ChainIndex(configuration);
       lastInherited.clear();

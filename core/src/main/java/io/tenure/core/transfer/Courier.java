@@ -322,7 +322,7 @@ final class Courier {
               refusal -> {
                 var sure = new Async<StepAnswer>();
                 configView
-                    .group()
+                    .control()
                     .confirm(
                         refusal,
                         confirmed ->

@@ -1,12 +1,12 @@
 package io.tenure.core.transfer;
 
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.StepAnswer;
@@ -16,7 +16,7 @@ import io.tenure.protocol.wire.Empty;
 /** Makes the steps that other objects and callers send to the objects of this host. */
 record Reception(
     ConfigView configView,
-    Sessions sessions,
+    ClosableSessions sessions,
     Steps steps,
     Courier courier,
     Saves saves,
@@ -49,7 +49,7 @@ record Reception(
               fence.check();
               var draft = new Draft(record);
               ClusterAnswer seen = answer(draft, look);
-              return (configView.group().active() ? Async.DONE : draft.commit()).map(_ -> seen);
+              return (configView.active() ? Async.DONE : draft.commit()).map(_ -> seen);
             })
         .then(seen -> place.served().confirm().map(_ -> seen));
   }

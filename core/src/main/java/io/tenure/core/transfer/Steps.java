@@ -3,6 +3,7 @@ package io.tenure.core.transfer;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.EraFence;
@@ -11,7 +12,6 @@ import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.ListChain;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 final class Steps {
   private final Scheduler scheduler;
   private final ConfigView configView;
-  private final Sessions sessions;
+  private final ClosableSessions sessions;
   private final SeatRecords records;
   private final Owners owners;
 
@@ -71,7 +71,7 @@ final class Steps {
   Steps(
       Scheduler scheduler,
       ConfigView configView,
-      Sessions sessions,
+      ClosableSessions sessions,
       SeatRecords records,
       Owners owners) {
     this.scheduler = scheduler;

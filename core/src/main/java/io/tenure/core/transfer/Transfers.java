@@ -5,6 +5,7 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.port.Ports;
+import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
@@ -13,7 +14,6 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.StepAnswer;
@@ -44,7 +44,7 @@ public final class Transfers {
       Ports ports,
       ConfigView configView,
       ClusterRpc rpc,
-      Sessions sessions,
+      ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
       OwnerCalls ownerCalls,

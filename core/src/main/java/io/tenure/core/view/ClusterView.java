@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount in each class; 0 until known
  * @param floor see {@link Controller#clusterRuns}
  * @param leftBehind whether this host knows of a rebuild that all this is from before
+ * @param rebuilding whether a rebuild has yet to let the shards open
  * @param shards by packed id
  * @param sealedBelow every term below this is sealed on each host that has this view
  * @param groupIfAny null only where shards are run without a group, as some tests do
@@ -31,6 +32,7 @@ public record ClusterView(
     Release floor,
     @Nullable Address leader,
     boolean leftBehind,
+    boolean rebuilding,
     Hosts hosts,
     LongMap<ShardState> shards,
     long sealedBelow,

@@ -67,6 +67,7 @@ public final class ViewPublisher {
         controller.leastRelease(),
         controller.leader(),
         controller.isLeftBehind(),
+        controller.rebuild().pending() != null,
         roster.frozen(),
         shards,
         sealedBelow.getAsLong(),
