@@ -107,6 +107,8 @@ public final class ClusterController implements Controller {
   private final Consensus consensus;
   private final Proposals proposer;
   private final Electorate electorate;
+  private final RelayGroups relayGroups;
+  private final Countersigns countersigns;
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
@@ -147,6 +149,8 @@ public final class ClusterController implements Controller {
         new LeaderLink(
             ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
     electorate = new Electorate(ports.scheduler(), messenger, consensus, roster);
+    relayGroups = new RelayGroups(ports.self().name(), roster, floor);
+    countersigns = new Countersigns(ports, messenger, this, roster);
     // So that a change of voters is dated when it comes, and not at the next poll.
     link.onBeat(electorate::view);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
@@ -184,7 +188,8 @@ public final class ClusterController implements Controller {
             var _ = raiseFloor.apply(ReleaseFloor.raiseTo(roster.oldestRelease()));
           }
         });
-    var publisher = new LogPublisher(ports, messenger, identity, consensus, machines, roster);
+    var publisher =
+        new LogPublisher(ports, messenger, identity, consensus, machines, roster, relayGroups);
     hostWatch =
         new HostWatch(
             ports,
@@ -485,6 +490,16 @@ public final class ClusterController implements Controller {
   @Override
   public Async<Done> confirmLeadership() {
     return proposer.confirmLeadership();
+  }
+
+  @Override
+  public RelayGroups relayGroups() {
+    return relayGroups;
+  }
+
+  @Override
+  public Countersigns countersigns() {
+    return countersigns;
   }
 
   @Override

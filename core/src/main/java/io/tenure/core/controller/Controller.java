@@ -134,6 +134,10 @@ public interface Controller {
 
   Electorate electorate();
 
+  RelayGroups relayGroups();
+
+  Countersigns countersigns();
+
   /** On the leader: each voter, and whether it has answered in Raft since this call. */
   Async<Map<String, Boolean>> callVoters();
 

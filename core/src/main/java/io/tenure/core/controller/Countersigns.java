@@ -3,51 +3,55 @@ package io.tenure.core.controller;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.core.controller.raft.Formats;
-import io.tenure.core.port.Peer;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
-import io.tenure.core.wire.RosterCommand;
-import io.tenure.core.wire.VoterView;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * Hosts that are cut off with every copy of a shard may be declared lost, and the shard given up.
  * They hear nothing of it, and their clocks may have stood still. So an owner's call succeeds only
  * once a majority of the voters, asked after it came, has said that this host was not declared
- * lost. That needs no leader, and all calls that come together share one round.
+ * lost. That needs no leader, and all calls that come together share one round. Where there are
+ * {@link RelayGroups}, so do the calls of a whole group.
  */
 public final class Countersigns {
-  /** A host rests so long for each in its cluster, which bounds what the voters must answer. */
+  /** A host that has no relay rests so long for each in its cluster, to spare the voters. */
   private static final long REST_PER_HOST_NANOS = MICROSECONDS.toNanos(100);
 
-  private static final long LEAST_REST_NANOS = MILLISECONDS.toNanos(2);
+  private static final CountersignByRelay BY_RELAY = CountersignByRelay.getDefaultInstance();
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
 
   private final Scheduler scheduler;
   private final Controller controller;
   private final Roster roster;
   private final Paced rounds;
+  private final ThriftyPolls polls;
+  private final RelayCalls<CountersignByRelay> relayCalls;
   private Async<Done> next = new Async<>();
   private long signedNanos;
   private boolean lastSigned;
 
-  public Countersigns(
-      Scheduler scheduler, Messenger messenger, Controller controller, Roster roster) {
-    this.scheduler = scheduler;
+  Countersigns(Ports ports, Messenger messenger, Controller controller, Roster roster) {
+    scheduler = ports.scheduler();
     this.controller = controller;
     this.roster = roster;
     rounds = new Paced(scheduler, this::beginRound);
     signedNanos = scheduler.nowNanos() - Timings.OWNER_PATIENCE_NANOS;
-    messenger.serve(
-        CountersignRequest.class, Messenger.Scope.CLUSTER, (from, _) -> Async.of(sign(from)));
+    polls = new ThriftyPolls(ports, messenger, controller);
+    relayCalls =
+        new RelayCalls<>(
+            ports, messenger, controller, CountersignByRelay.class, Signatory.REST_NANOS * 3 / 2);
+    new Signatory(scheduler, messenger, controller.electorate(), roster, polls);
   }
 
   /**
@@ -89,21 +93,32 @@ public final class Countersigns {
   private void beginRound() {
     Async<Done> round = next;
     next = new Async<>();
-    rounds.rest(Math.max(LEAST_REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size()));
-    ask(round, scheduler.nowNanos());
+    List<Address> relays = relayCalls.relays();
+    rounds.rest(
+        relays.isEmpty()
+            ? Math.max(Signatory.REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size())
+            : Signatory.REST_NANOS / 2);
+    long beganNanos = scheduler.nowNanos();
+    relayCalls
+        .call(relays, BY_RELAY, () -> ask(new Async<>(), beganNanos))
+        .whenDone(
+            _ -> {
+              signedNanos = scheduler.nowNanos();
+              lastSigned = true;
+              round.complete(Done.DONE);
+            },
+            refusal -> {
+              lastSigned = false;
+              round.refuse(refusal);
+            });
   }
 
   /**
-   * Voters disagree for a moment when one is replaced or restarts. They are then asked again
-   * without waiting for the rest, since a silent one would use up all the time.
+   * Asks the voters themselves. They disagree for a moment when one is replaced or restarts, and
+   * are then asked again without waiting for the rest, since a silent one would use up all the
+   * time.
    */
-  private void ask(Async<Done> round, long beganNanos) {
-    Runnable signed =
-        () -> {
-          signedNanos = scheduler.nowNanos();
-          lastSigned = true;
-          round.complete(Done.DONE);
-        };
+  private Async<CountersignByRelay> ask(Async<CountersignByRelay> round, long beganNanos) {
     var again = new Async<Done>();
     again.always(() -> scheduler.after(RETRY_NANOS, () -> askUnlessDone(round, beganNanos)));
     Runnable againIfInTime =
@@ -113,51 +128,32 @@ public final class Countersigns {
             again.complete(Done.DONE);
           }
         };
-    controller
-        .electorate()
+    polls
         .poll(
             CountersignRequest.getDefaultInstance(),
-            Countersign.class,
-            Countersign::getView,
-            majority -> signed.run(),
+            _ -> {
+              round.complete(BY_RELAY);
+              return true;
+            },
             againIfInTime)
         .always(
             () -> {
               againIfInTime.run();
               if (!round.isDone() && !again.isDone()) {
-                lastSigned = false;
-                round.refuse(
-                    unavailable("most of the controller's voters do not vouch for this host"));
+                round.refuse(unsigned());
               }
             });
+    return round;
   }
 
-  private void askUnlessDone(Async<Done> round, long beganNanos) {
+  private void askUnlessDone(Async<CountersignByRelay> round, long beganNanos) {
     if (!round.isDone()) {
       ask(round, beganNanos);
     }
   }
 
-  private Countersign sign(Peer from) {
-    VoterView view = controller.electorate().view();
-    Roster.Host host = roster.host(from.name());
-    if (view == null
-        || host == null
-        || host.peer().incarnation() != from.incarnation()
-        || mayHaveBeenLost(from.name())) {
-      throw unavailable("this host is no voter, or does not have " + from + " on its roster");
-    }
-    return Countersign.newBuilder().setView(view).build();
-  }
-
-  private boolean mayHaveBeenLost(String name) {
-    return controller.electorate().unapplied().stream()
-        .filter(command -> command.getMachine().equals(RosterMachine.NAME))
-        .map(command -> Formats.parse(RosterCommand.parser(), command.getBody()))
-        .anyMatch(command -> command.getLose().getNamesList().contains(name));
-  }
-
-  private static Refusal unavailable(String why) {
-    return new Refusal(ErrorCode.UNAVAILABLE, why);
+  static Refusal unsigned() {
+    return new Refusal(
+        ErrorCode.UNAVAILABLE, "most of the controller's voters do not vouch for this host");
   }
 }

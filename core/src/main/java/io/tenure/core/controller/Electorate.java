@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,7 @@ public final class Electorate {
     }
   }
 
-  private static int majorityOf(int count) {
+  static int majorityOf(int count) {
     return count / 2 + 1;
   }
 
@@ -153,32 +154,10 @@ public final class Electorate {
       Class<A> answerType,
       Function<A, VoterView> viewOf,
       Consumer<Majority<A>> onMajority) {
-    return poll(question, answerType, viewOf, onMajority, () -> {});
-  }
-
-  /**
-   * @param onDiscord run at each answer once two differ on who votes, so that this poll may find no
-   *     majority where another would
-   */
-  <A extends Message> Async<Done> poll(
-      Message question,
-      Class<A> answerType,
-      Function<A, VoterView> viewOf,
-      Consumer<Majority<A>> onMajority,
-      Runnable onDiscord) {
-    var alike = new HashMap<VoterView, Map<Long, A>>();
+    var tally = new Tally<A>(viewOf, onMajority);
     Function<A, Async<Done>> count =
         answer -> {
-          VoterView view = viewOf.apply(answer);
-          VoterView shared = view.toBuilder().clearSerial().build();
-          Map<Long, A> bySerial = alike.computeIfAbsent(shared, _ -> new LinkedHashMap<>());
-          bySerial.put(view.getSerial(), answer);
-          if (bySerial.size() >= majorityOf(view.getVotersCount())) {
-            onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
-          }
-          if (alike.size() > 1) {
-            onDiscord.run();
-          }
+          tally.add(answer);
           return Async.DONE;
         };
     return Async.all(
@@ -189,12 +168,50 @@ public final class Electorate {
         .map(_ -> Done.DONE);
   }
 
+  /** The answers to one question. */
+  static final class Tally<A> {
+    private final Map<VoterView, Map<Long, A>> alike = new HashMap<>();
+    private final Function<A, VoterView> viewOf;
+    private final Consumer<Majority<A>> onMajority;
+
+    Tally(Function<A, VoterView> viewOf, Consumer<Majority<A>> onMajority) {
+      this.viewOf = viewOf;
+      this.onMajority = onMajority;
+    }
+
+    void add(A answer) {
+      VoterView view = viewOf.apply(answer);
+      VoterView shared = view.toBuilder().clearSerial().build();
+      Map<Long, A> bySerial = alike.computeIfAbsent(shared, _ -> new LinkedHashMap<>());
+      bySerial.put(view.getSerial(), answer);
+      if (bySerial.size() >= majorityOf(view.getVotersCount())) {
+        onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
+      }
+    }
+
+    /**
+     * Whether two differ on who votes, so that this poll may find no majority where another would.
+     */
+    boolean hasDiscord() {
+      return alike.size() > 1;
+    }
+  }
+
   /** Answers of voters that agree on who votes, and are a majority or more. */
   public record Majority<A>(VoterView view, List<A> answers) {
     /** The most that a majority of the voters have each said. */
     public long atLeast(ToLongFunction<A> figure) {
       long[] rising = answers.stream().mapToLong(figure).sorted().toArray();
       return rising[rising.length - majorityOf(view.getVotersCount())];
+    }
+
+    /** Whether a majority of the voters have each said so. */
+    boolean says(Predicate<A> claim) {
+      int ayes = 0;
+      for (A answer : answers) {
+        ayes += claim.test(answer) ? 1 : 0;
+      }
+      return ayes >= majorityOf(view.getVotersCount());
     }
 
     /** The most that every voter has said; 0 if one has not answered. */
@@ -205,7 +222,7 @@ public final class Electorate {
     }
   }
 
-  private List<Address> addresses() {
+  List<Address> addresses() {
     return consensus.serial() != 0
         ? consensus.voterAddresses()
         : roster.voters().stream()

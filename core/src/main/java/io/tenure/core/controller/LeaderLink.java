@@ -11,6 +11,7 @@ import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.HostBeatReply;
+import io.tenure.core.wire.RelayedPush;
 import io.tenure.core.work.Timings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -79,6 +80,7 @@ final class LeaderLink {
     // Not limited to this cluster's id, so that a host with the wrong one is told.
     messenger.on(HostBeatReply.class, Scope.GROUP, this::replied);
     messenger.on(ControlPush.class, Scope.CLUSTER, this::pushed);
+    messenger.on(RelayedPush.class, Scope.CLUSTER, (_, relayed) -> passedOn(relayed));
     messenger.onDisconnect(
         address -> {
           // Nothing would make a leader follow itself again.
@@ -297,7 +299,7 @@ final class LeaderLink {
   }
 
   private void pushed(Peer from, ControlPush push) {
-    if (push.getEra() == identity.era() && identity.synced() && roster.refusal() == null) {
+    if (mayTake(push)) {
       heard(from, push.getTerm());
       follower.take(from.address(), push);
     } else if (push.getEra() >= identity.era()) {
@@ -305,6 +307,21 @@ final class LeaderLink {
     } else {
       consensus.heardInEra(from, push.getEra());
     }
+  }
+
+  /**
+   * Its entries are committed, whoever brings them. But it does not show that the leader is near.
+   */
+  private void passedOn(RelayedPush relayed) {
+    RelayedPush last = relayed.toBuilder().clearOnward().build();
+    relayed.getOnwardList().forEach(next -> messenger.send(new Address(next), last));
+    if (mayTake(relayed.getPush())) {
+      follower.take(new Address(relayed.getLeader()), relayed.getPush());
+    }
+  }
+
+  private boolean mayTake(ControlPush push) {
+    return push.getEra() == identity.era() && identity.synced() && roster.refusal() == null;
   }
 
   private void heard(Peer from, int itsTerm) {

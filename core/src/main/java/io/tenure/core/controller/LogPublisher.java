@@ -10,12 +10,17 @@ import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.wire.ControlFetch;
 import io.tenure.core.wire.ControlFetched;
 import io.tenure.core.wire.ControlPush;
+import io.tenure.core.wire.RelayedPush;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of following: pushes each commit to every host, and serves those behind. */
 final class LogPublisher {
   /** The rest after a push, for each host that it went to. Commits gather meanwhile. */
   private static final long PACE_NANOS = 200_000;
+
+  /** Two relays for each group save little until there are so many. */
+  private static final int LEAST_GROUPS = 3;
 
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -29,7 +34,9 @@ final class LogPublisher {
   private final StateMachines machines;
   private final RosterMachine roster;
   private final Paced pushes;
+  private final RelayGroups relayGroups;
   private long pushed;
+  private boolean announced;
   private @Nullable Image image;
 
   LogPublisher(
@@ -38,7 +45,9 @@ final class LogPublisher {
       Identity identity,
       Consensus consensus,
       StateMachines machines,
-      RosterMachine roster) {
+      RosterMachine roster,
+      RelayGroups relayGroups) {
+    this.relayGroups = relayGroups;
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
@@ -62,6 +71,7 @@ final class LogPublisher {
     image = null;
     // A new leader's first push says who leads, and carries at least its own first entry.
     pushed = machines.recent().beforeLast();
+    announced = false;
     pushes.rest(0);
     schedule();
   }
@@ -78,12 +88,27 @@ final class LogPublisher {
     }
     ControlPush push = since(machines.recent().reachBackTo(pushed) ? pushed : machines.index());
     pushed = machines.index();
+    List<RelayGroups.RelayGroup> groups = relayGroups.all();
+    boolean large = groups.size() >= LEAST_GROUPS;
+    pushes.rest((large ? 2 * groups.size() : roster.hosts().size()) * PACE_NANOS);
+    if (large && announced) {
+      groups.forEach(group -> relay(push, group));
+      return;
+    }
+    announced = true;
     for (Roster.Host host : roster.hosts()) {
       if (host.up() && !host.peer().address().equals(ports.self().address())) {
         messenger.send(host.peer().address(), push);
       }
     }
-    pushes.rest(roster.hosts().size() * PACE_NANOS);
+  }
+
+  /** Both of a group's relays pass it on, since the push that matters most tells of dead hosts. */
+  private void relay(ControlPush push, RelayGroups.RelayGroup group) {
+    var relayed = RelayedPush.newBuilder().setPush(push).setLeader(ports.self().address().text());
+    group.others().forEach(other -> relayed.addOnward(other.text()));
+    RelayedPush message = relayed.build();
+    group.relays().forEach(relay -> messenger.send(relay, message));
   }
 
   private ControlPush since(long index) {

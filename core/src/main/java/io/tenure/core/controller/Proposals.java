@@ -29,6 +29,11 @@ final class Proposals {
    */
   private static final long PACE_NANOS_PER_HOST = 50_000;
 
+  private static final long MOST_PACE_NANOS = 10_000_000;
+
+  /** The same between confirmations, which are no entries. */
+  private static final long CONFIRMING_PACE_NANOS = 4_000_000;
+
   private final Scheduler scheduler;
   private final Identity identity;
   private final Consensus consensus;
@@ -37,6 +42,7 @@ final class Proposals {
   private final Upgrade upgrade;
   private final CommandQueue queue = new CommandQueue();
   private final Paced rounds;
+  private final Paced confirmations;
   private int openBatches;
   private final List<Async<Done>> toConfirm = new ArrayList<>();
   private boolean confirming;
@@ -56,6 +62,7 @@ final class Proposals {
     this.roster = roster;
     this.upgrade = upgrade;
     rounds = new Paced(scheduler, this::flush);
+    confirmations = new Paced(scheduler, this::confirm);
     messenger.serve(ControlSubmit.class, Scope.CLUSTER, this::serve);
     consensus.onLeadership(this::refuseWaiting);
   }
@@ -77,7 +84,7 @@ final class Proposals {
     }
     var confirmed = new Async<Done>();
     toConfirm.add(confirmed);
-    rounds.request();
+    confirmations.request();
     return confirmed;
   }
 
@@ -98,15 +105,18 @@ final class Proposals {
     while (!queue.isEmpty() && openBatches < MAX_OPEN_BATCHES) {
       replicate(queue.takeBatch());
     }
+  }
+
+  private void confirm() {
     if (!toConfirm.isEmpty() && !confirming) {
       List<Async<Done>> round = takeConfirmations();
       confirming = true;
-      rest();
+      confirmations.rest(restNanos(CONFIRMING_PACE_NANOS));
       Async<Done> confirmed = consensus.confirmLeadership();
       confirmed.always(
           () -> {
             confirming = false;
-            rounds.request();
+            confirmations.request();
           });
       confirmed.always(() -> round.forEach(confirmed::forwardTo));
     }
@@ -114,7 +124,7 @@ final class Proposals {
 
   private void replicate(List<Pending> batch) {
     openBatches++;
-    rest();
+    rounds.rest(restNanos(MOST_PACE_NANOS));
     Async<List<ByteString>> committed =
         consensus.replicate(
             ControlBatch.newBuilder().addAllCommands(CommandQueue.commands(batch)).build());
@@ -128,9 +138,9 @@ final class Proposals {
         refusal -> CommandQueue.refuse(batch, refusal));
   }
 
-  private void rest() {
+  private long restNanos(long most) {
     int hosts = roster.hosts().size();
-    rounds.rest(hosts < Silences.LARGE_CLUSTER ? 0 : hosts * PACE_NANOS_PER_HOST);
+    return hosts < Silences.LARGE_CLUSTER ? 0 : Math.min(hosts * PACE_NANOS_PER_HOST, most);
   }
 
   private List<Async<Done>> takeConfirmations() {

@@ -9,7 +9,6 @@ import io.tenure.core.catalog.Placements;
 import io.tenure.core.catalog.Restorer;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Countersigns;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
@@ -94,7 +93,7 @@ public final class ObjectService {
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var lending = new Lending(ports.probe(), configView, rpc);
     var heir = new Heir(ports.probe(), settings, configView, rpc, lending);
-    var countersigns = new Countersigns(ports.scheduler(), messenger, controller, roster);
+    var countersigns = controller.countersigns();
     var records = new SeatRecords(configView, rpc, heir, countersigns);
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);

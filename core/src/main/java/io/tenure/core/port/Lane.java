@@ -7,6 +7,7 @@ import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
@@ -22,8 +23,11 @@ import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.RelayedPacket;
+import io.tenure.core.wire.RelayedPush;
+import io.tenure.core.wire.SessionLeases;
 import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
+import io.tenure.core.wire.SessionRenewals;
 import io.tenure.core.wire.SessionTestimony;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
@@ -42,6 +46,7 @@ public enum Lane {
       Set.of(
           RaftEnvelope.class,
           ControlPush.class,
+          RelayedPush.class,
           ControlSubmit.class,
           ControlResults.class,
           HostBeat.class,
@@ -50,10 +55,13 @@ public enum Lane {
           HostReport.class,
           CountersignRequest.class,
           Countersign.class,
+          CountersignByRelay.class,
           HostLeaseRequest.class,
           HostLeaseReply.class,
           SessionRenewal.class,
           Lease.class,
+          SessionRenewals.class,
+          SessionLeases.class,
           SessionPoll.class,
           SessionTestimony.class,
           StandingRequest.class,

@@ -6,6 +6,7 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -50,6 +51,7 @@ public final class ClusterSessions implements Sessions {
   private final Witnesses witnesses;
   private final Function<SessionCommand, Async<SessionResult>> commit;
   private final EarlyGrants earlyGrants;
+  private final GatheredRenewals gathered;
   private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
 
@@ -71,6 +73,7 @@ public final class ClusterSessions implements Sessions {
             SessionResult.getDefaultInstance(),
             SessionSnapshot.getDefaultInstance());
     earlyGrants = new EarlyGrants(ports.scheduler(), controller, group, table, commit);
+    gathered = new GatheredRenewals(ports, messenger, controller, this::renewQuietly);
     controller.onLeadership(this::leadershipChanged);
     table.onRevocation(
         tenancy -> {
@@ -189,7 +192,16 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(expired(session));
     }
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
-    Supplier<Async<Lease>> byLeader = () -> askLeader(renewal, Lease.class, this::renewHere);
+    Supplier<Async<Lease>> alone = () -> askLeader(renewal, Lease.class, this::renewHere);
+    Supplier<Async<Lease>> byLeader =
+        count() < GatheredRenewals.LEAST_SESSIONS
+                || !controller.clusterRuns(Release.V0_4)
+                || controller.graceNanos() > 0
+            ? alone
+            : () ->
+                gathered
+                    .renew(renewal)
+                    .then(lease -> lease.getSession() == session ? Async.of(lease) : alone.get());
     return new Renewal(
             ports.scheduler(), controller, byLeader, urgent -> witnesses.renew(renewal, urgent))
         .run();
@@ -335,6 +347,18 @@ public final class ClusterSessions implements Sessions {
   }
 
   private Async<Lease> renewHere(SessionRenewal renewal) {
+    return renewHere(renewal, term -> term.withNotices(lease(renewal.getSession())));
+  }
+
+  private Async<Lease> renewQuietly(SessionRenewal renewal) {
+    long session = renewal.getSession();
+    return renewHere(
+            renewal,
+            term -> term.hasNotices(session) ? GatheredRenewals.ALONE : lease(session).build())
+        .recover(_ -> Async.of(GatheredRenewals.ALONE));
+  }
+
+  private Async<Lease> renewHere(SessionRenewal renewal, Function<Leases, Lease> grant) {
     long session = renewal.getSession();
     Async<Leases> confirmed = confirmedLeases();
     Async<Done> noted =
@@ -351,7 +375,7 @@ public final class ClusterSessions implements Sessions {
               .map(
                   _ -> {
                     requireRenewable(renewal);
-                    return term.withNotices(lease(session));
+                    return grant.apply(term);
                   });
         });
   }

@@ -84,6 +84,10 @@ final class Leases {
     wanted.revoked(tenancy);
   }
 
+  boolean hasNotices(long session) {
+    return wanted.hasAny(session) || !table.revoked(session).isEmpty();
+  }
+
   /** Adds what the session has to hear of its grants. */
   Lease withNotices(Lease.Builder lease) {
     wanted.handOut(lease, ports.scheduler().nowNanos());

@@ -21,10 +21,7 @@ final class Renewal {
   /** Besides any grace. If this host is cut off, its game server should soon try another. */
   private static final long WITHOUT_LEADER_NANOS = MILLISECONDS.toNanos(200);
 
-  /**
-   * Only grace lets a renewal last so long. The way through a leader then has too many stalls on
-   * it.
-   */
+  /** Among hosts short of CPU, the way through a leader has too many stalls on it by then. */
   private static final long URGENT_NANOS =
       Timings.RENEWAL_FORWARD_NANOS + Timings.RENEWAL_PATIENCE_NANOS;
 
@@ -86,7 +83,7 @@ final class Renewal {
     nextPoll.cancel();
     nextPoll = scheduler.after(Timings.RENEWAL_PATIENCE_NANOS, this::poll);
     byVoters
-        .renew(scheduler.nowNanos() - beganNanos >= URGENT_NANOS)
+        .renew(controller.graceNanos() > 0 && scheduler.nowNanos() - beganNanos >= URGENT_NANOS)
         .whenDone(result::complete, abstained -> {});
     Address leader = controller.leader();
     if (givingUp != null && leader != null && !leader.equals(asked)) {

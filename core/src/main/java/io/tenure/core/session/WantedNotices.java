@@ -79,6 +79,10 @@ final class WantedNotices {
     return notice;
   }
 
+  boolean hasAny(long session) {
+    return notices.containsKey(session);
+  }
+
   /** Puts the session's notices and revocations into its renewal. */
   void handOut(Lease.Builder lease, long now) {
     lookedNanos = now;

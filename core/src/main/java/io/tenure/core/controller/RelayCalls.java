@@ -1,0 +1,107 @@
+package io.tenure.core.controller;
+
+import com.google.protobuf.Message;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.work.Timings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * One kind of call to this host's {@link RelayGroups relays}. If the first refuses or is late, the
+ * second is asked too, and then the call goes without them. So a bad relay costs a moment, and no
+ * answer.
+ */
+public final class RelayCalls<A extends Message> {
+  /** A relay that is late so often in a row is passed over, for the time below. */
+  private static final int MISSES = 3;
+
+  private static final long PASSED_OVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Misses(int count, long lastNanos) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Class<A> answerType;
+  private final Patience patience;
+  private final Map<Address, Misses> misses = new HashMap<>();
+
+  /**
+   * @param leastPatienceNanos covers the time for which a relay gathers calls
+   */
+  public RelayCalls(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Class<A> answerType,
+      long leastPatienceNanos) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    this.answerType = answerType;
+    patience = new Patience(leastPatienceNanos);
+    // What looked like a relay's silence may have been the last leader's.
+    controller.onLeadership(misses::clear);
+  }
+
+  /**
+   * Those that are worth asking. Among hosts short of CPU none is, as each hop is one more stall.
+   */
+  public List<Address> relays() {
+    List<Address> own = controller.graceNanos() > 0 ? List.of() : controller.relayGroups().own();
+    if (misses.isEmpty()) {
+      return own;
+    }
+    misses.values().removeIf(each -> now() - each.lastNanos() >= PASSED_OVER_NANOS);
+    return own.stream().filter(relay -> missesOf(relay) < MISSES).toList();
+  }
+
+  /** The first answer that any of the relays gives, or else what comes of going without them. */
+  public Async<A> call(List<Address> relays, Message question, Supplier<Async<A>> without) {
+    if (relays.isEmpty()) {
+      return without.get();
+    }
+    Address relay = relays.getFirst();
+    var result = new Async<A>();
+    var inTime = new Async<Boolean>();
+    long began = now();
+    Scheduler.Timer timer = ports.scheduler().after(patience.nanos(), () -> inTime.complete(false));
+    inTime.always(
+        () -> {
+          timer.cancel();
+          if (inTime.now()) {
+            misses.remove(relay);
+          } else if (!result.isDone()) {
+            ports.probe().count("relay_missed");
+            misses.put(relay, new Misses(missesOf(relay) + 1, now()));
+            call(relays.subList(1, relays.size()), question, without).forwardTo(result);
+          }
+        });
+    messenger
+        .call(relay, question, answerType, Timings.RENEWAL_FORWARD_NANOS)
+        .whenDone(
+            answer -> {
+              patience.answeredIn(now() - began);
+              inTime.complete(true);
+              result.complete(answer);
+            },
+            _ -> inTime.complete(false));
+    return result;
+  }
+
+  private int missesOf(Address relay) {
+    Misses known = misses.get(relay);
+    return known == null ? 0 : known.count();
+  }
+
+  private long now() {
+    return ports.scheduler().nowNanos();
+  }
+}

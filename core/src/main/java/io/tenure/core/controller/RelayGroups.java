@@ -1,0 +1,98 @@
+package io.tenure.core.controller;
+
+import static java.util.Comparator.comparing;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides N hosts into about √N groups, each with two relays that stand between it and the voters.
+ * So neither a voter nor a relay deals with more than about 2√N hosts. Every host works the groups
+ * out from its own roster; nothing needs them to agree, as any host relays when it is asked to.
+ */
+public final class RelayGroups {
+  /** Up to so many hosts, all are voters. */
+  private static final int MOST_WITHOUT_RELAYS = 5;
+
+  private static final int LEAST_GROUP = 16;
+
+  /**
+   * The hosts of a group that are up.
+   *
+   * @param relays the first, and one to turn to in another rack
+   */
+  record RelayGroup(List<Address> relays, List<Address> others) {}
+
+  private final String self;
+  private final Roster roster;
+  private final ReleaseFloor floor;
+  private @Nullable Hosts madeFrom;
+  private List<String> voters = List.of();
+  private List<RelayGroup> groups = List.of();
+  private List<Address> own = List.of();
+
+  RelayGroups(String self, Roster roster, ReleaseFloor floor) {
+    this.self = self;
+    this.roster = roster;
+    this.floor = floor;
+  }
+
+  /** None in a small cluster, or while a host may be too old to relay. */
+  List<RelayGroup> all() {
+    refresh();
+    return groups;
+  }
+
+  /** This host's relays, of which it may be one. */
+  List<Address> own() {
+    refresh();
+    return own;
+  }
+
+  private void refresh() {
+    if (!floor.get().atLeast(Release.V0_4)
+        || (roster.frozen().equals(madeFrom) && roster.voters().equals(voters))) {
+      return;
+    }
+    madeFrom = roster.frozen();
+    voters = roster.voters();
+    // Those that are down keep their places, so that a loss changes no other group.
+    List<Roster.Host> hosts = roster.hosts();
+    int size = hosts.size();
+    int count =
+        size <= MOST_WITHOUT_RELAYS ? 0 : Math.clamp(size / LEAST_GROUP, 1, (int) Math.sqrt(size));
+    groups = new ArrayList<>();
+    own = List.of();
+    for (int at = 0; at < count; at++) {
+      List<Roster.Host> members = hosts.subList(at * size / count, (at + 1) * size / count);
+      // A sole relay saves an exchange by being a voter. Several would only add to the voters'
+      // load.
+      groups.add(group(members, count == 1));
+      if (members.stream().anyMatch(host -> host.peer().name().equals(self))) {
+        own = groups.getLast().relays();
+      }
+    }
+  }
+
+  private RelayGroup group(List<Roster.Host> members, boolean votersFirst) {
+    List<Roster.Host> up =
+        // The first by name founded the cluster, and is likely to lead it.
+        members.reversed().stream()
+            .filter(Roster.Host::up)
+            .sorted(comparing(host -> voters.contains(host.peer().name()) != votersFirst))
+            .toList();
+    List<Address> apartFirst =
+        up.stream()
+            .sorted(
+                comparing(
+                    host ->
+                        !host.equals(up.getFirst()) && host.rack().equals(up.getFirst().rack())))
+            .map(host -> host.peer().address())
+            .toList();
+    int relays = Math.min(2, up.size());
+    return new RelayGroup(apartFirst.subList(0, relays), apartFirst.subList(relays, up.size()));
+  }
+}

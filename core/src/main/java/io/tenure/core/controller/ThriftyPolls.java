@@ -1,0 +1,142 @@
+package io.tenure.core.controller;
+
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignRequest;
+import io.tenure.core.work.Timings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Puts a question to just a majority of the voters, this host first. The others are asked only if
+ * those are late or do not settle it. A voter that let a poll down goes to the back of the line.
+ */
+final class ThriftyPolls {
+  private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Patience patience = new Patience(LEAST_PATIENCE_NANOS);
+  private final List<Address> line = new ArrayList<>();
+  private List<Address> voters = List.of();
+
+  ThriftyPolls(Ports ports, Messenger messenger, Controller controller) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+  }
+
+  /**
+   * Completes once the question is settled, or every voter has answered or been given up.
+   *
+   * @param settles given the answers so far, each time that one makes or adds to a majority
+   * @param onDiscord run at each answer once two differ on who votes
+   */
+  Async<Done> poll(
+      CountersignRequest question,
+      Predicate<Electorate.Majority<Countersign>> settles,
+      Runnable onDiscord) {
+    List<Address> present = controller.electorate().addresses();
+    if (!present.equals(voters)) {
+      voters = present;
+      line.clear();
+      line.addAll(present);
+      // So that the hosts do not all ask the same three.
+      Collections.rotate(line, ports.self().name().hashCode());
+      line.sort(Comparator.comparing(voter -> !voter.equals(ports.self().address())));
+    }
+    return new Poll(question, settles, onDiscord).begin();
+  }
+
+  private final class Poll {
+    private final CountersignRequest question;
+    private final Runnable onDiscord;
+    private final Electorate.Tally<Countersign> tally;
+    private final Async<Done> over = new Async<>();
+    private final List<Address> unasked = new ArrayList<>(line);
+    private final List<Address> awaited = new ArrayList<>();
+    private final long beganNanos = ports.scheduler().nowNanos();
+
+    Poll(
+        CountersignRequest question,
+        Predicate<Electorate.Majority<Countersign>> settles,
+        Runnable onDiscord) {
+      this.question = question;
+      this.onDiscord = onDiscord;
+      tally =
+          new Electorate.Tally<>(
+              Countersign::getView,
+              majority -> {
+                if (!over.isDone() && settles.test(majority)) {
+                  patience.answeredIn(ports.scheduler().nowNanos() - beganNanos);
+                  over.complete(Done.DONE);
+                }
+              });
+    }
+
+    Async<Done> begin() {
+      // Among hosts short of CPU, no voter's last answer says anything of its next.
+      ask(controller.graceNanos() > 0 ? line.size() : Electorate.majorityOf(line.size()));
+      if (!unasked.isEmpty()) {
+        over.always(ports.scheduler().after(patience.nanos(), this::late)::cancel);
+      }
+      return over;
+    }
+
+    private void late() {
+      if (!unasked.isEmpty()) {
+        ports.probe().count("voter_late_to_sign");
+        awaited.forEach(ThriftyPolls.this::demote);
+        ask(unasked.size());
+      }
+    }
+
+    private void ask(int count) {
+      List<Address> next = unasked.subList(0, Math.min(count, unasked.size()));
+      List<Address> chosen = List.copyOf(next);
+      next.clear();
+      awaited.addAll(chosen);
+      if (awaited.isEmpty()) {
+        over.complete(Done.DONE);
+      }
+      for (Address voter : chosen) {
+        Async<Countersign> answer =
+            messenger.call(voter, question, Countersign.class, Timings.RENEWAL_FORWARD_NANOS);
+        answer.always(() -> heard(voter, answer));
+      }
+    }
+
+    private void heard(Address voter, Async<Countersign> answer) {
+      awaited.remove(voter);
+      if (answer.succeeded()) {
+        tally.add(answer.now());
+      } else {
+        demote(voter);
+      }
+      if (over.isDone()) {
+        return;
+      }
+      if (tally.hasDiscord()) {
+        onDiscord.run();
+      }
+      if (!answer.succeeded() || tally.hasDiscord() || awaited.isEmpty()) {
+        ask(unasked.size());
+      }
+    }
+  }
+
+  private void demote(Address voter) {
+    if (line.remove(voter)) {
+      line.add(voter);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.tenure.sim.controller;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignByRelay;
+import io.tenure.core.wire.CountersignRequest;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Countersignatures and the log, by way of relays. */
+class RelayTest {
+  private Rig rig;
+  private World world;
+  private Machine<Rig.Host> asker;
+  private Machine<Rig.Host> relay;
+
+  private void form(int hosts) {
+    rig = Rig.formed(1, hosts, 5);
+    world = rig.world;
+    asker = rig.spares().get(1);
+    var asked = new ArrayList<Machine<?>>();
+    SimNetwork.Fault watch =
+        world
+            .network()
+            .drop(flight -> flight.body() instanceof CountersignByRelay && !asked.add(flight.to()));
+    world.await(sign(asker));
+    watch.heal();
+    relay = rig.hosts.stream().filter(asked.getFirst()::equals).findAny().orElseThrow();
+    world.runFor(ofMillis(10));
+  }
+
+  private static Async<Done> sign(Machine<Rig.Host> host) {
+    return host.get().controller().countersigns().signature();
+  }
+
+  @Test
+  void hostsThatAskTogetherShareOneRoundOfJustAMajority() {
+    form(9);
+    var questions = new ArrayList<SimNetwork.Flight>();
+    world
+        .network()
+        .drop(flight -> flight.body() instanceof CountersignRequest && !questions.add(flight));
+
+    world.await(Async.all(rig.hosts.stream().map(RelayTest::sign).toList()));
+
+    // The first to come begins a round, and the rest share the next. The relay is a voter itself.
+    assertThat(questions).hasSize(4).allMatch(flight -> flight.from().equals(relay));
+  }
+
+  @Test
+  void aRoundThatIsUnderWaySignsNothingThatCameLater() {
+    form(9);
+    SimNetwork.Fault late = world.network().hold(flight -> flight.body() instanceof Countersign);
+    Async<Done> earlier = sign(asker);
+    world.runFor(ofMillis(1));
+    world.network().drop(flight -> flight.body() instanceof CountersignRequest);
+
+    Async<Done> later = sign(asker);
+    world.runFor(ofMillis(1));
+    late.heal();
+    world.runUntil(later::isDone);
+
+    assertThat(earlier.succeeded()).isTrue();
+    assertThat(later.succeeded()).isFalse();
+  }
+
+  @Test
+  void aRelayGetsNoSignatureForAHostThatWasDeclaredLost() {
+    form(9);
+    asker.pause();
+    world.runFor(ofSeconds(3));
+    world.await(rig.leader().get().controller().recover(List.of(asker.name()), false));
+    asker.resumeUnaware(ofSeconds(3));
+    world.runFor(ofMillis(10));
+    // So that the two are in one round.
+    var _ = sign(relay);
+
+    Async<Done> lost = sign(asker);
+    Async<Done> member = sign(rig.spares().getFirst());
+    world.runUntil(lost::isDone);
+
+    assertThat(lost.succeeded()).isFalse();
+    assertThat(member.succeeded()).isTrue();
+  }
+
+  @Test
+  void anyTwoSilentHostsCostASignatureOnlyMilliseconds() {
+    form(9);
+    for (Machine<Rig.Host> one : rig.without(List.of(asker))) {
+      for (Machine<Rig.Host> other : rig.without(List.of(asker))) {
+        SimNetwork.Fault silence = world.network().cut(List.of(one, other), rig.hosts);
+        Async<Done> signed = sign(asker);
+        assertThat(rig.timeUntil(signed::succeeded)).isLessThan(ofMillis(50));
+        silence.heal();
+        world.runFor(ofSeconds(3));
+      }
+    }
+  }
+
+  @Test
+  void aSilentRelayIsSoonPassedOver() {
+    form(40);
+    relay.pause();
+    for (int miss = 0; miss < 3; miss++) {
+      world.await(sign(asker));
+    }
+    world.runFor(ofMillis(5));
+
+    assertThat(rig.timeUntil(sign(asker)::succeeded)).isLessThan(ofMillis(2));
+  }
+
+  @Test
+  void theLogReachesEveryHostAtOnceThoughARackOfRelaysIsSilent() {
+    form(64);
+    Machine<Rig.Host> leader = rig.leader();
+    var sent = new ArrayList<Message>();
+    world
+        .network()
+        .drop(
+            flight ->
+                flight.from().equals(leader)
+                    && flight.body().getClass().getName().endsWith("Push")
+                    && !sent.add(flight.body()));
+
+    for (String rack : Set.copyOf(rig.racks.values()).stream().sorted().toList()) {
+      var silent =
+          rig.without(List.of(leader)).stream()
+              .filter(host -> rig.racks.get(host.name()).equals(rack))
+              .toList();
+      silent.forEach(Machine::pause);
+      sent.clear();
+      long position = rig.write(leader, rack);
+      world.runFor(ofMillis(5));
+
+      assertThat(rig.running()).allMatch(host -> host.get().controller().position() >= position);
+      assertThat(sent).hasSizeBetween(7, 8);
+      silent.forEach(Machine::resume);
+      world.runFor(ofSeconds(1));
+    }
+  }
+}
