@@ -1,15 +1,12 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.ownership.Owners;
 import io.tenure.protocol.wire.Routes;
-import io.tenure.protocol.wire.Tenancy;
 
 /** The far end of a client's request. */
-public interface Caller {
+public interface Caller extends Owners.Connection {
   /** Who its certificate says it is; empty without TLS. */
   String principal();
-
-  /** Tells the client at once that an object is wanted. False if it cannot be told this way. */
-  boolean tellWanted(Tenancy tenancy);
 
   /** Whether it has a connection of its own to this host, and that is still open. */
   default boolean connected() {

@@ -6,6 +6,12 @@ import io.tenure.protocol.wire.Response;
 
 /** Where every client call enters the core, from a socket, HTTP or the simulator. */
 public interface Gateway {
+  void handle(Caller caller, Request request, Reply reply);
+
   /** Never refused: a failure is a response too. */
-  Async<Response> handle(Caller caller, Request request);
+  default Async<Response> handle(Caller caller, Request request) {
+    var response = new Async<Response>();
+    handle(caller, request, response::complete);
+    return response;
+  }
 }

@@ -7,6 +7,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.work.Job;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Timings;
 import io.tenure.core.work.Work;
@@ -19,19 +20,34 @@ import java.util.function.Supplier;
  * Tells the {@link WorkScheduler} what kind of work a call is, its size, and how long it may wait.
  */
 record Intake(WorkScheduler work, Probe probe) {
-  /** Does the request's work now or later, or refuses it as {@code OVERLOADED}, untouched. */
-  <T> Async<T> admit(Request request, Supplier<Async<T>> step) {
+  /** Counts a call in the heap's account, or throws {@code OVERLOADED}. */
+  void open(Request request, int stateBytes) {
     Work kind = kindOf(request);
     if (kind == Work.CLAIM) {
       work.noteClaim();
     }
-    return admit(kind, Memory.Use.WRITING, stateBytes(request), patienceNanos(request), step);
+    work.memory().openCall(kind, Memory.Use.WRITING, stateBytes);
+  }
+
+  void close(int stateBytes) {
+    work.memory().closeCall(Memory.Use.WRITING, stateBytes);
+  }
+
+  /** Starts the call now or later, or sheds it. */
+  void submit(Request request, Job call) {
+    work.submit(kindOf(request), call);
   }
 
   /** Many clusters can send requests at once. Those to the directory serve claims, as a rule. */
   <T> Async<T> admit(ClusterRequest remote, Supplier<Async<T>> step) {
     Work kind = kindOf(remote);
-    return admit(kind, Memory.Use.REQUESTS, remote.getSerializedSize(), patienceNanos(kind), step);
+    int bytes = remote.getSerializedSize();
+    return work.memory()
+        .open(
+            kind,
+            Memory.Use.REQUESTS,
+            bytes,
+            () -> work.run(kind, bytes, patienceNanos(kind), step));
   }
 
   /** Has an admitted request wait for its shard's next primary, and then for the thread again. */
@@ -47,11 +63,6 @@ record Intake(WorkScheduler work, Probe probe) {
       probe.count("call_shed_for_slow_replica");
       throw work.shed(kindOf(request));
     }
-  }
-
-  private <T> Async<T> admit(
-      Work kind, Memory.Use use, int bytes, long patienceNanos, Supplier<Async<T>> step) {
-    return work.memory().open(kind, use, bytes, () -> work.run(kind, bytes, patienceNanos, step));
   }
 
   private static Work kindOf(Request request) {
@@ -74,7 +85,7 @@ record Intake(WorkScheduler work, Probe probe) {
     return remote.getTable() == ShardId.DIRECTORY && !decided ? Work.CLAIM : Work.OWNER;
   }
 
-  private static long patienceNanos(Request request) {
+  static long patienceNanos(Request request) {
     long most =
         request.getUnsure() ? Timings.UNSURE_PATIENCE_NANOS : patienceNanos(kindOf(request));
     long given = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getTimeoutMs()));

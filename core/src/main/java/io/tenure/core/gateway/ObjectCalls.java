@@ -13,13 +13,11 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.protocol.wire.Activate;
-import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
@@ -41,8 +39,8 @@ record ObjectCalls(
     OwnerCalls ownerCalls,
     Transfers transfers) {
 
-  Async<Response.Builder> perform(
-      Caller caller, Request request, Target target, ObjectClass objectClass, ServedShard served) {
+  /** Gives the caller's session. */
+  Sessions.Session authorize(Caller caller, Target target) {
     Sessions.Session session = sessions.live(target.session());
     if (session == null) {
       throw Refusals.sessionExpired();
@@ -51,74 +49,47 @@ record ObjectCalls(
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
     }
     if (caller.connected()) {
-      owners.reachable(session.id(), caller::tellWanted);
+      owners.reachable(session.id(), caller);
     }
-    if (olderSessions.includes(session.id()) && isClaim(request)) {
-      return olderSessions.refuseClaim(session.id());
+    return session;
+  }
+
+  /** The result is of a kind that {@link ObjectCall} can answer with. */
+  Async<?> perform(Request request, Target target, ServedShard served) {
+    if (Target.isClaim(request) && olderSessions.includes(target.session())) {
+      return olderSessions.refuseClaim(target.session());
     }
     return switch (request.getCallCase()) {
-      case ACTIVATE, MINT ->
-          granted(
-              claim(served, request, target).then(grant -> unwrap(served, request, target, grant)),
-              objectClass,
-              session);
-      case RESERVE ->
-          mints.reserve(served, target.id(), request.getReserve()).map(ObjectCalls::done);
+      case ACTIVATE, MINT -> claim(served, request, target);
+      case RESERVE -> mints.reserve(served, target.id(), request.getReserve());
       case PREFETCH -> {
         prefetches.start(served, request.getPrefetch());
-        yield Async.of(done(Done.DONE));
+        yield Async.DONE;
       }
-      case WRITE ->
-          ownerCalls
-              .write(served, request.getWrite())
-              .handle(
-                  w -> Async.of(Response.newBuilder().setWritten(w)),
-                  no -> ifWrapped(served, request, no));
-      case READ ->
-          ownerCalls
-              .read(served, request.getRead())
-              .handle(
-                  c -> Async.of(Response.newBuilder().setContents(c)),
-                  no -> ifWrapped(served, request, no));
-      case RELEASE -> ownerCalls.release(served, request.getRelease()).map(ObjectCalls::done);
-      case DELETE ->
-          ownerCalls
-              .delete(served, request.getDelete())
-              .map(ObjectCalls::done)
-              .recover(no -> ifWrapped(served, request, no));
+      case WRITE -> ownerCalls.write(served, request.getWrite());
+      case READ -> ownerCalls.read(served, request.getRead());
+      case RELEASE -> ownerCalls.release(served, request.getRelease());
+      case DELETE -> ownerCalls.delete(served, request.getDelete());
       case TRANSACT, INBOX -> transfers.perform(served, request);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }
 
-  static Response.Builder done(Done unused) {
-    return Response.newBuilder().setDone(Empty.getDefaultInstance());
+  /** For the calls that have no session, and go to the object wherever it is. */
+  Async<Response.Builder> performAnywhere(Request request) {
+    return request.hasPost()
+        ? transfers.post(request.getPost())
+        : transfers.look(request.getLook());
   }
 
-  private Async<Response.Builder> ifWrapped(ServedShard served, Request request, Refusal refusal) {
-    return refusal.equals(Refusals.WRAPPED)
-        ? transfers.perform(served, request)
-        : Async.refused(refusal);
-  }
-
-  private Async<Grant.Builder> unwrap(
+  Async<Grant.Builder> unwrap(
       ServedShard served, Request request, Target target, Grant.Builder grant) {
-    if (!grant.getWrapped()) {
-      return Async.of(grant);
-    }
     var object =
         Hold.newBuilder()
             .setClassName(target.className())
             .setId(target.id())
             .setSession(target.session());
-    return transfers.unwrap(served, object, request.getActivate(), grant);
-  }
-
-  private static boolean isClaim(Request request) {
-    return request.hasActivate()
-        || request.hasMint()
-        || request.hasReserve()
-        || request.hasPrefetch();
+    return Async.attempt(() -> transfers.unwrap(served, object, request.getActivate(), grant));
   }
 
   private Async<Grant.Builder> claim(ServedShard served, Request request, Target target) {
@@ -150,13 +121,8 @@ record ObjectCalls(
    * The class is looked at again, as it may have been protected while the claim waited. This host
    * may also have yet to hear of a protection that the session counts on.
    */
-  private Async<Response.Builder> granted(
-      Async<Grant.Builder> grant, ObjectClass claimed, Sessions.Session session) {
-    return grant.map(
-        made -> {
-          ObjectClass now = configView.objectClass(claimed.getTable());
-          boolean needsStanding = now.getSurvivesCluster() || session.alwaysNeedsStanding(now);
-          return Response.newBuilder().setGrant(made.setNeedsStanding(needsStanding));
-        });
+  boolean needsStanding(int table, Sessions.Session session) {
+    ObjectClass now = configView.objectClass(table);
+    return now.getSurvivesCluster() || session.alwaysNeedsStanding(now);
   }
 }

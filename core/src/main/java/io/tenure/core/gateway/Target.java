@@ -61,6 +61,20 @@ record Target(String className, String id, long session) {
     };
   }
 
+  static boolean isClaim(Request request) {
+    return switch (request.getCallCase()) {
+      case ACTIVATE, MINT, PREFETCH, RESERVE -> true;
+      default -> false;
+    };
+  }
+
+  static boolean needsEnvelopes(Request request) {
+    return switch (request.getCallCase()) {
+      case TRANSACT, INBOX, POST, LOOK -> true;
+      default -> false;
+    };
+  }
+
   /** How long the call may wait for an owner. */
   static int waitMs(Activate call) {
     if (call.getIfOwned() == IfOwned.FAIL) {

@@ -6,16 +6,12 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.PrimaryHandle;
-import io.tenure.core.shard.Shards;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -35,9 +31,6 @@ public final class EndedActivations {
   private final Probe probe;
   private final ConfigView configView;
 
-  /** The position at which this host began to serve each of its shards. */
-  private final Map<PrimaryHandle, Long> servedFrom = new HashMap<>();
-
   /** How many copies of each claim have been let in and not yet answered. */
   private final Long2IntOpenHashMap underWay = new Long2IntOpenHashMap();
 
@@ -50,10 +43,9 @@ public final class EndedActivations {
   private long forgottenBefore;
   private Async<Done> dating = Async.DONE;
 
-  public EndedActivations(Probe probe, ConfigView configView, Shards shards) {
+  public EndedActivations(Probe probe, ConfigView configView, io.tenure.core.shard.Shards unused) {
     this.probe = probe;
     this.configView = configView;
-    shards.onServe(this::servedFrom);
   }
 
   /**
@@ -63,7 +55,7 @@ public final class EndedActivations {
    */
   public <T> Async<T> ifRecent(
       ServedShard served, String id, Claimant claimant, long position, Supplier<Async<T>> claim) {
-    if (position > 0 && position < Math.max(forgottenBefore, servedFrom(served.primary()))) {
+    if (position > 0 && position < Math.max(forgottenBefore, served.sincePosition())) {
       probe.count("claim_too_old");
       throw new Refusal(
           Failure.newBuilder()
@@ -97,16 +89,6 @@ public final class EndedActivations {
   boolean contains(ServedShard served, String id, Claimant claimant) {
     long fingerprint = fingerprint(served, id, claimant);
     return newer.contains(fingerprint) || older.contains(fingerprint);
-  }
-
-  /** The log records a term as open only once the last primary can confirm nothing more. */
-  private long servedFrom(PrimaryHandle primary) {
-    return servedFrom.computeIfAbsent(
-        primary,
-        _ -> {
-          primary.onEnd(() -> servedFrom.remove(primary));
-          return configView.view().position();
-        });
   }
 
   private void forgetOlder(long before) {

@@ -38,7 +38,7 @@ public final class OwnerCalls {
     this.waiters = waiters;
   }
 
-  public Async<Written> write(ServedShard served, Write write) {
+  public Async<Written.Builder> write(ServedShard served, Write write) {
     return atEpoch(
         served,
         write.getHold(),
@@ -50,8 +50,7 @@ public final class OwnerCalls {
           Refusal objection = objection(record, write, repeat);
           return objection != null
               ? served.refuse(objection)
-              : save(record, write, repeat, record.head().toBuilder(), write.getState())
-                  .map(Written.Builder::build);
+              : save(record, write, repeat, record.head().toBuilder(), write.getState());
         });
   }
 

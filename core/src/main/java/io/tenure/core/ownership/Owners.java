@@ -16,11 +16,12 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Tenancy;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,15 @@ public final class Owners {
 
   private final Ports ports;
   private final ConfigView configView;
-  private final Map<Long, Predicate<Tenancy>> connections = new HashMap<>();
+  private final Long2ObjectMap<Connection> connections = new Long2ObjectOpenHashMap<>();
   private final LinkedHashMap<Tenancy, Dispute> disputes = new LinkedHashMap<>();
   private final Map<Long, Full> fullSessions = new HashMap<>();
+
+  /** The way to a game server. */
+  public interface Connection {
+    /** Tells it at once that an object is wanted. False if it cannot be told this way. */
+    boolean tellWanted(Tenancy tenancy);
+  }
 
   /** The controller's last word that it keeps no more revocations for a session. */
   private record Full(Refusal refusal, long atNanos) {}
@@ -80,8 +87,11 @@ public final class Owners {
   }
 
   /** Remembers how a live session can be told at once that an object is wanted. */
-  public void reachable(long session, Predicate<Tenancy> connection) {
-    connections.put(session, connection);
+  public void reachable(long session, Connection connection) {
+    // Storing it again would give the collector a card to look at for every call.
+    if (!connection.equals(connections.get(session))) {
+      connections.put(session, connection);
+    }
   }
 
   /** Tells the object's owner, if it has one, that a letter has come. */
@@ -89,8 +99,8 @@ public final class Owners {
     long session = record.head().getSession();
     if (record.head().getOwned() && configView.view().sessions().live(session) != null) {
       Tenancy notice = tenancy(record).toBuilder().setMail(true).build();
-      Predicate<Tenancy> connection = connections.get(session);
-      if (connection == null || !connection.test(notice)) {
+      Connection connection = connections.get(session);
+      if (connection == null || !connection.tellWanted(notice)) {
         configView.control().sessions().tellDoubted(notice);
       }
     }
@@ -111,7 +121,7 @@ public final class Owners {
       deadForGood.now();
       return null;
     }
-    Dispute dispute = disputes.get(tenancy(record));
+    Dispute dispute = disputes.isEmpty() ? null : disputes.get(tenancy(record));
     return dispute != null && dispute.revoked ? null : session;
   }
 
@@ -242,8 +252,8 @@ public final class Owners {
 
   /** A connection may be dead unnoticed, so a reminder goes into the owner's renewal as well. */
   private void tell(Tenancy tenancy, Dispute dispute, long now) {
-    Predicate<Tenancy> connection = connections.get(tenancy.getSession());
-    boolean sent = connection != null && connection.test(tenancy);
+    Connection connection = connections.get(tenancy.getSession());
+    boolean sent = connection != null && connection.tellWanted(tenancy);
     if (!sent || dispute.told) {
       configView.control().sessions().tellWanted(tenancy);
     }

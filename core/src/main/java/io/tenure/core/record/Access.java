@@ -4,7 +4,9 @@ import io.tenure.core.wire.Head;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +48,14 @@ public sealed interface Access {
    */
   record Current(Activate claim, UnaryOperator<Head> onward, @Nullable EraFence fence)
       implements Access {
+    private static final List<Activate> BARE_CLAIMS =
+        Stream.of(IfOwned.values())
+            .filter(each -> each != IfOwned.UNRECOGNIZED)
+            .map(each -> Activate.newBuilder().setIfOwned(each).build())
+            .toList();
+
     public static Current of(IfOwned ifOwned, @Nullable EraFence fence) {
-      Activate claim = Activate.newBuilder().setIfOwned(ifOwned).build();
-      return new Current(claim, UnaryOperator.identity(), fence);
+      return new Current(BARE_CLAIMS.get(ifOwned.getNumber()), UnaryOperator.identity(), fence);
     }
   }
 

@@ -158,10 +158,12 @@ public final class ConfigView {
   }
 
   public ObjectClass objectClass(int table) {
-    return group().configuration().getClassesList().stream()
-        .filter(candidate -> candidate.getTable() == table)
-        .findAny()
-        .orElseThrow(Refusals::superseded);
+    for (ObjectClass candidate : group().configuration().getClassesList()) {
+      if (candidate.getTable() == table) {
+        return candidate;
+      }
+    }
+    throw Refusals.superseded();
   }
 
   public String mintPrefix(long session) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyBatch {
   private final ServedShard served;
   private final List<Runnable> releaseListeners = new ArrayList<>();
-  private final List<ByteString> locked = new ArrayList<>();
+  private final List<KeyLocks.Lock> locked = new ArrayList<>();
   private List<Change.Single> changes = new ArrayList<>();
   private final List<Async<Done>> pauses = new ArrayList<>(0);
 
@@ -28,7 +28,8 @@ public final class KeyBatch {
 
   /** Whether the key is now the batch's. Only then may it be changed. */
   public boolean take(ByteString key) {
-    return served.lockIfFree(key) && locked.add(key);
+    KeyLocks.Lock lock = served.tryLock(key);
+    return lock != null && locked.add(lock);
   }
 
   /** Takes the key and reads its head. Null if it is in use, or damaged. */

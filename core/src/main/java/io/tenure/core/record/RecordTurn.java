@@ -1,26 +1,39 @@
 package io.tenure.core.record;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One piece of work on its way through a record: it takes the key's lock, has the record prepared
- * as its {@link Access} asks, runs, and gives the lock back. The result is handed out as soon as it
- * is known, though the turn may last a little longer.
+ * One piece of work on its way through a record, and its result. Each stage is a method, which
+ * calls the next at once unless it must wait: {@link #begin}, {@link #queue}, {@link #accept} the
+ * lock, {@link #prepared}, {@link #run} when the work is done, and {@link #answer}. The result is
+ * handed out as soon as it is known, though the turn may last a little longer.
  */
-final class RecordTurn<T> {
+final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, Runnable {
   private final SeatRecords records;
   private final ServedShard served;
   private final int seat;
   private final String id;
   private final Access access;
-  private final Function<SeatRecord, Async<T>> work;
-  private final Async<T> result = new Async<>();
   private Doubt.Verdict verdict;
+  private Async<Done> signature = Async.DONE;
+
+  // Each is set by its stage. Those that may hold a state are dropped again.
+  private @Nullable Function<SeatRecord, Async<T>> work;
+  private @Nullable Key key;
+  private ByteString keyBytes = ByteString.EMPTY;
+  private KeyLocks.@Nullable Lock lock;
+  private @Nullable SeatRecord record;
+  private @Nullable Async<T> outcome;
 
   RecordTurn(
       SeatRecords records,
@@ -38,25 +51,47 @@ final class RecordTurn<T> {
     verdict = access instanceof Access.Look ? Doubt.BLANK_STANDS : Doubt.UNHEARD;
   }
 
-  Async<T> begin() {
-    Key key = records.keyFor(served, seat, id, access);
-    ByteString bytes = key.bytes();
-    return served.lock(bytes, () -> locked(key, bytes))
-        ? result
-        : Async.refused(ServedShard.crowded());
+  /** The voters are asked beside the work, or before it. */
+  Async<T> begin(Countersigns countersigns) {
+    if (Access.ifUnsigned(access) == null) {
+      return queue();
+    }
+    signature = countersigns.signature();
+    return countersigns.asksFirst() ? signature.then(_ -> queue()) : queue();
   }
 
-  private void locked(Key key, ByteString bytes) {
-    SeatRecord record;
+  private Async<T> queue() {
+    key = records.keyFor(served, seat, id, access);
+    keyBytes = key.bytes();
+    return served.lock(keyBytes, this) ? this : Async.refused(ServedShard.crowded());
+  }
+
+  @Override
+  public void accept(KeyLocks.Lock taken) {
+    lock = taken;
+    SeatRecord read;
     try {
-      record = records.read(served, key, bytes, access);
+      read = records.read(served, requireNonNull(key), keyBytes, access);
     } catch (Refusal unreadable) {
-      served.unlock(bytes);
-      result.refuse(unreadable);
+      served.unlock(taken);
+      refuse(unreadable);
       return;
     }
-    Async<Done> prepared = Async.attempt(() -> prepare(record));
-    prepared.always(() -> prepared(record, prepared));
+    record = read;
+    Async<Done> ready = attemptToPrepare(read);
+    if (ready.isDone()) {
+      prepared(read, ready.refusal());
+    } else {
+      ready.always(() -> prepared(read, ready.refusal()));
+    }
+  }
+
+  private Async<Done> attemptToPrepare(SeatRecord record) {
+    try {
+      return prepare(record);
+    } catch (Refusal refusal) {
+      return Async.refused(refusal);
+    }
   }
 
   /** Whatever this commits is none of the work's, so its failure leaves no doubt about that. */
@@ -75,7 +110,8 @@ final class RecordTurn<T> {
     // A restore replaces any object that it meets, or commits it again.
     Async<Done> secure =
         access == Access.Sweep.RESTORE ? Async.DONE : Custody.secureIfShort(record);
-    return secure.then(_ -> record.settle()).then(_ -> madeOurs(record));
+    Async<Done> settled = secure.succeeded() ? record.settle() : secure.then(_ -> record.settle());
+    return settled.succeeded() ? madeOurs(record) : settled.then(_ -> madeOurs(record));
   }
 
   /** A restore's record may be damaged, which cannot be amended. */
@@ -95,44 +131,81 @@ final class RecordTurn<T> {
                             record.head().toBuilder().clearBorrowedFrom().build())));
   }
 
-  private void prepared(SeatRecord record, Async<Done> prepared) {
+  private void prepared(SeatRecord record, @Nullable Refusal unprepared) {
     Doubt doubt = record.doubt();
     if (doubt != null && access != Access.Look.AT_CANDIDATE) {
-      end(record);
+      end();
       Async.attempt(() -> records.judge().hear(served.table(), seat, id, doubt))
-          .then(this::beginAgain)
-          .forwardTo(result);
+          .then(this::queueAgain)
+          .forwardTo(this);
       return;
     }
-    Async<T> outcome = prepared.then(_ -> run(record));
-    outcome.always(
-        () -> {
-          record.lastChange().always(() -> end(record));
-          outcome.forwardTo(result);
-        });
+    Async<T> begun = unprepared == null ? work(record) : Async.refused(unprepared);
+    work = null;
+    outcome = begun;
+    begun.always(this);
   }
 
-  private Async<T> beginAgain(Doubt.Verdict reached) {
-    var again = new RecordTurn<>(records, served, seat, id, access, work);
+  private Async<T> queueAgain(Doubt.Verdict reached) {
+    var again = new RecordTurn<>(records, served, seat, id, access, requireNonNull(work));
     again.verdict = reached;
-    return again.begin();
+    again.signature = signature;
+    return again.queue();
   }
 
-  private Async<T> run(SeatRecord record) {
-    if (!(access instanceof Access.Left || access instanceof Access.Owner)) {
-      record.list();
+  private Async<T> work(SeatRecord record) {
+    try {
+      if (!(access instanceof Access.Left || access instanceof Access.Owner)) {
+        record.list();
+      }
+      EraFence fence = Access.fence(access);
+      if (fence != null) {
+        fence.check();
+      }
+      return requireNonNull(work).apply(record);
+    } catch (Refusal refusal) {
+      return Async.refused(refusal);
     }
-    EraFence fence = Access.fence(access);
-    if (fence != null) {
-      fence.check();
-    }
-    return work.apply(record);
   }
 
-  private void end(SeatRecord record) {
-    record.close().always(() -> served.unlock(record.keyBytes()));
-    if (record.wasChanged()) {
-      records.changed(record);
+  @Override
+  public void run() {
+    Async<Done> lastChange = requireNonNull(record).lastChange();
+    if (lastChange.isDone()) {
+      end();
+    } else {
+      lastChange.always(this::end);
+    }
+    if (signature.isDone() || !requireNonNull(outcome).succeeded()) {
+      answer();
+    } else {
+      signature.always(this::answer);
+    }
+  }
+
+  private void answer() {
+    Async<T> done = requireNonNull(outcome);
+    outcome = null;
+    Refusal unsigned = signature.refusal();
+    if (unsigned != null && done.succeeded()) {
+      refuse(new Refusal(requireNonNull(Access.ifUnsigned(access)), unsigned.reason()));
+    } else {
+      done.forwardTo(this);
+    }
+  }
+
+  private void end() {
+    SeatRecord ended = requireNonNull(record);
+    KeyLocks.Lock held = requireNonNull(lock);
+    record = null;
+    Async<Done> closed = ended.close();
+    if (closed.isDone()) {
+      served.unlock(held);
+    } else {
+      closed.always(() -> served.unlock(held));
+    }
+    if (ended.wasChanged()) {
+      records.changed(ended);
     }
   }
 }

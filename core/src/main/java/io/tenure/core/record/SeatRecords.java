@@ -65,9 +65,7 @@ public final class SeatRecords {
   /** Runs the work in a turn on one seat's record of a name, with the checks of its access. */
   public <T> Async<T> enter(
       ServedShard served, int seat, String id, Access access, Function<SeatRecord, Async<T>> work) {
-    var turn = new RecordTurn<>(this, served, seat, id, access, work);
-    ErrorCode ifUnsigned = Access.ifUnsigned(access);
-    return ifUnsigned == null ? turn.begin() : countersigns.with(ifUnsigned, turn::begin);
+    return new RecordTurn<>(this, served, seat, id, access, work).begin(countersigns);
   }
 
   /** The same, on the record that a cluster request is about. */

@@ -3,7 +3,6 @@ package io.tenure.core.record;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -13,11 +12,11 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -27,20 +26,19 @@ import org.jspecify.annotations.Nullable;
  * One shard while this host serves it. Work on one key takes its lock; other keys go on meanwhile.
  */
 public final class ServedShard {
-  private static final int MAX_WAITING_FOR_A_KEY = 1024;
+
   private static final Key SHARD_MARK = seatMark(0);
 
   private final PrimaryHandle primary;
-  private final Scheduler scheduler;
-
-  /** The keys that are taken, each with the work that waits for it, if any has come. */
-  private final Map<ByteString, @Nullable ArrayDeque<Runnable>> locks = new HashMap<>();
+  private final KeyLocks locks;
+  private final int lockSpace;
 
   /** The changes to each mark that wait for its next commit. */
   private final Map<Key, Raising> raisings = new HashMap<>();
 
   private final int table;
   private final long leastVersion;
+  private final long sincePosition;
   private long stamps;
   private long pinned;
   private @Nullable Witness witness;
@@ -60,9 +58,11 @@ public final class ServedShard {
 
   private record Raising(List<UnaryOperator<ShardMark.Builder>> changes, Async<Done> committed) {}
 
-  ServedShard(PrimaryHandle primary, Scheduler scheduler, long givenUpIn) {
+  ServedShard(PrimaryHandle primary, KeyLocks locks, long givenUpIn, long sincePosition) {
+    this.sincePosition = sincePosition;
     this.primary = primary;
-    this.scheduler = scheduler;
+    this.locks = locks;
+    lockSpace = locks.newSpace();
     table = primary.shard().table();
     // Under an earlier configuration, an emptied shard would be believed to have had nothing.
     leastVersion = Math.max(givenUpIn, mark(SHARD_MARK).getVersion());
@@ -97,6 +97,14 @@ public final class ServedShard {
     return primary.shard().index();
   }
 
+  /**
+   * Where the controller's log was when this host began to serve the shard. The log records a term
+   * as open only once the last primary can confirm nothing more.
+   */
+  public long sincePosition() {
+    return sincePosition;
+  }
+
   /** The head under a key, or {@code absent}, which also gives its type. */
   public <M extends Message> M read(ByteString key, M absent) {
     return parse(primary().head(key), absent);
@@ -127,10 +135,10 @@ public final class ServedShard {
   /** Runs the work when the key is free, and keeps the key until its result is in. */
   public <T> Async<T> withKeyLock(ByteString key, Supplier<Async<T>> work) {
     var result = new Async<T>();
-    Runnable locked =
-        () -> {
+    Consumer<KeyLocks.Lock> locked =
+        lock -> {
           Async<T> outcome = Async.attempt(work);
-          outcome.always(() -> unlock(key));
+          outcome.always(() -> unlock(lock));
           outcome.forwardTo(result);
         };
     return lock(key, locked) ? result : Async.refused(crowded());
@@ -144,26 +152,29 @@ public final class ServedShard {
     return result;
   }
 
-  boolean lockIfFree(ByteString key) {
-    if (locks.containsKey(key)) {
-      return false;
-    }
-    locks.put(key, null);
-    return true;
+  /** Null if the key is in use. */
+  KeyLocks.@Nullable Lock tryLock(ByteString key) {
+    return locks.tryLock(lockSpace, key);
   }
 
   /**
    * Runs the work when the key is free, unless the line for it is {@linkplain #crowded too long}.
    * The work must throw no refusal, and must {@link #unlock}.
    */
-  boolean lock(ByteString key, Runnable work) {
-    if (lockIfFree(key)) {
-      // A record that must come from the device makes only its own key wait.
-      primary.fetch(key).always(work);
-      return true;
+  boolean lock(ByteString key, Consumer<KeyLocks.Lock> work) {
+    KeyLocks.Lock free = tryLock(key);
+    if (free == null) {
+      KeyLocks.Lock held = locks.held(lockSpace, key);
+      return held.join(() -> work.accept(held));
     }
-    var line = locks.computeIfAbsent(key, _ -> new ArrayDeque<>(1));
-    return line.size() < MAX_WAITING_FOR_A_KEY && line.add(work);
+    // A record that must come from the device makes only its own key wait.
+    Async<Done> fetched = primary.fetch(key);
+    if (fetched.isDone()) {
+      work.accept(free);
+    } else {
+      fetched.always(() -> work.accept(free));
+    }
+    return true;
   }
 
   static Refusal crowded() {
@@ -303,11 +314,7 @@ public final class ServedShard {
     return leastVersion;
   }
 
-  void unlock(ByteString key) {
-    var line = locks.remove(key);
-    if (line != null && !line.isEmpty()) {
-      locks.put(key, line);
-      scheduler.soon(line.remove());
-    }
+  void unlock(KeyLocks.Lock lock) {
+    locks.unlock(lock);
   }
 }

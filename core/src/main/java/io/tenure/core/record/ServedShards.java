@@ -12,6 +12,8 @@ import io.tenure.core.shard.Shards;
 import io.tenure.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,7 +26,9 @@ public final class ServedShards {
   private final ConfigView configView;
   private final Shards shards;
   private final RuinedPins ruinedPins;
+  private final KeyLocks locks;
   private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
+  private final Map<PrimaryHandle, Long> servedSince = new HashMap<>();
   private Consumer<ServedShard> openListener = _ -> {};
 
   public ServedShards(Ports ports, Messenger messenger, ConfigView configView, Shards shards) {
@@ -32,7 +36,9 @@ public final class ServedShards {
     this.messenger = messenger;
     this.configView = configView;
     this.shards = shards;
+    locks = new KeyLocks(ports.scheduler());
     ruinedPins = new RuinedPins(configView);
+    shards.onServe(this::servedSince);
   }
 
   /** Told of each shard before anything is done with it here. It may refuse, as a read may. */
@@ -76,7 +82,7 @@ public final class ServedShards {
         return null;
       }
       ruinedPins.requireSound(primary);
-      var opened = new ServedShard(primary, ports.scheduler(), shards.givenUpIn(shard));
+      var opened = new ServedShard(primary, locks, shards.givenUpIn(shard), servedSince(primary));
       openListener.accept(opened);
       servedShards.put(shard.packed(), opened);
       primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
@@ -95,6 +101,15 @@ public final class ServedShards {
       throw Refusals.unavailable("this host is catching up with the configuration");
     }
     return served;
+  }
+
+  private long servedSince(PrimaryHandle primary) {
+    return servedSince.computeIfAbsent(
+        primary,
+        _ -> {
+          primary.onEnd(() -> servedSince.remove(primary));
+          return configView.view().position();
+        });
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.tenure.core.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * A value or a {@link Refusal}, now or later, on one thread. A step may throw a refusal. Unlike a
  * {@code CompletableFuture} it swallows no other exception, and runs listeners in the order added.
  * The first outcome stands, so racing steps may all try to settle it.
+ *
+ * <p>Work on the request path extends this, and is then its own result and its own listener.
  */
-public final class Async<T> {
+public class Async<T> {
   public static final Async<Done> DONE = of(Done.DONE);
 
   private @Nullable T value;
@@ -71,30 +75,35 @@ public final class Async<T> {
     return result;
   }
 
-  public boolean isDone() {
+  public final boolean isDone() {
     return value != null || refusal != null;
   }
 
-  public boolean succeeded() {
+  public final boolean succeeded() {
     return value != null;
   }
 
+  /** Null unless it was refused. */
+  public final @Nullable Refusal refusal() {
+    return refusal;
+  }
+
   /** The value of a finished result; throws its refusal if it has none. */
-  public T now() {
+  public final T now() {
     if (value != null) {
       return value;
     }
     throw refusal != null ? refusal : new IllegalStateException("not finished");
   }
 
-  public void complete(T result) {
+  public final void complete(T result) {
     if (!isDone()) {
       value = result;
       fire();
     }
   }
 
-  public void refuse(Refusal reason) {
+  public final void refuse(Refusal reason) {
     if (!isDone()) {
       refusal = reason;
       fire();
@@ -102,7 +111,7 @@ public final class Async<T> {
   }
 
   /** Gives this one's outcome to another. */
-  public void forwardTo(Async<T> other) {
+  public final void forwardTo(Async<T> other) {
     if (refusal != null) {
       other.refuse(refusal);
     } else if (value != null) {
@@ -112,7 +121,7 @@ public final class Async<T> {
     }
   }
 
-  public void whenDone(Consumer<? super T> onValue, Consumer<Refusal> onRefusal) {
+  public final void whenDone(Consumer<? super T> onValue, Consumer<Refusal> onRefusal) {
     always(
         () -> {
           if (refusal != null) {
@@ -124,7 +133,7 @@ public final class Async<T> {
   }
 
   /** Runs after either outcome. */
-  public void always(Runnable action) {
+  public final void always(Runnable action) {
     Runnable earlier = listener;
     if (isDone()) {
       action.run();
@@ -137,7 +146,7 @@ public final class Async<T> {
     }
   }
 
-  public <U> Async<U> then(Function<? super T, Async<U>> next) {
+  public final <U> Async<U> then(Function<? super T, Async<U>> next) {
     // Most steps follow one that is done. Kept short, so that the compiler can fold them together.
     if (value == null) {
       return handle(next, Async::refused);
@@ -149,27 +158,23 @@ public final class Async<T> {
     }
   }
 
-  public <U> Async<U> map(Function<? super T, ? extends U> change) {
-    var result = new Async<U>();
-    if (isDone()) {
-      mapTo(result, change);
-    } else {
-      always(() -> mapTo(result, change));
-    }
+  public final <U> Async<U> map(Function<? super T, ? extends U> change) {
+    var result = new Mapped<T, U>(this, change);
+    always(result);
     return result;
   }
 
-  public Async<T> recover(Function<Refusal, Async<T>> fallback) {
+  public final Async<T> recover(Function<Refusal, Async<T>> fallback) {
     return value != null ? this : handle(Async::of, fallback);
   }
 
-  public <U> Async<U> handle(
+  public final <U> Async<U> handle(
       Function<? super T, Async<U>> next, Function<Refusal, Async<U>> fallback) {
     if (isDone()) {
       return step(next, fallback);
     }
-    var result = new Async<U>();
-    always(() -> step(next, fallback).forwardTo(result));
+    var result = new Handled<>(this, next, fallback);
+    always(result);
     return result;
   }
 
@@ -182,26 +187,66 @@ public final class Async<T> {
     }
   }
 
-  private <U> void mapTo(Async<U> result, Function<? super T, ? extends U> change) {
-    if (refusal != null) {
-      result.refuse(refusal);
-      return;
-    }
-    U changed;
-    try {
-      changed = change.apply(now());
-    } catch (Refusal thrown) {
-      result.refuse(thrown);
-      return;
-    }
-    result.complete(changed);
-  }
-
   private void fire() {
     Runnable waiting = listener;
     listener = null;
     if (waiting != null) {
       waiting.run();
+    }
+  }
+
+  /** It lets go of its source as it runs, since that may hold a large state. */
+  private static final class Mapped<T, U> extends Async<U> implements Runnable {
+    private @Nullable Async<T> source;
+    private @Nullable Function<? super T, ? extends U> change;
+
+    Mapped(Async<T> source, Function<? super T, ? extends U> change) {
+      this.source = source;
+      this.change = change;
+    }
+
+    @Override
+    public void run() {
+      Async<T> done = requireNonNull(source);
+      Function<? super T, ? extends U> step = requireNonNull(change);
+      source = null;
+      change = null;
+      if (done.refusal != null) {
+        refuse(done.refusal);
+        return;
+      }
+      U changed;
+      try {
+        changed = step.apply(done.now());
+      } catch (Refusal thrown) {
+        refuse(thrown);
+        return;
+      }
+      complete(changed);
+    }
+  }
+
+  /** The same. */
+  private static final class Handled<T, U> extends Async<U> implements Runnable {
+    private @Nullable Async<T> source;
+    private @Nullable Function<? super T, Async<U>> next;
+    private @Nullable Function<Refusal, Async<U>> fallback;
+
+    Handled(
+        Async<T> source, Function<? super T, Async<U>> next, Function<Refusal, Async<U>> fallback) {
+      this.source = source;
+      this.next = next;
+      this.fallback = fallback;
+    }
+
+    @Override
+    public void run() {
+      Async<U> outcome =
+          requireNonNull(source).step(requireNonNull(next), requireNonNull(fallback));
+      source = null;
+      next = null;
+      fallback = null;
+      outcome.forwardTo(this);
     }
   }
 

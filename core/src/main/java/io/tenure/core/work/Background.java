@@ -71,7 +71,7 @@ final class Background {
 
   private static final class Lane {
     final Work kind;
-    final Queue<Job<?>> jobs = new ArrayDeque<>(0);
+    final Queue<Job> jobs = new ArrayDeque<>(0);
 
     /** When its floor alone would let it run again. */
     long owedAtNanos;
@@ -127,10 +127,11 @@ final class Background {
     if (lane.jobs.size() >= MOST_WAITING && patienceNanos != Long.MAX_VALUE) {
       return Async.refused(busy);
     }
-    var job = new Job<>(scheduler.nowNanos(), patienceNanos, bytes, step, new Async<>());
+    var job = new Job.Step<>(bytes, patienceNanos, step);
+    job.queued(scheduler.nowNanos());
     lane.jobs.add(job);
     setTimer();
-    return job.result();
+    return job.result;
   }
 
   boolean moved(long bytes) {
@@ -212,7 +213,7 @@ final class Background {
   /** Refuses the steps that are out of patience first. */
   private boolean hasWork(Lane lane, long now) {
     while (!lane.jobs.isEmpty() && lane.jobs.element().isLate(now)) {
-      lane.jobs.remove().result().refuse(busy);
+      lane.jobs.remove().shed(busy);
     }
     return !lane.jobs.isEmpty();
   }
@@ -235,7 +236,7 @@ final class Background {
   }
 
   /** Returns what it cost. */
-  private long step(Job<?> job) {
+  private long step(Job job) {
     stepBeganNanos = scheduler.freshNanos();
     stepBytes = job.bytes();
     job.start();

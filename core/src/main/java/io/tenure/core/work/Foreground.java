@@ -2,14 +2,12 @@ package io.tenure.core.work;
 
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 
 /**
  * Starts clients' calls a slice at a time, so that renewals, votes and replication get the thread
@@ -54,9 +52,9 @@ final class Foreground {
   private final Probe probe;
   private final Lag lag;
   private final ClaimQuota quota;
-  private final Queue<Job<?>> owners = new ArrayDeque<>(0);
-  private final Queue<Job<?>> claims = new ArrayDeque<>(0);
-  private final Queue<Job<?>> prefetches = new ArrayDeque<>(0);
+  private final Queue<Job> owners = new ArrayDeque<>(0);
+  private final Queue<Job> claims = new ArrayDeque<>(0);
+  private final Queue<Job> prefetches = new ArrayDeque<>(0);
   private final Refusal overloaded =
       new Refusal(
           ErrorCode.OVERLOADED, "this host has more work than it can do", Timings.RETRY_AFTER_MS);
@@ -79,22 +77,21 @@ final class Foreground {
     uncommitted = uncommittedChanges;
   }
 
-  <T> Async<T> run(Work kind, int bytes, long patienceNanos, Supplier<Async<T>> work) {
+  void submit(Work kind, Job job) {
     long now = scheduler.nowNanos();
     if (turnsAway(kind, now)) {
-      return Async.refused(shed(kind));
+      job.shed(shed(kind));
+    } else if (!queueing && sliceLeft > 0) {
+      spend(job.bytes());
+      job.start();
+    } else {
+      job.queued(now);
+      queueOf(kind).add(job);
+      if (!queueing) {
+        queueing = true;
+        lag.after(0, this::nextSlice);
+      }
     }
-    if (!queueing && sliceLeft > 0) {
-      spend(bytes);
-      return Async.attempt(work);
-    }
-    var job = new Job<>(now, patienceNanos, bytes, work, new Async<>());
-    queueOf(kind).add(job);
-    if (!queueing) {
-      queueing = true;
-      lag.after(0, this::nextSlice);
-    }
-    return job.result();
   }
 
   /** Whether a client has just been turned away. */
@@ -139,10 +136,10 @@ final class Foreground {
     sliceLeft = SLICE;
     while (sliceLeft > 0 && hasWaiting()) {
       Work kind = next(now);
-      Job<?> job = queueOf(kind).remove();
+      Job job = queueOf(kind).remove();
       // One with little patience may have stood behind another with more.
       if (job.isLate(now) && (crowded || !mayStartLate(kind, job, now))) {
-        job.result().refuse(shed(kind));
+        job.shed(shed(kind));
       } else {
         spend(job.bytes());
         job.start();
@@ -163,14 +160,14 @@ final class Foreground {
   }
 
   private void shedLate(Work kind, long now) {
-    Queue<Job<?>> queue = queueOf(kind);
+    Queue<Job> queue = queueOf(kind);
     while (!queue.isEmpty() && queue.element().isLate(now)) {
-      Job<?> job = queue.remove();
+      Job job = queue.remove();
       // A caller that came with no time to spare says nothing about the host.
       if (kind != Work.PREFETCH && job.waitNanos(now) > CALM.waitNanos()) {
         rush(now);
       }
-      job.result().refuse(shed(kind));
+      job.shed(shed(kind));
     }
   }
 
@@ -183,7 +180,7 @@ final class Foreground {
     return now - rushEndsNanos < 0 ? RUSH : CALM;
   }
 
-  private Queue<Job<?>> queueOf(Work kind) {
+  private Queue<Job> queueOf(Work kind) {
     return kind == Work.OWNER ? owners : kind == Work.CLAIM ? claims : prefetches;
   }
 
@@ -192,7 +189,7 @@ final class Foreground {
   }
 
   /** Not if its caller's own deadline has cut its patience short. */
-  private static boolean mayStartLate(Work kind, Job<?> job, long now) {
+  private static boolean mayStartLate(Work kind, Job job, long now) {
     return kind == Work.CLAIM
         && job.patienceNanos() >= Timings.CLAIM_PATIENCE_NANOS
         && job.waitNanos(now) <= Timings.OWNER_PATIENCE_NANOS;
@@ -206,7 +203,7 @@ final class Foreground {
     sliceLeft -= 1 + bytes / BYTES_PER_CALL;
   }
 
-  private static long longestWaitNanos(Queue<Job<?>> queue, long now) {
+  private static long longestWaitNanos(Queue<Job> queue, long now) {
     return queue.isEmpty() ? 0 : queue.element().waitNanos(now);
   }
 }

@@ -181,14 +181,34 @@ public final class Memory {
    * it. Only owners may have the last third of the room, since claims can stay open for a minute.
    */
   public <T> Async<T> open(Work kind, Use use, int stateBytes, Supplier<Async<T>> work) {
-    int bytes = CALL_BYTES + (isLarge(stateBytes) ? 0 : stateBytes);
+    openCall(kind, use, stateBytes);
+    Async<T> result = Async.attempt(work);
+    result.always(() -> closeCall(use, stateBytes));
+    return result;
+  }
+
+  /** The same, for a call that will {@linkplain #closeCall say} when it ends. */
+  public void openCall(Work kind, Use use, int stateBytes) {
+    int bytes = callBytes(stateBytes);
     if (callsBytes + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
       throw refusal("this host has as many calls open as its memory allows");
     }
-    Async<T> result = hold(use, stateBytes, work);
+    if (isLarge(stateBytes)) {
+      require(use, stateBytes, 0);
+      count(use, stateBytes);
+    }
     callsBytes += bytes;
-    result.always(() -> callsBytes -= bytes);
-    return result;
+  }
+
+  public void closeCall(Use use, int stateBytes) {
+    callsBytes -= callBytes(stateBytes);
+    if (isLarge(stateBytes)) {
+      count(use, -stateBytes);
+    }
+  }
+
+  private static int callBytes(int stateBytes) {
+    return CALL_BYTES + (isLarge(stateBytes) ? 0 : stateBytes);
   }
 
   /**

@@ -38,9 +38,17 @@ public final class WorkScheduler {
    * @param patienceNanos how long it may wait to start
    */
   public <T> Async<T> run(Work kind, int bytes, long patienceNanos, Supplier<Async<T>> work) {
-    return kind.isBackground()
-        ? background.run(kind, bytes, patienceNanos, work)
-        : foreground.run(kind, bytes, patienceNanos, work);
+    if (kind.isBackground()) {
+      return background.run(kind, bytes, patienceNanos, work);
+    }
+    var job = new Job.Step<>(bytes, patienceNanos, work);
+    foreground.submit(kind, job);
+    return job.result;
+  }
+
+  /** The same, for a client's call. */
+  public void submit(Work kind, Job call) {
+    foreground.submit(kind, call);
   }
 
   /** A background step of this host's own, which waits for as long as it takes. */

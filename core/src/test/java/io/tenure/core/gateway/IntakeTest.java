@@ -9,7 +9,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Parcel;
+import io.tenure.core.work.Job;
 import io.tenure.core.work.WorkScheduler;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -229,8 +231,28 @@ class IntakeTest {
 
   private void offer(Request request, int times) {
     for (int i = 0; i < times; i++) {
-      Async.attempt(() -> intake.admit(request, () -> Async.of(request)))
-          .whenDone(started::add, refusals::add);
+      int bytes = Requests.stateBytes(request);
+      try {
+        intake.open(request, bytes);
+      } catch (Refusal noRoom) {
+        refusals.add(noRoom);
+        continue;
+      }
+      intake.submit(
+          request,
+          new Job(bytes, Intake.patienceNanos(request)) {
+            @Override
+            protected void start() {
+              intake.close(bytes);
+              started.add(request);
+            }
+
+            @Override
+            protected void shed(Refusal overloaded) {
+              intake.close(bytes);
+              refusals.add(overloaded);
+            }
+          });
     }
   }
 

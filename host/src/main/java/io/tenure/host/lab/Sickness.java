@@ -11,7 +11,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.net.Loop;
-import io.tenure.protocol.wire.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,14 +75,10 @@ public final class Sickness {
   }
 
   public Gateway afflict(Gateway gateway) {
-    return (caller, request) -> {
-      Async<Response> answer = gateway.handle(caller, request);
-      if (sends.passesAtOnce()) {
-        return answer;
-      }
-      var late = new Async<Response>();
-      answer.always(() -> sends.add(() -> answer.forwardTo(late)));
-      return late;
-    };
+    return (caller, request, reply) ->
+        gateway.handle(
+            caller,
+            request,
+            sends.passesAtOnce() ? reply : answer -> sends.add(() -> reply.respond(answer)));
   }
 }

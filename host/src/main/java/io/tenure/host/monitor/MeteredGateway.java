@@ -2,10 +2,9 @@ package io.tenure.host.monitor;
 
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.gateway.Reply;
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.Response;
 
 /**
  * Counts and times game servers' calls. One that is passed on to another host does not go through
@@ -13,11 +12,15 @@ import io.tenure.protocol.wire.Response;
  */
 record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally) implements Gateway {
   @Override
-  public Async<Response> handle(Caller caller, Request request) {
+  public void handle(Caller caller, Request request, Reply reply) {
     Request.CallCase call = request.getCallCase();
     long beganNanos = clock.nowNanos();
-    Async<Response> response = gateway.handle(caller, request);
-    response.always(() -> tally.add(call, response.now(), clock.nowNanos() - beganNanos));
-    return response;
+    gateway.handle(
+        caller,
+        request,
+        response -> {
+          tally.add(call, response, clock.nowNanos() - beganNanos);
+          reply.respond(response);
+        });
   }
 }

@@ -14,7 +14,6 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
-import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.LinkHello;
@@ -126,9 +125,9 @@ class TcpNetworkTest {
                     loop,
                     clients,
                     Guard.NONE,
-                    (_, request) -> {
+                    (_, request, reply) -> {
                       handled.add(request);
-                      return Async.of(Response.newBuilder().setId(request.getId()).build());
+                      reply.respond(Response.newBuilder().setId(request.getId()).build());
                     }));
           });
     }
