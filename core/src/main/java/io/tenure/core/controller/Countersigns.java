@@ -15,7 +15,6 @@ import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Hosts that are cut off with every copy of a shard may be declared lost, and the shard given up.
@@ -52,24 +51,6 @@ public final class Countersigns {
         new RelayCalls<>(
             ports, messenger, controller, CountersignByRelay.class, Signatory.REST_NANOS * 3 / 2);
     new Signatory(scheduler, messenger, controller.electorate(), roster, polls);
-  }
-
-  /**
-   * The voters are asked beside the call, or {@link #asksFirst before it}.
-   *
-   * @param unsigned the answer to a call that succeeded, but was not countersigned
-   */
-  public <T> Async<T> with(ErrorCode unsigned, Supplier<Async<T>> call) {
-    Async<Done> signed = signature();
-    if (asksFirst()) {
-      return signed.then(_ -> call.get());
-    }
-    return call.get()
-        .then(
-            result ->
-                signed.handle(
-                    _ -> Async.of(result),
-                    refusal -> Async.refused(new Refusal(unsigned, refusal.reason()))));
   }
 
   /**

@@ -102,7 +102,7 @@ public final class ObjectService {
     var announcements = new Announcements(ports.scheduler());
     var waiters = new Waiters(ports.scheduler());
     var callers = new ClosableSessions(configView);
-    var endedActivations = new EndedActivations(ports.probe(), configView, shards);
+    var endedActivations = new EndedActivations(ports.probe(), configView);
     var grants =
         new Grants(ports.scheduler(), configView, callers, records, owners, endedActivations);
     var ownerCalls = new OwnerCalls(callers, records, waiters);

@@ -43,7 +43,7 @@ public final class EndedActivations {
   private long forgottenBefore;
   private Async<Done> dating = Async.DONE;
 
-  public EndedActivations(Probe probe, ConfigView configView, io.tenure.core.shard.Shards unused) {
+  public EndedActivations(Probe probe, ConfigView configView) {
     this.probe = probe;
     this.configView = configView;
   }
