@@ -95,7 +95,7 @@ final class Musters {
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
           doubtful |=
-              !Rebuilds.alongHeirs(configView.group().configuration(), holder.getId()).isEmpty();
+              !Rebuilds.since(configView.group().configuration(), chain, list).isEmpty();
           doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;

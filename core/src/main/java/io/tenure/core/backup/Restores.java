@@ -1,5 +1,8 @@
 package io.tenure.core.backup;
 
+import io.tenure.core.wire.KeeperList;
+import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
@@ -183,12 +186,16 @@ public final class Restores {
     musters.requireAtRest();
     // The look at whether it can save only spares an open group the closing.
     List<ObjectClass> types = present.hasRestore() ? List.of() : touched(begin).toList();
+    return group.operator().savers().then(saves -> requireAbleToSave(begin, types, saves));
+  }
+
+  private Async<Done> requireAbleToSave(Begin begin, List<ObjectClass> types, BiPredicate<Seat, ObjectClass> saves) {
     var asked = new ArrayList<Async<Musters.Present>>();
     for (Seat seat : configView.joined()) {
       Muster.Builder muster = count();
       for (ObjectClass type : types) {
         muster.addToRewrite(type.getTable());
-        if (onlyReplaces(begin, type, seat)) {
+        if (onlyReplaces(begin, type, seat, saves)) {
           muster.addMayBeVacant(type.getTable());
         }
       }
@@ -201,7 +208,7 @@ public final class Restores {
    * Whether a cluster is given nothing of a class but what replaces its own records. An heir or a
    * standby also saves for other seats, and what was lost may be put anywhere.
    */
-  private boolean onlyReplaces(Begin begin, ObjectClass type, Seat seat) {
+  private boolean onlyReplaces(Begin begin, ObjectClass type, Seat seat, BiPredicate<Seat, ObjectClass> saves) {
     Map<String, Set<String>> given = begin.homes();
     Losses losses = begin.losses();
     return given != null
@@ -209,7 +216,15 @@ public final class Restores {
         && (losses == null || !losses.any())
         && configView.chains(type.getTable()).stream()
             .filter(chain -> chain.getSubject() != seat.getId())
-            .noneMatch(chain -> ConfigView.current(chain).getMembersList().contains(seat.getId()));
+            .map(ConfigView::current)
+            .filter(list -> list.getMembersList().contains(seat.getId()))
+            .allMatch(list -> canDoWithout(seat, list, member -> saves.test(configView.seat(member), type)));
+  }
+
+  /** A save needs the holder and one standby. A holder that cannot save is asked itself. */
+  private static boolean canDoWithout(Seat seat, KeeperList list, Predicate<Integer> saves) {
+    int holder = ConfigView.holder(list);
+    return holder != seat.getId() && (!saves.test(holder) || ConfigView.standbys(list).stream().anyMatch(saves));
   }
 
   /**

@@ -180,7 +180,7 @@ public final class Pages {
   private boolean isInDirectory(ListChain chain, long lostIn) {
     int seat = chain.getSubject();
     return configView.seat(seat).getJoinedVersion() >= lostIn
-        || Rebuilds.alongHeirs(configView.group().configuration(), seat).stream()
+        || Rebuilds.along(configView.group().configuration(), chain).stream()
             .filter(rebuild -> rebuild.getVersion() >= lostIn)
             .anyMatch(
                 rebuild ->

@@ -1,5 +1,7 @@
 package io.tenure.core.config;
 
+import io.tenure.core.wire.ObjectClass;
+import java.util.function.BiPredicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -95,6 +97,13 @@ public final class Operator {
     return surveyor
         .survey(List.of())
         .map(survey -> new StatusReport(survey, parts.clusterId()).make(settlement.settled()));
+  }
+
+  /** Says whether a seat's cluster has just answered that it can save a class. */
+  public Async<BiPredicate<Seat, ObjectClass>> savers() {
+    return surveyor
+        .survey(List.of())
+        .map(survey -> (seat, type) -> survey.saves(seat.getClusterId(), type.getTable()));
   }
 
   private Async<Done> admit(ChangeRequest request) {

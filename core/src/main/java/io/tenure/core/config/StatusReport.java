@@ -83,6 +83,12 @@ final class StatusReport {
         safe);
   }
 
+  private boolean isSavedNowhere(ObjectClass type) {
+    return Seats.joined(configuration).stream()
+        .map(Seat::getClusterId)
+        .allMatch(cluster -> survey.answers(cluster) && !survey.saves(cluster, type.getTable()));
+  }
+
   private boolean isNeedless(Seat seat) {
     return handovers.safeToSwitchOff(seat.getClusterId())
         && (!listed.contains(seat.getClusterId()) || survey.isReleasedForGood(seat.getClusterId()));
@@ -118,6 +124,12 @@ final class StatusReport {
       notes.add(
           "has lost records that were being handed over. If that does not end, make"
               + " any change, such as 'tenure config inject' with the present list");
+    }
+    if (id == asker) {
+      configuration.getClassesList().stream()
+          .filter(this::isSavedNowhere)
+          .forEach(
+              type -> notes.add("finds no cluster that can save class %s; add hosts, or `tenure class apply` rules that can be met".formatted(type.getName())));
     }
     heldBack.stream()
         .filter(each -> each.holder().getClusterId() == id)

@@ -111,7 +111,7 @@ public final class Heir implements SeatRecords.Inheritance {
     if (first == null
         || first.getHolderSince() != holderSince
         || reading.followsLoss(first)
-        || !reading.rebuildsSince(ConfigView.holder(first)).isEmpty()) {
+        || !reading.rebuildsSince(first).isEmpty()) {
       return false;
     }
     Head.Builder taken = inherited(sent.getHead());
@@ -182,7 +182,7 @@ public final class Heir implements SeatRecords.Inheritance {
     Async<Done> next() {
       KeeperList list = nextList();
       return list == null
-          ? adopt(record.seat(), false, ClusterRpc.DONE)
+          ? adopt(Rebuilds.along(configView.group().configuration(), record.chain()), false, ClusterRpc.DONE)
           : read(list).then(answer -> take(list, answer));
     }
 
@@ -233,8 +233,8 @@ public final class Heir implements SeatRecords.Inheritance {
       return !lost.isEmpty() || missing().onlyCopyLostAfter(retiredIn);
     }
 
-    List<Rebuild> rebuildsSince(int holder) {
-      return Rebuilds.alongHeirs(configView.group().configuration(), holder);
+    List<Rebuild> rebuildsSince(KeeperList list) {
+      return Rebuilds.since(configView.group().configuration(), record.chain(), list);
     }
 
     private Async<ClusterAnswer> read(KeeperList list) {
@@ -255,7 +255,7 @@ public final class Heir implements SeatRecords.Inheritance {
               .setIfOwned(terms.claim().getIfOwned())
               .setTaker(terms.claim())
               .setOutwaited(leftNanos == 0)
-              .setWillVerify(!rebuildsSince(holder.getId()).isEmpty());
+              .setWillVerify(!rebuildsSince(list).isEmpty());
       return rpc.ask(holder.getId(), request().setRecall(recall))
           .map(answer -> unlessForgotten(list, holder.getId(), answer))
           .handle(
@@ -385,7 +385,7 @@ public final class Heir implements SeatRecords.Inheritance {
                 if (good) {
                   int holder = ConfigView.holder(list);
                   boolean answeredItself = without.contains(list.getHolderSince());
-                  return adopt(holder, answeredItself && configView.isOurs(holder), answer);
+                  return adopt(rebuildsSince(list), answeredItself && configView.isOurs(holder), answer);
                 }
                 probe.count("handover_outdated_by_abandoned_list");
                 return Async.DONE;
@@ -422,9 +422,8 @@ public final class Heir implements SeatRecords.Inheritance {
     /**
      * Commits what that holder had, which may be nothing, unless a rebuild hides something later.
      */
-    private Async<Done> adopt(int holder, boolean isOnThisShard, ClusterAnswer answer) {
+    private Async<Done> adopt(List<Rebuild> rebuilds, boolean isOnThisShard, ClusterAnswer answer) {
       Head found = answer.getHead();
-      List<Rebuild> rebuilds = rebuildsSince(holder);
       var doubt = new Doubt(found, rebuilds);
       Head judged = rebuilds.isEmpty() ? found : verdict.on(doubt);
       if (judged == null) {

@@ -1,5 +1,9 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.shard.Terms;
+import io.tenure.placement.Rule;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.LayoutStatus.UnavailableShard;
@@ -52,7 +56,27 @@ final class ShardTally {
         terrain.sick());
   }
 
+  /** A rule by which the class is meant for other clusters; null if it has any business here. */
+  private @Nullable Rule keptAwayBy(Table table) {
+    List<ShardState> states = terrain.shards(table.number());
+    List<@Nullable Exclusion> exclusions =
+        terrain.sites().stream().<@Nullable Exclusion>map(site -> Exclusion.of(table, site)).toList();
+    boolean isIdle =
+        !states.isEmpty()
+            && states.stream()
+                .allMatch(shard -> Terms.isVacant(shard) && !outages.containsKey(ShardId.of(shard.getPlacement())));
+    return isIdle && !exclusions.isEmpty() && exclusions.stream().allMatch(Objects::nonNull)
+        ? Objects.requireNonNull(exclusions.getFirst()).rule()
+        : null;
+  }
+
   private void count(Table table) {
+    Rule keptAway = keptAwayBy(table);
+    if (keptAway != null) {
+      String why = "it is kept in other clusters, as no host here meets '%s'".formatted(keptAway);
+      classes.add(new ClassStatus(table.name(), 0, 0, 0, 0, 0, 0, List.of(why)));
+      return;
+    }
     int conforming = 0;
     int repairing = 0;
     int underReplicated = 0;

@@ -124,7 +124,7 @@ public final class Arrivals {
    */
   boolean holdsSinceARebuild(int table, int seat) {
     return holds(table, seat)
-        && !Rebuilds.alongHeirs(configView.group().configuration(), seat).isEmpty();
+        && !Rebuilds.along(configView.group().configuration(), configView.chain(table, seat)).isEmpty();
   }
 
   /**

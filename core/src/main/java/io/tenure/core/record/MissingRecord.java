@@ -103,7 +103,7 @@ public final class MissingRecord {
     if (configuration.getLossesCount() + configuration.getWriteOffsCount() == 0) {
       return Loss.NOTHING;
     }
-    boolean keptOlder = Rebuilds.keptOlder(configuration, chain.getTable(), chain.getSubject());
+    boolean keptOlder = Rebuilds.keptOlder(configuration, chain);
     return Stream.concat(giveUps().map(this::ofOnlyCopy), writeOffs().map(this::of))
         .reduce(keptOlder ? Loss.LATEST_CHANGES : Loss.NOTHING, Loss::max);
   }

@@ -128,7 +128,12 @@ final class LossWatch {
             .distinct()
             .count();
     boolean copySurvives = clustersGone < 2 && alwaysHadStandbys(type);
-    return IntStream.iterate(seat, id -> id != 0, id -> latest.getSeats(id - 1).getHeir())
+    IntStream classHeirs =
+        latest.getSeats(seat - 1).getClassHeirsList().stream()
+            .filter(each -> each.getTable() == type.getTable())
+            .mapToInt(each -> each.getHeir());
+    return IntStream.concat(IntStream.of(seat), classHeirs)
+        .flatMap(first -> IntStream.iterate(first, id -> id != 0, id -> latest.getSeats(id - 1).getHeir()))
         .anyMatch(
             id ->
                 gone.isAbandoned(id)

@@ -77,7 +77,17 @@ class SaveReviewTest {
                 .getLast()
                 .getSummary())
         .isEqualTo("retire b (heir a)");
-    assertThat(harms(new ConfigChange.Retire(List.of("b"), false, "small")))
+    var named = new ConfigChange.Retire(List.of("b"), false, "small");
+    assertThat(plan(named).getHistoryList().getLast().getSummary())
+        .isEqualTo("retire b (heir small); the inventory objects of b go to a");
+    assertThat(harms(named)).isEmpty();
+  }
+
+  @Test
+  void noClusterThatStaysMayBeAbleToSave() {
+    found(List.of("a", "small"), INVENTORY);
+
+    assertThat(harms(new ConfigChange.Retire(List.of("a"), false, "small")))
         .singleElement()
         .asString()
         .contains("stop saving in small");
@@ -136,7 +146,9 @@ class SaveReviewTest {
                 .getLast()
                 .getSummary())
         .isEqualTo("retire b (heir a)");
-    assertThat(harms(new ConfigChange.Retire(List.of("b"), false, "c")))
+    assertThat(plan(new ConfigChange.Retire(List.of("b"), false, "c")).getHistoryList().getLast().getSummary())
+        .endsWith("the escrow objects of b go to a");
+    assertThat(harms(new ConfigChange.Retire(List.of("a", "b"), false, "c")))
         .anyMatch(harm -> harm.contains("stop saving in c") && harm.contains("in reach"));
   }
 

@@ -75,16 +75,16 @@ class HandoverTest {
     var lost = stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> to.equals(missed));
     Holding owner = stage.hold("a", "escrow", "e");
     stage.await(stage.client("a").write(owner, "new"));
+    long darkened = stage.world.nowNanos();
     stage.darken("a");
     lost.heal();
 
     stage.retire(missed, "a", missed);
-    long retired = stage.world.nowNanos();
     Holding heirs = stage.hold(missed, "escrow", "e");
     assertThat(Stage.text(heirs)).isEqualTo("new");
     assertThat(owner.isOwned()).isFalse();
-    assertThat(Duration.ofNanos(stage.world.nowNanos() - retired))
-        .isBetween(Duration.ofSeconds(21), Duration.ofSeconds(23));
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - darkened))
+        .isBetween(Duration.ofSeconds(21), Duration.ofSeconds(25));
   }
 
   @Test

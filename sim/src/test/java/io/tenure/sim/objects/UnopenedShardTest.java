@@ -1,5 +1,10 @@
 package io.tenure.sim.objects;
 
+import io.tenure.core.gossip.ChainIndex;
+import io.tenure.core.wire.ListChain;
+import io.tenure.core.config.change.Rebuilds;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -144,9 +149,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "heir-cannot-place: the objects stay at the retired cluster, and nobody gets them",
-      withExceptions = AssertionError.class)
   void itsClusterAsAnHeirKeepsNoObjectFromTheOthers() {
     List.of("a", "c").forEach(this::giveSsds);
     addClass(false);
@@ -155,6 +157,71 @@ class UnopenedShardTest {
     stage.run(120);
 
     assertThat(stage.shown("a", "mail", "p")).isEqualTo("letter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norFromTheOnlyClusterThatCanPlaceThemOnceThatIsBack(boolean survivesCluster) {
+    giveSsds("a");
+    addClass(false);
+    stage.put("a", "mail", "p", "letter");
+    addClass(survivesCluster);
+    stage.retire("b", "a", "b");
+    stage.run(90);
+    if (survivesCluster) {
+      giveSsds("c");
+    }
+
+    assertThat(stage.group.change("b", new ConfigChange.Add(List.of("a"))).summary())
+        .startsWith("add a; the mail objects of a go to ");
+
+    assertThat(stage.get("a", "mail", "p")).isEqualTo("letter");
+    stage.awaitHandover("b");
+  }
+
+  /** The rebuild forgets that the object left, and is not one of the seat's line of heirs. */
+  @Test
+  void aClusterThatGotThemInsteadIsVerifiedAfterItsRebuild() {
+    List.of("a", "c").forEach(this::giveSsds);
+    addClass(false);
+    stage.put("c", "mail", "p", "old");
+    stage.retire("a", "c", "b");
+    stage.awaitHandover("a");
+    stage.run(25);
+    stage.group.change("b", new ConfigChange.Add(List.of("c")));
+    stage.run(10);
+    stage.group.host("a/h3").powerOff();
+    stage.run(4);
+    stage.put("c", "mail", "p", "new");
+    stage.rebuild("a");
+
+    var configuration = stage.group.configurations().latest();
+    ListChain ofC = new ChainIndex(configuration).ofTable(3).get(2);
+    assertThat(Rebuilds.along(configuration, ofC)).hasSize(1);
+    assertThat(stage.shown("a", "mail", "p")).isEqualTo("new");
+  }
+
+  @Test
+  void itIsNoFaultOfAClusterThatTheClassIsKeptFrom() {
+    addClassThatOnlyACanPlace();
+
+    assertThat(stage.await(stage.group.node("b").layout().status()).classes())
+        .allMatch(each -> each.unmet() == 0 && each.conforming() == each.shards())
+        .anyMatch(each -> each.reasons().toString().contains("no host here meets 'disk = ssd'"));
+    assertThat(notes()).isEmpty();
+  }
+
+  @Test
+  void butItIsToldIfTheClassIsKeptFromAll() {
+    addClass(false);
+
+    assertThat(notes()).singleElement().asString().contains("no cluster that can save class mail");
+  }
+
+  private List<String> notes() {
+    return stage.await(stage.group.node("b").group().operator().status()).clusters().stream()
+        .flatMap(cluster -> cluster.notes().stream())
+        .toList();
   }
 
   @Test
@@ -281,7 +348,7 @@ class UnopenedShardTest {
 
   @Test
   void asIsOneThatMayNeedItAsAnHeir() {
-    addClassThatOnlyACanPlace();
+    addClass(false);
     stage.retire("a", "c", "b");
     stage.awaitHandover("a");
 
@@ -289,9 +356,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "small-cluster-stops-restore: a standby is asked whether it can save",
-      withExceptions = AssertionError.class)
   void norDoesItAsOneOfTwoStandbys() {
     List.of("a", "b").forEach(this::giveSsds);
     addClass(true);
@@ -299,6 +363,17 @@ class UnopenedShardTest {
     Keeper.Backup backup = keeper(stage).backup();
 
     assertThat(catchThrowable(() -> keeper(stage).restore(backup))).isNull();
+  }
+
+  @Test
+  void butTwoSuchStandbysDo() {
+    giveSsds("a");
+    addClass(true);
+    Keeper.Backup backup = keeper(stage).backup();
+
+    assertThatThrownBy(() -> keeper(stage).restore(backup))
+        .hasMessageContaining("waiting to save mail objects");
+    assertThat(stage.group.configurations().latest().hasRestore()).isFalse();
   }
 
   private void assertRefusedWithTheGroupOpen(Keeper.Backup backup) {

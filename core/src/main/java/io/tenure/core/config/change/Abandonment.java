@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import java.util.ArrayList;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.Settings;
@@ -114,13 +115,19 @@ final class Abandonment {
               .formatted(seat.getCluster()),
           5_000);
     }
-    Seat heir = Seats.holders(next).get(seat.getId() - 1);
-    if (!world.answers(heir.getClusterId())) {
-      throw new Refusal(
-          ErrorCode.UNAVAILABLE,
-          "%s may be handing over to its heir %s, which does not answer; bring that back, or retire it"
-              .formatted(seat.getCluster(), heir.getCluster()),
-          2_000);
+    var heirs = new ArrayList<>(List.of(Seats.holders(next).get(seat.getId() - 1)));
+    next.getChainsList().stream()
+        .filter(chain -> !ChainId.isDirectory(chain))
+        .filter(chain -> chain.getListsList().stream().anyMatch(list -> list.getMembers(0) == seat.getId()))
+        .forEach(chain -> heirs.add(Seats.holder(next, chain)));
+    for (Seat heir : heirs) {
+      if (!world.answers(heir.getClusterId())) {
+        throw new Refusal(
+            ErrorCode.UNAVAILABLE,
+            "%s may be handing over to its heir %s, which does not answer; bring that back, or retire it"
+                .formatted(seat.getCluster(), heir.getCluster()),
+            2_000);
+      }
     }
   }
 

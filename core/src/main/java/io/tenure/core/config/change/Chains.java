@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.wire.Configuration;
@@ -22,6 +23,7 @@ public final class Chains {
   private final Configuration next;
   private final Surroundings world;
   private final List<Seat> joined;
+  private final List<ListChain> diverted = new ArrayList<>();
   private final Map<ChainId, ListChain> old = new HashMap<>();
 
   /** The next configuration has its new seats and classes, and still the old chains. */
@@ -56,16 +58,47 @@ public final class Chains {
       var choices = new HashMap<List<Object>, List<Integer>>();
       for (Seat seat : next.getSeatsList()) {
         ListChain chain = chain(type.getTable(), seat.getId());
-        Seat holder = holders.get(seat.getId() - 1);
         List<Integer> present = members(chain);
+        Seat inLine = holders.get((present.isEmpty() ? seat.getId() : present.getFirst()) - 1);
+        Seat holder = ableHolder(type, chain, inLine);
         chains.add(
             extended(
                 chain,
                 choices.computeIfAbsent(
                     List.of(holder.getId(), present), _ -> wanted(type, holder, present))));
+        if (!holder.equals(inLine)) {
+          diverted.add(chains.getLast());
+        }
       }
     }
     return chains;
+  }
+
+  /** Those of {@link #reconciled} whose new holder is not the next in line. */
+  List<ListChain> diverted() {
+    return diverted;
+  }
+
+  /**
+   * An heir saves each record before it passes it on, so one that cannot save a class would keep its
+   * objects from everyone. They go to the nearest cluster that can, as soon as there is one.
+   */
+  private Seat ableHolder(ObjectClass type, ListChain chain, Seat inLine) {
+    boolean inherits =
+        chain.getListsList().stream()
+            .map(list -> Seats.byId(next, list.getMembers(0)))
+            .anyMatch(earlier -> earlier.getClusterId() != inLine.getClusterId());
+    boolean isUnable =
+        world.answers(inLine.getClusterId()) && !world.saves(inLine.getClusterId(), type.getTable());
+    Seat subject = Seats.byId(next, chain.getSubject());
+    // An earlier release would not look for the rebuilds of such a holder.
+    if (!inherits || !isUnable || !Gate.keptShutBy(next, world, Release.V0_4).isEmpty()) {
+      return inLine;
+    }
+    return joined.stream()
+        .filter(seat -> world.saves(seat.getClusterId(), type.getTable()))
+        .min(nearestTo(subject, List.of(type), world))
+        .orElse(inLine);
   }
 
   /**

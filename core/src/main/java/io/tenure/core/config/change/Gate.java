@@ -27,6 +27,11 @@ public final class Gate {
 
   /** The names of the clusters that keep it shut: joined or on a list, and not yet upgraded. */
   public static List<String> keptShutBy(ConfigurationOrBuilder configuration, Surroundings world) {
+    return keptShutBy(configuration, world, Release.V0_3_1);
+  }
+
+  /** The same for what needs a later release. */
+  static List<String> keptShutBy(ConfigurationOrBuilder configuration, Surroundings world, Release needed) {
     Stream<Seat> listed =
         configuration.getChainsList().stream()
             .flatMap(
@@ -36,7 +41,7 @@ public final class Gate {
     return Seats.names(
         Stream.concat(Seats.joined(configuration).stream(), listed)
             .filter(seat -> seat.getAbandonedVersion() == 0)
-            .filter(seat -> !world.release(seat.getClusterId()).atLeast(Release.V0_3_1))
+            .filter(seat -> !world.release(seat.getClusterId()).atLeast(needed))
             .toList());
   }
 

@@ -26,10 +26,7 @@ public record HeldBack(Seat holder, String className, String loser) {
                     .map(
                         loser ->
                             new HeldBack(
-                                Seats.byId(
-                                    configuration,
-                                    each.chain().getListsList().getLast().getMembers(0)),
-                                handovers.className(each.chain()),
+                                Seats.holder(configuration, each.chain()), handovers.className(each.chain()),
                                 loser.getCluster())))
         .distinct()
         .toList();
@@ -44,7 +41,7 @@ public record HeldBack(Seat holder, String className, String loser) {
 
   private static Stream<Seat> losers(Configuration configuration, Handovers.Unfinished handover) {
     int table = handover.chain().getTable();
-    List<Rebuild> rebuilds = Rebuilds.alongHeirs(configuration, handover.list().getMembers(0));
+    List<Rebuild> rebuilds = Rebuilds.since(configuration, handover.chain(), handover.list());
     if (rebuilds.stream().allMatch(each -> Rebuilds.lossesAgreed(configuration, each))) {
       return Stream.empty();
     }

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.ClassHeir;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Folding;
@@ -253,7 +254,9 @@ public final class NextConfiguration {
     if (next.getHistoryCount() == HISTORY) {
       next.removeHistory(0);
     }
-    List<ListChain> chains = new Chains(seated, world).reconciled();
+    var lists = new Chains(seated, world);
+    List<ListChain> chains = lists.reconciled();
+    lists.diverted().forEach(chain -> noteClassHeir(chain, entry));
     next.clearChains()
         .addAllChains(chains)
         .setTimestampMs(timestamp)
@@ -266,6 +269,19 @@ public final class NextConfiguration {
     Parting.mark(next, world);
     WriteOffs.record(current, next);
     return Folding.fold(next.build());
+  }
+
+  private void noteClassHeir(ListChain chain, PastChange.Builder entry) {
+    Seat heir = Seats.holder(next, chain);
+    Seat.Builder seat = next.getSeatsBuilder(chain.getSubject() - 1);
+    seat.addClassHeirs(
+        ClassHeir.newBuilder()
+            .setTable(chain.getTable())
+            .setHeir(heir.getId())
+            .setList(chain.getListsList().getLast().getIndex()));
+    entry.setSummary(
+        "%s; the %s objects of %s go to %s"
+            .formatted(entry.getSummary(), next.getClasses(chain.getTable() - 1).getName(), seat.getCluster(), heir.getCluster()));
   }
 
   private static void requireNothingStranded(Configuration next, Surroundings world) {

@@ -1,5 +1,7 @@
 package io.tenure.core.config.change;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.gossip.ChainId;
@@ -82,8 +84,8 @@ final class Rebuilding {
         }
       }
     }
-    Rebuild.Builder last = rebuilds.getLast();
-    for (int table : change.putBack()) {
+    for (int table : rebuilds.isEmpty() ? List.<Integer>of() : change.putBack()) {
+      Rebuild.Builder last = rebuilds.getLast();
       if (!last.getKeptTablesList().contains(table) && keepsSomeAlone(listsOf(next, table, last))) {
         last.addKeptTables(table);
       }
@@ -103,13 +105,15 @@ final class Rebuilding {
 
   /** The rebuilds of clusters whose heir it is, which may be gone and unable to give the word. */
   private static List<Rebuild.Builder> inheritedBy(Configuration.Builder next, long cluster) {
-    List<Seat> holders = Seats.holders(next);
-    List<Seat> held =
-        next.getSeatsList().stream()
-            .filter(seat -> holders.get(seat.getId() - 1).getClusterId() == cluster)
-            .toList();
+    Set<Long> versions =
+        next.getChainsList().stream()
+            .filter(chain -> !ChainId.isDirectory(chain))
+            .filter(chain -> Seats.holder(next, chain).getClusterId() == cluster)
+            .flatMap(chain -> Rebuilds.along(next, chain).stream())
+            .map(Rebuild::getVersion)
+            .collect(Collectors.toSet());
     return next.getRebuildsBuilderList().stream()
-        .filter(rebuild -> held.stream().anyMatch(seat -> Rebuilds.concerns(rebuild, seat)))
+        .filter(rebuild -> versions.contains(rebuild.getVersion()))
         .toList();
   }
 

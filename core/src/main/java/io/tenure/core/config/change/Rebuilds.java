@@ -1,5 +1,9 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.ClassHeir;
+import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
+import java.util.stream.IntStream;
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
@@ -55,25 +59,39 @@ public final class Rebuilds {
     return null;
   }
 
-  /** Those of the seat's cluster, and of every cluster that has held its records since. */
-  public static List<Rebuild> alongHeirs(ConfigurationOrBuilder configuration, int seat) {
-    var along = new ArrayList<Rebuild>(0);
-    for (Rebuild rebuild : configuration.getRebuildsList()) {
-      int holder = seat;
-      while (holder != 0 && !concerns(rebuild, Seats.byId(configuration, holder))) {
-        holder = Seats.byId(configuration, holder).getHeir();
-      }
-      if (holder != 0) {
-        along.add(rebuild);
-      }
+  /** Those of every cluster that has held a seat's records of one class. */
+  public static List<Rebuild> along(ConfigurationOrBuilder configuration, ListChain chain) {
+    return along(configuration, chain, chain.getSubject(), 0);
+  }
+
+  /** Those of a list's holder, and of every cluster that has held its records since. */
+  public static List<Rebuild> since(ConfigurationOrBuilder configuration, ListChain chain, KeeperList list) {
+    return along(configuration, chain, list.getMembers(0), list.getIndex());
+  }
+
+  private static List<Rebuild> along(
+      ConfigurationOrBuilder configuration, ListChain chain, int holder, int afterList) {
+    if (configuration.getRebuildsCount() == 0) {
+      return List.of();
     }
-    return along;
+    List<Seat> holders =
+        IntStream.concat(
+                IntStream.of(holder),
+                Seats.byId(configuration, chain.getSubject()).getClassHeirsList().stream()
+                    .filter(each -> each.getTable() == chain.getTable() && each.getList() > afterList)
+                    .mapToInt(ClassHeir::getHeir))
+            .flatMap(first -> IntStream.iterate(first, id -> id != 0, id -> Seats.byId(configuration, id).getHeir()))
+            .mapToObj(id -> Seats.byId(configuration, id))
+            .toList();
+    return configuration.getRebuildsList().stream()
+        .filter(rebuild -> holders.stream().anyMatch(seat -> concerns(rebuild, seat)))
+        .toList();
   }
 
   /** Whether the seat's records were once with a cluster that went on from older copies. */
-  public static boolean keptOlder(ConfigurationOrBuilder configuration, int table, int seat) {
-    return alongHeirs(configuration, seat).stream()
-        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(table));
+  public static boolean keptOlder(ConfigurationOrBuilder configuration, ListChain chain) {
+    return along(configuration, chain).stream()
+        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(chain.getTable()));
   }
 
   /** Whether an object may have left for that seat while the survivors were away. */

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
@@ -96,6 +97,11 @@ public final class Seats {
       }
     }
     return holders;
+  }
+
+  /** The one that holds a seat's records of one class, as of the chain's last list. */
+  public static Seat holder(ConfigurationOrBuilder configuration, ListChain chain) {
+    return byId(configuration, chain.getListsList().getLast().getMembers(0));
   }
 
   public static List<String> names(Collection<Seat> seats) {

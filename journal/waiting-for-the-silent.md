@@ -1,0 +1,50 @@
+# Waiting for what is dark, silent or slow
+
+Three waits had a fixed length, where what had been observed should set it.
+
+## A dark cluster's standing
+
+An heir outwaited a retired cluster's standing for 22 s from the retirement, even if the cluster had been dark for an hour.
+
+| Option | Why not, or what was kept |
+|---|---|
+| Count from when the heir last heard of it | Unsafe: standing takes half of the clusters, which need not include the heir |
+| Ask before the vote, and put the answer in the configuration | Unsafe: it can win standing between the answer and the vote |
+| Carry the answer on the votes | Sound, but a vote is a command of the log, which any leader applies, and only one leader knows whom it has heard |
+| **Ask after the decision** | Kept. A cluster that knows of the retirement gives no more, so its silence is final |
+
+More than half must say that they were not asked for a whole lease. Each of three holes has a test in `LongDarkTest`, and a planted bug:
+
+- One cluster that went on giving standing is enough for it, in a group of three.
+- A new leader does not know what the last one gave.
+- Standing that was won under an earlier version came from other clusters, perhaps one that has been retired since. So that version must be 22 s old.
+
+A grantor that was rebuilt since does not answer for its lost hosts. That has no test.
+
+Hosts learn the verdict with their next lease, within 1.25 s, and a refused claim now comes back after 250 ms and not 2 s. In the simulator the first grant came within 2 s of the retirement, where it took 22.
+
+## A paused host in another cluster
+
+An operator's change took 1.3 to 5 s. Its preview went to one contact, with 4 s of patience. And a call that a door had passed to a paused leader timed out, so that the cluster counted as dark.
+
+Previews and `status` now use the calls that the votes use, which try a second door after an eighth of their timeout. A door that was overtaken is passed over by the next call, and a door repeats what it has passed on when its cluster has a new leader.
+
+| Paused, in `SilentHostTest` | Simulated time to accept a retirement |
+|---|---|
+| A follower | 0.43 s |
+| The leader | 1.35 s, which is its election |
+
+Going on without that cluster was not built. Standbys, heirs and the warning about stranded objects depend on whether it answers, and a wrong guess lasts.
+
+## A slow network
+
+A host gave up a renewal that it had passed to its leader after 1 s. With every host 250 ms late the way takes longer, so only renewals that happened on the leader succeeded.
+
+Measuring the round trip was the first idea. But a lease counts from when it was asked for, so any answer within a lease is of use, and a silent leader is noticed by its beats. The host now waits for a lease.
+
+| Every host late by, on five real hosts | Holds lost in 60 s, before | After | Saves that failed |
+|---|---|---|---|
+| 250 ms | 648 and 818 | 0 | 0 |
+| 400 ms | Not run | 0 | 33 of 7,700, as `OVERLOADED` |
+
+Those are one run each, on a busy machine.
