@@ -94,8 +94,7 @@ final class Musters {
         boolean doubtful = false;
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
-          doubtful |=
-              !Rebuilds.since(configView.group().configuration(), chain, list).isEmpty();
+          doubtful |= !Rebuilds.since(configView.group().configuration(), chain, list).isEmpty();
           doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;

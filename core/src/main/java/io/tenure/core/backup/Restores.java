@@ -1,8 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.wire.KeeperList;
-import java.util.function.Predicate;
-import java.util.function.BiPredicate;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
@@ -17,6 +14,7 @@ import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.ObjectClass;
@@ -32,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -189,7 +189,8 @@ public final class Restores {
     return group.operator().savers().then(saves -> requireAbleToSave(begin, types, saves));
   }
 
-  private Async<Done> requireAbleToSave(Begin begin, List<ObjectClass> types, BiPredicate<Seat, ObjectClass> saves) {
+  private Async<Done> requireAbleToSave(
+      Begin begin, List<ObjectClass> types, BiPredicate<Seat, ObjectClass> saves) {
     var asked = new ArrayList<Async<Musters.Present>>();
     for (Seat seat : configView.joined()) {
       Muster.Builder muster = count();
@@ -208,7 +209,8 @@ public final class Restores {
    * Whether a cluster is given nothing of a class but what replaces its own records. An heir or a
    * standby also saves for other seats, and what was lost may be put anywhere.
    */
-  private boolean onlyReplaces(Begin begin, ObjectClass type, Seat seat, BiPredicate<Seat, ObjectClass> saves) {
+  private boolean onlyReplaces(
+      Begin begin, ObjectClass type, Seat seat, BiPredicate<Seat, ObjectClass> saves) {
     Map<String, Set<String>> given = begin.homes();
     Losses losses = begin.losses();
     return given != null
@@ -218,13 +220,16 @@ public final class Restores {
             .filter(chain -> chain.getSubject() != seat.getId())
             .map(ConfigView::current)
             .filter(list -> list.getMembersList().contains(seat.getId()))
-            .allMatch(list -> canDoWithout(seat, list, member -> saves.test(configView.seat(member), type)));
+            .allMatch(
+                list ->
+                    canDoWithout(seat, list, member -> saves.test(configView.seat(member), type)));
   }
 
   /** A save needs the holder and one standby. A holder that cannot save is asked itself. */
   private static boolean canDoWithout(Seat seat, KeeperList list, Predicate<Integer> saves) {
     int holder = ConfigView.holder(list);
-    return holder != seat.getId() && (!saves.test(holder) || ConfigView.standbys(list).stream().anyMatch(saves));
+    return holder != seat.getId()
+        && (!saves.test(holder) || ConfigView.standbys(list).stream().anyMatch(saves));
   }
 
   /**

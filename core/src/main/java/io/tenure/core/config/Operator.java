@@ -1,7 +1,5 @@
 package io.tenure.core.config;
 
-import io.tenure.core.wire.ObjectClass;
-import java.util.function.BiPredicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,6 +22,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
@@ -31,6 +30,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

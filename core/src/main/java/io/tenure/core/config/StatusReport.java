@@ -129,7 +129,10 @@ final class StatusReport {
       configuration.getClassesList().stream()
           .filter(this::isSavedNowhere)
           .forEach(
-              type -> notes.add("finds no cluster that can save class %s; add hosts, or `tenure class apply` rules that can be met".formatted(type.getName())));
+              type ->
+                  notes.add(
+                      "finds no cluster that can save class %s; add hosts, or `tenure class apply` rules that can be met"
+                          .formatted(type.getName())));
     }
     heldBack.stream()
         .filter(each -> each.holder().getClusterId() == id)

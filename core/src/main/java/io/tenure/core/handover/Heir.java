@@ -182,7 +182,10 @@ public final class Heir implements SeatRecords.Inheritance {
     Async<Done> next() {
       KeeperList list = nextList();
       return list == null
-          ? adopt(Rebuilds.along(configView.group().configuration(), record.chain()), false, ClusterRpc.DONE)
+          ? adopt(
+              Rebuilds.along(configView.group().configuration(), record.chain()),
+              false,
+              ClusterRpc.DONE)
           : read(list).then(answer -> take(list, answer));
     }
 
@@ -385,7 +388,8 @@ public final class Heir implements SeatRecords.Inheritance {
                 if (good) {
                   int holder = ConfigView.holder(list);
                   boolean answeredItself = without.contains(list.getHolderSince());
-                  return adopt(rebuildsSince(list), answeredItself && configView.isOurs(holder), answer);
+                  return adopt(
+                      rebuildsSince(list), answeredItself && configView.isOurs(holder), answer);
                 }
                 probe.count("handover_outdated_by_abandoned_list");
                 return Async.DONE;

@@ -1,23 +1,23 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.shard.Terms;
-import io.tenure.placement.Rule;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.LayoutStatus.UnavailableShard;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a cluster's shards by their state, for {@code status}. */
 final class ShardTally {
@@ -60,11 +60,16 @@ final class ShardTally {
   private @Nullable Rule keptAwayBy(Table table) {
     List<ShardState> states = terrain.shards(table.number());
     List<@Nullable Exclusion> exclusions =
-        terrain.sites().stream().<@Nullable Exclusion>map(site -> Exclusion.of(table, site)).toList();
+        terrain.sites().stream()
+            .<@Nullable Exclusion>map(site -> Exclusion.of(table, site))
+            .toList();
     boolean isIdle =
         !states.isEmpty()
             && states.stream()
-                .allMatch(shard -> Terms.isVacant(shard) && !outages.containsKey(ShardId.of(shard.getPlacement())));
+                .allMatch(
+                    shard ->
+                        Terms.isVacant(shard)
+                            && !outages.containsKey(ShardId.of(shard.getPlacement())));
     return isIdle && !exclusions.isEmpty() && exclusions.stream().allMatch(Objects::nonNull)
         ? Objects.requireNonNull(exclusions.getFirst()).rule()
         : null;

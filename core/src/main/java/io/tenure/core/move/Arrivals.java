@@ -124,7 +124,8 @@ public final class Arrivals {
    */
   boolean holdsSinceARebuild(int table, int seat) {
     return holds(table, seat)
-        && !Rebuilds.along(configView.group().configuration(), configView.chain(table, seat)).isEmpty();
+        && !Rebuilds.along(configView.group().configuration(), configView.chain(table, seat))
+            .isEmpty();
   }
 
   /**

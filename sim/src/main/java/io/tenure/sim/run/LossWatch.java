@@ -133,7 +133,9 @@ final class LossWatch {
             .filter(each -> each.getTable() == type.getTable())
             .mapToInt(each -> each.getHeir());
     return IntStream.concat(IntStream.of(seat), classHeirs)
-        .flatMap(first -> IntStream.iterate(first, id -> id != 0, id -> latest.getSeats(id - 1).getHeir()))
+        .flatMap(
+            first ->
+                IntStream.iterate(first, id -> id != 0, id -> latest.getSeats(id - 1).getHeir()))
         .anyMatch(
             id ->
                 gone.isAbandoned(id)

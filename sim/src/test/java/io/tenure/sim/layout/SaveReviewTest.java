@@ -146,7 +146,11 @@ class SaveReviewTest {
                 .getLast()
                 .getSummary())
         .isEqualTo("retire b (heir a)");
-    assertThat(plan(new ConfigChange.Retire(List.of("b"), false, "c")).getHistoryList().getLast().getSummary())
+    assertThat(
+            plan(new ConfigChange.Retire(List.of("b"), false, "c"))
+                .getHistoryList()
+                .getLast()
+                .getSummary())
         .endsWith("the escrow objects of b go to a");
     assertThat(harms(new ConfigChange.Retire(List.of("a", "b"), false, "c")))
         .anyMatch(harm -> harm.contains("stop saving in c") && harm.contains("in reach"));

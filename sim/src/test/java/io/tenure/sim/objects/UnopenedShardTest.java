@@ -1,10 +1,5 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.wire.ListChain;
-import io.tenure.core.config.change.Rebuilds;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,10 +9,13 @@ import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ControlFetch;
 import io.tenure.core.wire.ControlPush;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
@@ -31,7 +29,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {

@@ -1,6 +1,5 @@
 package io.tenure.core.config.change;
 
-import java.util.ArrayList;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.Settings;
@@ -13,6 +12,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -118,7 +118,9 @@ final class Abandonment {
     var heirs = new ArrayList<>(List.of(Seats.holders(next).get(seat.getId() - 1)));
     next.getChainsList().stream()
         .filter(chain -> !ChainId.isDirectory(chain))
-        .filter(chain -> chain.getListsList().stream().anyMatch(list -> list.getMembers(0) == seat.getId()))
+        .filter(
+            chain ->
+                chain.getListsList().stream().anyMatch(list -> list.getMembers(0) == seat.getId()))
         .forEach(chain -> heirs.add(Seats.holder(next, chain)));
     for (Seat heir : heirs) {
       if (!world.answers(heir.getClusterId())) {

@@ -1,8 +1,8 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -80,8 +80,8 @@ public final class Chains {
   }
 
   /**
-   * An heir saves each record before it passes it on, so one that cannot save a class would keep its
-   * objects from everyone. They go to the nearest cluster that can, as soon as there is one.
+   * An heir saves each record before it passes it on, so one that cannot save a class would keep
+   * its objects from everyone. They go to the nearest cluster that can, as soon as there is one.
    */
   private Seat ableHolder(ObjectClass type, ListChain chain, Seat inLine) {
     boolean inherits =
@@ -89,7 +89,8 @@ public final class Chains {
             .map(list -> Seats.byId(next, list.getMembers(0)))
             .anyMatch(earlier -> earlier.getClusterId() != inLine.getClusterId());
     boolean isUnable =
-        world.answers(inLine.getClusterId()) && !world.saves(inLine.getClusterId(), type.getTable());
+        world.answers(inLine.getClusterId())
+            && !world.saves(inLine.getClusterId(), type.getTable());
     Seat subject = Seats.byId(next, chain.getSubject());
     // An earlier release would not look for the rebuilds of such a holder.
     if (!inherits || !isUnable || !Gate.keptShutBy(next, world, Release.V0_4).isEmpty()) {

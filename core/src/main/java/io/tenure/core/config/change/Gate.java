@@ -31,7 +31,8 @@ public final class Gate {
   }
 
   /** The same for what needs a later release. */
-  static List<String> keptShutBy(ConfigurationOrBuilder configuration, Surroundings world, Release needed) {
+  static List<String> keptShutBy(
+      ConfigurationOrBuilder configuration, Surroundings world, Release needed) {
     Stream<Seat> listed =
         configuration.getChainsList().stream()
             .flatMap(

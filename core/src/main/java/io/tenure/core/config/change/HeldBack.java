@@ -26,7 +26,8 @@ public record HeldBack(Seat holder, String className, String loser) {
                     .map(
                         loser ->
                             new HeldBack(
-                                Seats.holder(configuration, each.chain()), handovers.className(each.chain()),
+                                Seats.holder(configuration, each.chain()),
+                                handovers.className(each.chain()),
                                 loser.getCluster())))
         .distinct()
         .toList();

@@ -1,10 +1,10 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.wire.ClassHeir;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Folding;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClassHeir;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
@@ -281,7 +281,11 @@ public final class NextConfiguration {
             .setList(chain.getListsList().getLast().getIndex()));
     entry.setSummary(
         "%s; the %s objects of %s go to %s"
-            .formatted(entry.getSummary(), next.getClasses(chain.getTable() - 1).getName(), seat.getCluster(), heir.getCluster()));
+            .formatted(
+                entry.getSummary(),
+                next.getClasses(chain.getTable() - 1).getName(),
+                seat.getCluster(),
+                heir.getCluster()));
   }
 
   private static void requireNothingStranded(Configuration next, Surroundings world) {

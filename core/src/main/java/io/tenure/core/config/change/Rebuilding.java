@@ -1,18 +1,17 @@
 package io.tenure.core.config.change;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Rebuild;
-import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */

@@ -1,15 +1,14 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.wire.ClassHeir;
+import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
-import java.util.stream.IntStream;
-import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
 import io.tenure.core.wire.Seat;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the clusters that were rebuilt from survivors, which may have been away. */
@@ -65,7 +64,8 @@ public final class Rebuilds {
   }
 
   /** Those of a list's holder, and of every cluster that has held its records since. */
-  public static List<Rebuild> since(ConfigurationOrBuilder configuration, ListChain chain, KeeperList list) {
+  public static List<Rebuild> since(
+      ConfigurationOrBuilder configuration, ListChain chain, KeeperList list) {
     return along(configuration, chain, list.getMembers(0), list.getIndex());
   }
 
@@ -78,9 +78,13 @@ public final class Rebuilds {
         IntStream.concat(
                 IntStream.of(holder),
                 Seats.byId(configuration, chain.getSubject()).getClassHeirsList().stream()
-                    .filter(each -> each.getTable() == chain.getTable() && each.getList() > afterList)
+                    .filter(
+                        each -> each.getTable() == chain.getTable() && each.getList() > afterList)
                     .mapToInt(ClassHeir::getHeir))
-            .flatMap(first -> IntStream.iterate(first, id -> id != 0, id -> Seats.byId(configuration, id).getHeir()))
+            .flatMap(
+                first ->
+                    IntStream.iterate(
+                        first, id -> id != 0, id -> Seats.byId(configuration, id).getHeir()))
             .mapToObj(id -> Seats.byId(configuration, id))
             .toList();
     return configuration.getRebuildsList().stream()

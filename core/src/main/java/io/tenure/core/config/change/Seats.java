@@ -1,7 +1,7 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ConfigurationOrBuilder;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.Collection;
