@@ -9,6 +9,11 @@
   <artifactId>tenure-sim</artifactId>
   <description>The core on simulated time, network and disk</description>
 
+  <properties>
+    <!-- Nothing here runs on real time, so a crowded machine fails no test. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tenure</groupId>
