@@ -11,6 +11,7 @@ import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Origin;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
 import io.tenure.protocol.wire.Written;
 import java.io.DataInputStream;
@@ -194,6 +195,7 @@ final class FakeCluster implements AutoCloseable {
         }
         activate(call.getClassName(), call.getId(), call.getSession(), call.getCreate(), reply);
       }
+      case ROUTES -> reply.accept(Response.newBuilder().setRoutes(Routes.getDefaultInstance()));
       case WRITE, RELEASE, DELETE -> reply.accept(use(request));
       default ->
           reply.accept(done().setOrigin(Origin.newBuilder().setGroup("prod").setCluster("eu")));
