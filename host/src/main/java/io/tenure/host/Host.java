@@ -119,6 +119,7 @@ public final class Host implements AutoCloseable {
     host.loop.execute(
         () -> {
           try {
+            host.loop.letClockRun();
             host.wire();
             outcome.complete(host);
           } catch (Refusal unfit) {

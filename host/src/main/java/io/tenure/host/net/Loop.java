@@ -62,7 +62,13 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final Queue<Runnable> lastTasks = new ConcurrentLinkedQueue<>();
   private final Gathering gathering;
   private final @Nullable Loop served;
+  private final Runnable endTurn = this::endTurn;
   private boolean endOfTurnQueued;
+
+  /** This loop's thread while its clock stands still. No other thread can find itself here. */
+  private @Nullable Thread inTask;
+
+  private long taskNanos;
 
   /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
   public Loop(Consumer<Throwable> onBug) {
@@ -104,7 +110,21 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
   @Override
   public long nowNanos() {
-    return clock.getAsLong();
+    return Thread.currentThread().equals(inTask) ? taskNanos : clock.getAsLong();
+  }
+
+  @Override
+  public long freshNanos() {
+    long now = clock.getAsLong();
+    if (Thread.currentThread().equals(inTask)) {
+      taskNanos = now;
+    }
+    return now;
+  }
+
+  /** Lets the clock run for the rest of a task that may take seconds, such as a host's start. */
+  public void letClockRun() {
+    inTask = null;
   }
 
   @Override
@@ -164,11 +184,17 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /** Netty logs an exception and carries on, which a core in an unknown state must not do. */
   public void guard(Runnable task) {
-    gathering.work(nowNanos());
+    Thread outer = inTask;
+    inTask = Thread.currentThread();
+    if (outer == null) {
+      gathering.work(freshNanos());
+    }
     try {
       task.run();
     } catch (RuntimeException | Error bug) {
       onBug.accept(bug);
+    } finally {
+      inTask = outer;
     }
   }
 
@@ -251,12 +277,13 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private void queueEndOfTurn() {
     if (!endOfTurnQueued) {
       endOfTurnQueued = true;
-      execute(this::endTurn);
+      execute(endTurn);
     }
   }
 
   private void endTurn() {
     for (int round = 0; round < ROUNDS_PER_TURN && !putOff.isEmpty(); round++) {
+      freshNanos();
       for (int left = putOff.size(); left > 0; left--) {
         putOff.remove().run();
       }
@@ -268,7 +295,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
       endOfTurnQueued = false;
     } else {
       // A timer, unlike a task, waits until the sockets have been polled.
-      after(0, this::endTurn);
+      after(0, endTurn);
     }
   }
 }

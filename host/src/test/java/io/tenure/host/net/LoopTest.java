@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +23,23 @@ class LoopTest {
       long before = suspended.nowNanos();
       slept.set(3_600_000_000_000L);
       assertThat(suspended.nowNanos() - before).isEqualTo(slept.get());
+    }
+  }
+
+  @Test
+  void theClockStandsStillWithinATaskButOnlyForThatTask() {
+    var clock = new AtomicLong();
+    try (var timed = new Loop("timed", bug::complete, clock::get, null)) {
+      Supplier<List<Long>> task =
+          () -> {
+            clock.addAndGet(10);
+            long elsewhere = CompletableFuture.supplyAsync(timed::nowNanos).join();
+            return List.of(timed.nowNanos(), elsewhere, timed.freshNanos(), timed.nowNanos());
+          };
+      assertThat(CompletableFuture.supplyAsync(task, timed).join())
+          .containsExactly(0L, 10L, 10L, 10L);
+      clock.set(100);
+      assertThat(CompletableFuture.supplyAsync(timed::nowNanos, timed).join()).isEqualTo(100);
     }
   }
 
