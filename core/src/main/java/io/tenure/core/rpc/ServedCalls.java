@@ -1,8 +1,7 @@
 package io.tenure.core.rpc;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
 /**
  * Lets each request be served once at most. A refusal says that nothing was done, which would be
@@ -14,19 +13,31 @@ final class ServedCalls {
 
   private static final int MAX_SENDERS = 8_192;
 
-  /** The highest call ids served, by the sender's incarnation; the sender heard last comes last. */
-  private final LinkedHashMap<Long, NavigableSet<Long>> served =
-      new LinkedHashMap<>(16, 0.75f, true);
+  /** By the sender's incarnation; the sender heard last comes last. */
+  private final LinkedHashMap<Long, Window> served = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** A sender's ids rise. */
+  /** The highest call ids served of one sender, rising. */
+  private static final class Window {
+    final long[] ids = new long[WINDOW];
+
+    boolean add(long call) {
+      int found = call > ids[WINDOW - 1] ? -WINDOW - 1 : Arrays.binarySearch(ids, call);
+      int below = -found - 1;
+      if (below <= 0) {
+        return false;
+      }
+      System.arraycopy(ids, 1, ids, 0, below - 1);
+      ids[below - 1] = call;
+      return true;
+    }
+  }
+
+  /** A sender's ids are positive, and rise. */
   boolean isFirst(long incarnation, long call) {
-    NavigableSet<Long> latest = served.computeIfAbsent(incarnation, _ -> new TreeSet<>());
+    Window latest = served.computeIfAbsent(incarnation, _ -> new Window());
     if (served.size() > MAX_SENDERS) {
       served.pollFirstEntry();
     }
-    if (!latest.add(call)) {
-      return false;
-    }
-    return latest.size() <= WINDOW || latest.removeFirst() != call;
+    return latest.add(call);
   }
 }

@@ -12,7 +12,7 @@ import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
-import io.tenure.core.rpc.Async;
+import io.tenure.core.gateway.Reply;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
@@ -21,11 +21,12 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One game server's connection, in the format of client.proto. It is read and written on the {@link
- * ClientListener}'s loop; {@link Caller}'s methods and {@link #answer} are called on the core's.
+ * ClientListener}'s loop; {@link Caller}'s and {@link Reply}'s methods are called on the core's.
  */
 final class ClientConnection extends Framed implements Caller {
   static final String FORMAT = "TNC1";
@@ -134,12 +135,7 @@ final class ClientConnection extends Framed implements Caller {
       return;
     }
     openRequests++;
-    requests.pass(
-        bytes,
-        () -> {
-          Async<Response> response = gateway.handle(this, request);
-          response.always(() -> answer(response.now()));
-        });
+    requests.pass(bytes, new Call(request));
   }
 
   @Override
@@ -192,26 +188,43 @@ final class ClientConnection extends Framed implements Caller {
     return null;
   }
 
-  private void answer(Response response) {
-    int bytes = response.getSerializedSize();
-    if (bytes <= SMALL_ANSWER_BYTES) {
-      answers.pass(0, () -> send(response));
-    } else if (outbox.isFull()) {
-      String reason = "the answer was dropped, as earlier ones are still unread";
-      answer(failure(response.getId(), new Refusal(ErrorCode.UNKNOWN, reason, 200)));
-    } else {
-      outbox.account(bytes);
-      answers.pass(
-          bytes,
-          () -> {
-            outbox.account(-bytes);
-            send(response);
-          });
-    }
-  }
+  /** Runs twice: on the core's loop to begin, and on the connection's to send its answer. */
+  private final class Call implements Runnable, Reply {
+    private @Nullable Request request;
+    private @Nullable Response response;
+    private int accountedBytes;
 
-  private void send(Response response) {
-    openRequests--;
-    outbox.add(response);
+    Call(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public void run() {
+      Request asked = request;
+      if (asked != null) {
+        request = null;
+        gateway.handle(ClientConnection.this, asked, this);
+        return;
+      }
+      if (accountedBytes > 0) {
+        outbox.account(-accountedBytes);
+      }
+      openRequests--;
+      outbox.add(Objects.requireNonNull(response));
+    }
+
+    @Override
+    public void respond(Response answer) {
+      response = answer;
+      int bytes = answer.hasDone() ? 0 : answer.getSerializedSize();
+      if (bytes > SMALL_ANSWER_BYTES && outbox.isFull()) {
+        String reason = "the answer was dropped, as earlier ones are still unread";
+        response = failure(answer.getId(), new Refusal(ErrorCode.UNKNOWN, reason, 200));
+      } else if (bytes > SMALL_ANSWER_BYTES) {
+        accountedBytes = bytes;
+        outbox.account(bytes);
+      }
+      answers.pass(accountedBytes, this);
+    }
   }
 }
