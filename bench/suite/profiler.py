@@ -8,8 +8,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from suite.bench import ROOT, Json, run
-from suite.lab import Host, Lab
+from suite.bench import ROOT, Bench, Json, run
 
 VERSION = "4.6"
 FOLDER = ROOT / "target/profile"
@@ -20,23 +19,23 @@ LISTED = 40
 PLUMBING = re.compile(r"io/tenure/(core/(wire|port)/|core/rpc/Async|protocol/)|\$\$Lambda")
 
 
-def sample(lab: Lab, name: str, options: str, seconds: float) -> Counter[str]:
+def sample(bench: Bench, pids: list[int], name: str, options: str, seconds: float) -> Counter[str]:
     """Stacks with their totals. They are also left in target/profile, for a flame graph."""
     library = _library()
 
-    def on(host: Host) -> list[str]:
+    def on(pid: int) -> list[str]:
         def tell(command: str) -> None:
-            jcmd = lab.bench.java_home / "bin/jcmd"
-            run([jcmd, host.pid, "JVMTI.agent_load", library, f'"{command}"'])
+            jcmd = bench.java_home / "bin/jcmd"
+            run([jcmd, pid, "JVMTI.agent_load", library, f'"{command}"'])
 
-        file = lab.bench.new_path("stacks")
+        file = bench.new_path("stacks")
         tell(f"start,{options},threads,timeout={seconds:.0f},collapsed,total,file={file}")
         time.sleep(seconds + 1)
         return file.read_text().splitlines()
 
     stacks: Counter[str] = Counter()
-    with ThreadPoolExecutor(len(lab.hosts())) as pool:
-        for lines in pool.map(on, lab.hosts()):
+    with ThreadPoolExecutor(len(pids)) as pool:
+        for lines in pool.map(on, pids):
             for line in lines:
                 stack, _, total = line.rpartition(" ")
                 stacks[re.sub(r"[-#\d ]* tid=\d+", "", stack)] += int(total)

@@ -36,10 +36,12 @@ def light(bench: Bench) -> Json:
 
 def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
     seconds = CPU_SECONDS + GARBAGE_SECONDS + 4
-    with offering(lab, workload, warmup, seconds) as load, ThreadPoolExecutor(1) as pool:
-        sampling = pool.submit(_sample, load)
+    with offering(lab, workload, warmup, seconds) as load, ThreadPoolExecutor(2) as pool:
+        sampling = pool.submit(_sample, load, [host.pid for host in lab.hosts()], "")
+        sampling_clients = pool.submit(_sample, load, [load.process.pid], "clients-")
         used = usage.measure(load)
         cpu, garbage = sampling.result()
+        clients_cpu, clients_garbage = sampling_clients.result()
         report = load.report()
     count = report.count(counted)
     steady_micros = (used.cpu_nanos["all"] - used.cpu_nanos["compilers"]) / 1e3 / count
@@ -48,6 +50,8 @@ def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
         "perSecond": count / seconds,
         "steadyCpuMicros": steady_micros,
         "garbageBytes": garbage_bytes,
+        "clientsCpuMicros": clients_cpu.total() / 1e3 / CPU_SECONDS / (count / seconds),
+        "clientsGarbageBytes": clients_garbage.total() / GARBAGE_SECONDS / (count / seconds),
         **used.each(count),
         "p50Ms": {wait: report.p50(wait) for wait in ("local", "write")},
         "p99Ms": report.p99s("local", "write", "generator-lag"),
@@ -57,8 +61,9 @@ def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
     }
 
 
-def _sample(load: Load) -> tuple[Counter[str], Counter[str]]:
+def _sample(load: Load, pids: list[int], prefix: str) -> tuple[Counter[str], Counter[str]]:
+    bench = load.lab.bench
     load.wait_until(0)
-    cpu = profiler.sample(load.lab, "cpu", "event=cpu,interval=2ms", CPU_SECONDS)
+    cpu = profiler.sample(bench, pids, f"{prefix}cpu", "event=cpu,interval=2ms", CPU_SECONDS)
     steady = Counter({stack: nanos for stack, nanos in cpu.items() if "Compile" not in stack[:20]})
-    return steady, profiler.sample(load.lab, "garbage", "event=alloc", GARBAGE_SECONDS)
+    return steady, profiler.sample(bench, pids, f"{prefix}garbage", "event=alloc", GARBAGE_SECONDS)

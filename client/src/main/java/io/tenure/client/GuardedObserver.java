@@ -4,7 +4,6 @@ import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
-import java.util.ArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +15,13 @@ record GuardedObserver(Observer observer, ClientPorts ports) implements Observer
 
   @Override
   public Consumer<Response> began(Request request) {
-    var watcher = new ArrayList<Consumer<Response>>(1);
-    guard(() -> watcher.add(observer.began(request)));
-    return verdict -> guard(() -> watcher.forEach(told -> told.accept(verdict)));
+    try {
+      Consumer<Response> watcher = observer.began(request);
+      return verdict -> guard(() -> watcher.accept(verdict));
+    } catch (RuntimeException | Error thrown) {
+      report(thrown);
+      return NONE.began(request);
+    }
   }
 
   @Override
@@ -26,16 +29,20 @@ record GuardedObserver(Observer observer, ClientPorts ports) implements Observer
     guard(() -> observer.ceased(tenancy, atNanos, why));
   }
 
-  /** It is thrown again from a task of its own, so that it is still reported. */
   private void guard(Runnable step) {
     try {
       step.run();
     } catch (RuntimeException | Error thrown) {
-      ports.after(
-          0,
-          () -> {
-            throw new IllegalStateException("the observer threw", thrown);
-          });
+      report(thrown);
     }
+  }
+
+  /** It is thrown again from a task of its own, so that it is still reported. */
+  private void report(Throwable thrown) {
+    ports.after(
+        0,
+        () -> {
+          throw new IllegalStateException("the observer threw", thrown);
+        });
   }
 }

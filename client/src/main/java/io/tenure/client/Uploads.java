@@ -6,10 +6,8 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -30,11 +28,22 @@ final class Uploads {
   /** A call that has not been sent. */
   record Held(Request.Builder call, long expiry, long timeoutNanos, Consumer<Response> answer) {}
 
+  /** The uploads between two probes. */
+  private static final class Stretch {
+    int bytesInWindow;
+    boolean read;
+  }
+
   private final ClientPorts ports;
   private final Link link;
   private final Queue<Held> small = new ArrayDeque<>();
   private final Queue<Held> large = new ArrayDeque<>();
-  private final Set<Upload> inWindow = new HashSet<>();
+
+  /**
+   * Those that the host is not yet known to have read, oldest first. The last takes new uploads.
+   */
+  private final ArrayDeque<Stretch> unread = new ArrayDeque<>(List.of(new Stretch()));
+
   private int sentBytes;
   private boolean probing;
   private long bytesLetAhead;
@@ -79,15 +88,30 @@ final class Uploads {
       probing = false;
       return;
     }
-    List<Upload> ahead = List.copyOf(inWindow);
+    unread.removeIf(stretch -> stretch.bytesInWindow == 0);
+    List<Stretch> ahead = List.copyOf(unread);
+    unread.add(new Stretch());
     link.ping(
         answer -> {
           probing = false;
           if (!answer.hasFailure()) {
-            ahead.forEach(Upload::leaveWindow);
+            for (Stretch stretch : ahead) {
+              leaveWindow(stretch, stretch.bytesInWindow);
+              stretch.read = true;
+            }
           }
           probeSoon();
         });
+  }
+
+  private void leaveWindow(Stretch stretch, int bytes) {
+    if (!stretch.read) {
+      stretch.bytesInWindow -= bytes;
+      sentBytes -= bytes;
+      if (!isEmpty()) {
+        ports.after(0, this::sendMore);
+      }
+    }
   }
 
   private void sendMore() {
@@ -123,12 +147,13 @@ final class Uploads {
   private final class Upload implements Link.Routed {
     private final Consumer<Response> answer;
     private final int bytes;
+    private final Stretch stretch = unread.getLast();
 
     Upload(Held held) {
       answer = held.answer();
       bytes = Requests.stateBytes(held.call());
       sentBytes += bytes;
-      inWindow.add(this);
+      stretch.bytesInWindow += bytes;
     }
 
     @Override
@@ -148,17 +173,8 @@ final class Uploads {
 
     @Override
     public void accept(Response response) {
-      leaveWindow();
+      leaveWindow(stretch, bytes);
       answer.accept(response);
-    }
-
-    void leaveWindow() {
-      if (inWindow.remove(this)) {
-        sentBytes -= bytes;
-        if (!isEmpty()) {
-          ports.after(0, Uploads.this::sendMore);
-        }
-      }
     }
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Judges and times one driver's calls in one cluster. Only waits due inside the window count. */
 final class Meter {
@@ -13,6 +14,8 @@ final class Meter {
 
   private final Tally tally = Tally.empty();
   private Timing timing = new Timing(0, 0, 0);
+  private Tally.@Nullable Second second;
+  private long secondAt;
 
   /** The measured window, and the second of the Unix epoch at which it starts. */
   record Timing(long fromNanos, long toNanos, long fromEpochSecond) {
@@ -37,7 +40,7 @@ final class Meter {
     if (timing.covers(due)) {
       record(measure, due, System.nanoTime() - due);
       if (measure.activation()) {
-        tally.second(timing.epochSecond(due)).granted++;
+        second(due).granted++;
       }
     }
   }
@@ -47,7 +50,7 @@ final class Meter {
       record(measure, due, Math.max(REFUSED_NANOS, System.nanoTime() - due));
       tally.incident(measure.label + " " + failure.getCode());
       if (measure.activation()) {
-        tally.second(timing.epochSecond(due)).refused++;
+        second(due).refused++;
       }
     }
     if (failure.getCode() == ErrorCode.WRONG_VERSION) {
@@ -70,13 +73,22 @@ final class Meter {
     tally.wrongAnswer(holding.className() + "/" + holding.id() + " " + what);
   }
 
+  private Tally.Second second(long due) {
+    long epochSecond = timing.epochSecond(due);
+    if (second == null || epochSecond != secondAt) {
+      secondAt = epochSecond;
+      second = tally.second(epochSecond);
+    }
+    return second;
+  }
+
   private void record(Measure measure, long due, long nanos) {
     tally.of(measure).record(nanos);
     if (measure.free()) {
-      tally.second(timing.epochSecond(due)).free.record(nanos);
+      second(due).free.record(nanos);
     }
     if (measure == Measure.LOCAL) {
-      tally.second(timing.epochSecond(due)).local.record(nanos);
+      second(due).local.record(nanos);
     }
   }
 }
