@@ -147,8 +147,12 @@ public final class ClusterRpc {
 
   /** Refuses if the list has standbys, and all of them seem dark. */
   void requireStandby(KeeperList list) {
-    if (list.getMembersCount() > 1
-        && ConfigView.standbys(list).stream().allMatch(this::seemsDark)) {
+    for (int member = 1; member < list.getMembersCount(); member++) {
+      if (!seemsDark(list.getMembers(member))) {
+        return;
+      }
+    }
+    if (list.getMembersCount() > 1) {
       throw Refusals.unavailable("no standby cluster of this object can be reached");
     }
   }

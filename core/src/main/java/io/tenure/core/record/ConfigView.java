@@ -75,7 +75,12 @@ public final class ConfigView {
 
   /** Null once the configuration has dropped the list as finished. */
   public static @Nullable KeeperList list(ListChain chain, int index) {
-    return chain.getListsList().stream().filter(l -> l.getIndex() == index).findAny().orElse(null);
+    for (int i = chain.getListsCount() - 1; i >= 0; i--) {
+      if (chain.getLists(i).getIndex() == index) {
+        return chain.getLists(i);
+      }
+    }
+    return null;
   }
 
   /** The last list of the holder that began with list {@code since}; null if all are dropped. */

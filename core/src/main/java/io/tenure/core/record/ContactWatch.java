@@ -56,14 +56,13 @@ final class ContactWatch {
   /** Ends the call as {@code UNKNOWN} if its contact turns out silent, and there is another. */
   <T> void watch(Async<T> call, Seat seat, Address contact) {
     long patience = configView.reach().roundTripNanos(seat) + PATIENCE_NANOS;
-    long overdueNanos = scheduler.nowNanos() + patience;
+
     Watch.over(
         scheduler,
         call,
+        patience,
         () ->
-            scheduler.nowNanos() - overdueNanos >= 0
-                && isSilent(seat, contact, patience)
-                && !contact.equals(configView.reach().contact(seat)));
+            isSilent(seat, contact, patience) && !contact.equals(configView.reach().contact(seat)));
   }
 
   private boolean isSilent(Seat seat, Address contact, long patienceNanos) {

@@ -19,15 +19,21 @@ final class Watch {
   private long periodNanos = FIRST_PERIOD_NANOS;
   private Scheduler.Timer next;
 
-  private Watch(Scheduler scheduler, Async<?> call, BooleanSupplier gone) {
+  private Watch(Scheduler scheduler, Async<?> call, long firstNanos, BooleanSupplier gone) {
     this.scheduler = scheduler;
     this.call = call;
     this.gone = gone;
-    next = scheduler.after(periodNanos, this::look);
+    next = scheduler.after(firstNanos, this::look);
   }
 
   static <T> Async<T> over(Scheduler scheduler, Async<T> call, BooleanSupplier gone) {
-    var watch = new Watch(scheduler, call, gone);
+    return over(scheduler, call, FIRST_PERIOD_NANOS, gone);
+  }
+
+  /** For a receiver that cannot count as gone any sooner, so that most calls wake nothing. */
+  static <T> Async<T> over(
+      Scheduler scheduler, Async<T> call, long firstNanos, BooleanSupplier gone) {
+    var watch = new Watch(scheduler, call, firstNanos, gone);
     call.always(() -> watch.next.cancel());
     return call;
   }
