@@ -1,6 +1,6 @@
 # A ruined pin can still close its shard until it is given up
 
-**Open.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
+**Open for the directory; fixed for a retired cluster.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
 
 **How it showed.** The record that pins a shard's configuration was ruined on every replica, and the hosts restarted.
 
@@ -12,6 +12,8 @@ Where the list needs this keeper in order to finish, each waits for the other. A
 
 **A wrong guess.** The first tests of the directory passed. It seems that the list had finished first, as it can when the leaver is in good order or there are no names, and the pin was then written anew.
 
-**Not tried.** A retired cluster could take the version from its heir, and a keeper could close every earlier list. Neither was proved safe.
+**Fix.** A retired cluster could ask all along: half of the joined clusters show that there is no later version, whoever asks. Only the check that it borrowed, of a refusal, left them out for a cluster that is not joined.
 
-**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither` and `norDoesThePinOfTheDirectory` are expected to fail. `aCutsMarkHoldsUpNoChangeOfSlotZero` is the second one's control.
+**Not tried.** A keeper could close every earlier list. That was not proved safe.
+
+**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither`. `norDoesThePinOfTheDirectory` is expected to fail, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.

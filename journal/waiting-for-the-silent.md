@@ -48,3 +48,12 @@ Measuring the round trip was the first idea. But a lease counts from when it was
 | 400 ms | Not run | 0 | 33 of 7,700, as `OVERLOADED` |
 
 Those are one run each, on a busy machine.
+
+Their claims still had a p99 of 6 s at 250 ms, where the median was 0.9. A host refuses a claim that would wait 250 ms for a replica's backlog, and took all that was on its way for a backlog.
+It now subtracts what a change takes with no queue, as last seen. Of 1,500 simulated cycles:
+
+| Subtracted | Calls shed at 250 ms | At 400 ms |
+|---|---|---|
+| Nothing | Some to the end of their time | The same |
+| One such latency | 45 | 159 |
+| **Two**, as a change may wait for one batch and then for its own | 1 | 15 |

@@ -3,6 +3,7 @@ package io.tenure.cli;
 import io.tenure.cli.file.Durations;
 import io.tenure.cli.file.Size;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.Names;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -41,6 +42,7 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
+    Names.switchOffTheJvmsCache();
     // Picocli's own writer would not pass on the stream's failures.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(commandLine(args).setOut(out).execute(args));

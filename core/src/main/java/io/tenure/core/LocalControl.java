@@ -33,6 +33,11 @@ record LocalControl(Controller controller, Group group, ShardMap map, SessionCal
   }
 
   @Override
+  public Async<Boolean> isLatest(long version) {
+    return group.isLatest(version);
+  }
+
+  @Override
   public void confirm(Refusal refusal, Consumer<Refusal> send) {
     group.confirm(refusal, send);
   }

@@ -6,6 +6,7 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Names {
   /** A little more than the JVM remembers an answer for, unless it is told otherwise. */
   private static final long CACHED_NANOS = 31_000_000_000L;
 
+  private static final List<String> CACHES =
+      List.of("networkaddress.cache.ttl", "networkaddress.cache.negative.ttl");
+
   private static final Pattern NUMERIC = Pattern.compile("[0-9.]+|.*:.*");
   static final int MAX_NAMES = 16_384;
 
@@ -37,6 +41,11 @@ public final class Names {
   private static final Map<String, Name> known = new ConcurrentHashMap<>();
 
   private Names() {}
+
+  /** For a process that is Tenure's own, before its first look-up. Short names then stay fresh. */
+  public static void switchOffTheJvmsCache() {
+    CACHES.forEach(property -> Security.setProperty(property, "0"));
+  }
 
   /** Whether this is a name, and not an IP address. */
   public static boolean isName(String host) {
@@ -66,7 +75,7 @@ public final class Names {
   /** A name of few letters has few spellings, which must last until the JVM forgets the first. */
   static long nanosBetweenLookUps(String name) {
     long letters = name.toLowerCase(Locale.ROOT).chars().filter(c -> c >= 'a' && c <= 'z').count();
-    return letters == 0
+    return letters == 0 || CACHES.stream().map(Security::getProperty).allMatch("0"::equals)
         ? FRESH_NANOS
         : Math.max(FRESH_NANOS, CACHED_NANOS >> Math.min(letters, 16));
   }

@@ -67,7 +67,7 @@ final class BeforeImages {
 
   /** Whether this primary has taken any. */
   boolean anyTaken() {
-    return latest != Async.DONE;
+    return !latest.equals(Async.DONE);
   }
 
   /** Where the record of the cut lies now: in its image, or else in its own place. */

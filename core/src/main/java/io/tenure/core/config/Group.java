@@ -34,6 +34,9 @@ public interface Group {
    */
   void confirm(Refusal refusal, Consumer<Refusal> send);
 
+  /** Whether the joined clusters, asked now, show that no later version has been made. */
+  Async<Boolean> isLatest(long version);
+
   /** On the controller's leader: the tables that this cluster can save in, for other clusters. */
   void reportSavingTables(Supplier<List<Integer>> tables);
 

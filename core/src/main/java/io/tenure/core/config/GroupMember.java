@@ -232,6 +232,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public Async<Boolean> isLatest(long version) {
+    return surveyor.holdsLatest().map(latest -> latest && parts.held().version() == version);
+  }
+
+  @Override
   public void confirm(Refusal refusal, Consumer<Refusal> send) {
     denials.confirm(refusal, send);
   }

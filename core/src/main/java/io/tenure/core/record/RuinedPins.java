@@ -32,8 +32,7 @@ final class RuinedPins {
     try {
       primary.head(KEY);
     } catch (Refusal damaged) {
-      // Only a joined cluster's hosts can ask the group for its latest version.
-      if (configView.group().seat() != null && mending.add(primary)) {
+      if (mending.add(primary)) {
         Async.attempt(() -> mend(primary, damaged)).always(() -> mending.remove(primary));
       }
       throw damaged;
@@ -50,13 +49,14 @@ final class RuinedPins {
       }
       mark.setOpenFrom(ConfigView.current(chain).getIndex());
     }
-    var answer = new Async<Refusal>();
-    configView.control().confirm(damaged.restingOn(mark.getVersion()), answer::complete);
-    return answer.then(
-        stands ->
-            stands.restsOn().isPresent() && isDamaged(primary)
-                ? primary.commit(new Change.Mark(KEY, mark.build().toByteString()))
-                : Async.DONE);
+    return configView
+        .control()
+        .isLatest(mark.getVersion())
+        .then(
+            latest ->
+                latest && isDamaged(primary)
+                    ? primary.commit(new Change.Mark(KEY, mark.build().toByteString()))
+                    : Async.DONE);
   }
 
   /** One that a replica has mended meanwhile may have been raised since. */

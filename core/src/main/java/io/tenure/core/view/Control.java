@@ -27,6 +27,9 @@ public interface Control {
   /** See {@link Group#confirm}. */
   void confirm(Refusal refusal, Consumer<Refusal> send);
 
+  /** See {@link Group#isLatest}. */
+  Async<Boolean> isLatest(long version);
+
   /** See {@link Group#disksChecked}. It is needless once the view knows of standing. */
   Async<Done> checkDisks();
 

@@ -111,9 +111,6 @@ class RuinedRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruined-pin-needs-give-up: a retired cluster cannot ask for the latest version",
-      withExceptions = TimeoutException.class)
   void thatNeedsNoOperatorEither() throws TimeoutException {
     save("inventory");
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();

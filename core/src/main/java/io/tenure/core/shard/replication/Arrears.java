@@ -24,8 +24,12 @@ final class Arrears {
   /** A slow host answers promptly whenever it has caught up, and must not then be flooded. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** Work that the host was asked to sync in one go, and what it had cleared by its last answer. */
-  record Lot(long work, long sinceNanos, long cleared, long clearedAtNanos) {}
+  /**
+   * Work that the host was asked to sync in one go, and what it had cleared by its last answer.
+   *
+   * @param alone whether there was no queue for it to wait in
+   */
+  record Lot(long work, long sinceNanos, long cleared, long clearedAtNanos, boolean alone) {}
 
   private final Scheduler scheduler;
   private long owed;
@@ -44,6 +48,9 @@ final class Arrears {
 
   /** The most work in one change since nothing was owed. */
   private long largest;
+
+  /** How long the last lot took that met no queue. Refusing work would not shorten that. */
+  private long latencyNanos;
 
   private boolean late;
   private long lateSinceNanos;
@@ -74,7 +81,7 @@ final class Arrears {
   }
 
   Lot begin(long work) {
-    return new Lot(work, scheduler.nowNanos(), cleared, clearedAtNanos);
+    return new Lot(work, scheduler.nowNanos(), cleared, clearedAtNanos, owed <= TRIFLE);
   }
 
   /** The pace is taken from answer to answer, since one sync may clear many lots. */
@@ -94,6 +101,9 @@ final class Arrears {
       periodNanos = now;
     }
     best = Math.min(best, nanosPerWork);
+    if (lot.alone()) {
+      latencyNanos = now - lot.sinceNanos();
+    }
     if (!late) {
       lateSinceNanos = now;
     }
@@ -110,7 +120,7 @@ final class Arrears {
     return (owed > TRIFLE && staysLate(now)) || now - slowUntilNanos < 0;
   }
 
-  /** How long a further change would wait; zero unless the host is slow. */
+  /** How long a further change would wait behind others; zero unless the host is slow. */
   long waitNanos() {
     // The pace of small changes says nothing about one large state, which is no queue either.
     long queued = largest > sampleWork ? owed - largest : owed;
@@ -118,7 +128,9 @@ final class Arrears {
       return 0;
     }
     // A host that only stands still now and then has quick answers too. Refusing spares it nothing.
-    return (long) (queued * (queued <= ONE_SYNC ? Math.min(best, bestBefore) : nanosPerWork));
+    double pace = queued <= ONE_SYNC ? Math.min(best, bestBefore) : nanosPerWork;
+    // With no queue at all, a change may wait for one batch to land and then for its own.
+    return Math.max(0, (long) (queued * pace) - 2 * latencyNanos);
   }
 
   private boolean staysLate(long now) {
