@@ -56,6 +56,20 @@ public sealed interface Change {
     }
   }
 
+  /**
+   * An {@link Amend} that gives an object an owner. It need not wait behind another key's save.
+   *
+   * @param synced is run if every member has synced it while such a save holds up its commit. Only
+   *     a rebuild can then undo it, and that outwaits every owner. So the owner may be told, though
+   *     reads show it only once it commits, and the key must stay locked until then
+   */
+  record Grant(ByteString key, ByteString head, Runnable synced) implements Single {
+    @Override
+    public ShardEntry.Kind kind() {
+      return ShardEntry.Kind.HEAD;
+    }
+  }
+
   /** A record that is no object's, and has no body. */
   record Note(ByteString key, ByteString head) implements Single {}
 

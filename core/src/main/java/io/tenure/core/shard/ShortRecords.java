@@ -36,7 +36,7 @@ public final class ShortRecords {
 
   /** The entry has committed on the full number of replicas. */
   public void supersede(ShardEntry entry) {
-    if (!digests.isEmpty() && entry.getKind() == ShardEntry.Kind.PUT) {
+    if (entry.getKind() == ShardEntry.Kind.PUT) {
       digests.remove(digest(entry.getKey()));
     }
   }
@@ -52,7 +52,7 @@ public final class ShortRecords {
     return !digests.isEmpty() && digests.contains(digest(key));
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return digests.isEmpty();
   }
 

@@ -28,7 +28,7 @@ public final class Vouch {
   /** Notes that every member has the entries before the position. Even old news takes a write. */
   public void write(long position) {
     unvouchedFrom = Math.max(unvouchedFrom, position);
-    replica.save();
+    replica.disk().vouch(unvouchedFrom);
   }
 
   /** Whether the replica has a whole record whose vouch it may have synced, and then lost. */

@@ -53,7 +53,7 @@ public final class ViewPublisher {
     shards = state == null ? shards.without(shard) : shards.with(shard, state);
   }
 
-  private void publish() {
+  public void publish() {
     if (!controller.isApplying()) {
       views.accept(assemble());
     }

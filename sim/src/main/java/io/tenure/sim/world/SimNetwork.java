@@ -4,12 +4,14 @@ import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
+import io.tenure.core.wire.Flat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -22,11 +24,39 @@ import java.util.function.Predicate;
 public final class SimNetwork {
   private static final long LOCAL_ROUND_TRIP_NANOS = 500_000;
   private static final long WIDE_ROUND_TRIP_NANOS = 80_000_000;
+  private static final FlatReader FLAT =
+      ServiceLoader.load(FlatReader.class).findFirst().orElseThrow();
   private static final int MAX_NAMES = 3;
   private static final long MAX_DETOUR_NANOS = 2_000_000_000L;
 
   /** A packet on its way, as a filter sees it. */
-  public record Flight(Machine<?> from, Machine<?> to, Message body) {}
+  public static final class Flight {
+    private final Machine<?> from;
+    private final Machine<?> to;
+    private Message body;
+
+    private Flight(Machine<?> from, Machine<?> to, Message body) {
+      this.from = from;
+      this.to = to;
+      this.body = body;
+    }
+
+    public Machine<?> from() {
+      return from;
+    }
+
+    public Machine<?> to() {
+      return to;
+    }
+
+    /** In place of a flat message, the one that says the same. */
+    public Message body() {
+      if (body instanceof Flat flat) {
+        body = FLAT.read(flat.getBytes().toByteArray());
+      }
+      return body;
+    }
+  }
 
   /** A fault that lasts until it is healed. */
   public interface Fault {
@@ -58,6 +88,7 @@ public final class SimNetwork {
   private final List<Predicate<Flight>> filters = new ArrayList<>();
   private final List<Jam> jams = new ArrayList<>();
   private Consumer<Flight> watcher = flight -> {};
+
   private double loss;
   private double duplication;
   private double reordering;

@@ -179,9 +179,14 @@ class EarlyTermTest extends OnSpareHosts {
         state.setOpen(state.getEarly()).clearNext().clearEarly();
       }
     }
-    map(a).restore(opened.build());
+    showOnThePrimary(opened.build());
     cluster.world.runFor(ofMillis(5));
-    map(a).restore(recorded);
+    showOnThePrimary(recorded);
+  }
+
+  private void showOnThePrimary(ShardMapSnapshot shown) {
+    map(a).restore(shown);
+    cluster.host(a).publisher.publish();
   }
 
   private ShardMapMachine map(String host) {

@@ -26,6 +26,7 @@ final class ShardHost implements HostPolicy {
   final ClusterController controller;
   final LogStore store;
   final WorkScheduler work;
+  final ViewPublisher publisher;
   final ShardService shards;
   private final BooleanSupplier mayCopy;
   @Nullable String objection;
@@ -38,15 +39,9 @@ final class ShardHost implements HostPolicy {
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
     store = new LogStore(ports, work, controller::noteLostReplicas);
+    publisher = new ViewPublisher(ports.scheduler(), controller, controller.roster());
     shards =
-        new ShardService(
-            ports,
-            messenger,
-            work,
-            controller,
-            controller.roster(),
-            new ViewPublisher(ports.scheduler(), controller, controller.roster()),
-            store);
+        new ShardService(ports, messenger, work, controller, controller.roster(), publisher, store);
     shards.setPolicy(this);
     ports.scheduler().every(Duration.ofSeconds(1).toNanos(), this::endRebuild);
   }

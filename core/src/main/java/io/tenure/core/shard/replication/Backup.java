@@ -2,43 +2,42 @@ package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Frames;
 import io.tenure.core.store.Store;
 import io.tenure.core.view.Views;
-import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.RunRemark.Verdict;
 import io.tenure.core.wire.ShardBatch;
-import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.ShardState;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * This host as a backup: takes each batch, in any order and any number of times, and answers it.
  */
 public final class Backup {
+  /** The run was taken by a complete member. */
+  static final RunRemark PLAIN = RunRemark.getDefaultInstance();
+
   /** A run of up to this size is taken however much waits for the disk. */
   private static final int SMALL_RUN_BYTES = 64 << 10;
 
   private final Ports ports;
-  private final Messenger messenger;
+
   private final Store store;
   private final Views views;
   private final Replicas replicas;
   private final ShardLookahead lookahead;
   private final Primaries primaries;
-  private final PlacementCheck placementCheck;
+
   private final Consumer<Replica> onJoined;
-  private final Unanswered unanswered;
+  private final Answers answers;
 
   public Backup(
       Ports ports,
@@ -50,102 +49,104 @@ public final class Backup {
       PlacementCheck placementCheck,
       Consumer<Replica> onJoined) {
     this.ports = ports;
-    this.messenger = messenger;
+
     this.store = store;
     lookahead = new ShardLookahead(store);
     this.views = views;
     this.replicas = replicas;
     this.primaries = primaries;
-    this.placementCheck = placementCheck;
+
     this.onJoined = onJoined;
-    unanswered = new Unanswered(ports.scheduler(), messenger, store);
-    messenger.on(ShardBatch.class, Messenger.Scope.CLUSTER, this::receive);
+    answers = new Answers(ports, messenger, store, placementCheck);
+    messenger.onFlat(this::receive);
+    messenger.on(
+        ShardBatch.class,
+        Messenger.Scope.CLUSTER,
+        (from, message) -> {
+          var flat = new BatchWriter();
+          BatchMessages.write(message, flat);
+          receive(from, flat.array(), 0, flat.size());
+        });
   }
 
-  private void receive(Peer from, ShardBatch batch) {
-    if (batch.getToIncarnation() != ports.self().incarnation()) {
+  private void receive(Peer from, byte[] bytes, int offset, int length) {
+    BatchReader batch = BatchReader.open(bytes, offset, length);
+    if (batch == null) {
+      // As if it were lost. Its primary sends it again.
+      ports.probe().count("shard_batch_damaged");
+    } else if (batch.toIncarnation() != ports.self().incarnation()) {
       ports.probe().count("shard_batch_for_earlier_process");
-      return;
-    }
-    var remarks = new ArrayList<RunRemark>(batch.getRunsCount());
-    var tables = new int[batch.getRunsCount()];
-    // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
-    boolean needsSync = batch.getRunsCount() == 0;
-    for (int index = 0; index < batch.getRunsCount(); index++) {
-      Prefetcher.ahead(batch.getRunsList(), index, runs -> lookahead.forFollowing(runs, replicas));
-      ShardRun run = batch.getRuns(index);
-      needsSync |= run.hasStart() || run.getEntriesCount() > 0 || run.getUnvouchedFrom() > 0;
-      remarks.add(take(run));
-      tables[index] = ShardId.unpack(run.getShard()).table();
-    }
-    long id = batch.getId();
-    if (needsSync) {
-      unanswered.untilSynced(from.address(), id);
-      store.timedSync(marking -> messenger.send(from.address(), ack(id, remarks, tables, marking)));
     } else {
-      messenger.send(from.address(), ack(id, remarks, tables, 0));
+      receive(from, batch);
     }
   }
 
-  /** The disk is judged only now, with all of the batch on it. */
-  private ShardBatchAck ack(long id, List<RunRemark> remarks, int[] tables, long markingNanos) {
-    ShardBatchAck.Builder ack = ShardBatchAck.newBuilder().setId(id).setMarkingNanos(markingNanos);
-    for (int index = 0; index < tables.length; index++) {
-      RunRemark remark = remarks.get(index);
-      String objection =
-          remark.getVerdict() == Verdict.TAKEN ? placementCheck.objection(tables[index]) : "";
-      if (!objection.isEmpty() || !remark.equals(RunRemark.getDefaultInstance())) {
-        ack.addRemarks(remark.toBuilder().setRun(index).setObjection(objection));
-      }
+  private void receive(Peer from, BatchReader batch) {
+    var tables = new int[batch.runs()];
+    var remarks = new RunRemark[batch.runs()];
+    // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
+    boolean needsSync = batch.runs() == 0;
+    for (int index = 0; batch.next(); index++) {
+      lookahead.forFollowing(batch, index, replicas);
+      ShardRun rare = batch.rareFields();
+      needsSync |= rare.hasStart() || batch.hasEntries() || batch.unvouchedFrom() > 0;
+      remarks[index] = take(batch, rare);
+      tables[index] = ShardId.unpack(batch.shard()).table();
     }
-    return ack.build();
+    var taken =
+        new Answers.Taken(
+            from.address(), batch.id(), ports.scheduler().nowNanos(), tables, remarks);
+    if (needsSync) {
+      answers.sendOnceSynced(taken);
+    } else {
+      answers.sendNow(taken);
+    }
   }
 
-  private RunRemark take(ShardRun run) {
-    Replica replica = replicas.find(run.getShard());
+  private RunRemark take(BatchReader run, ShardRun rare) {
+    Replica replica = replicas.find(run.shard());
     long promised = replica == null ? 0 : replica.promised();
-    if (run.getTerm() < Math.max(promised, views.current().sealedBelow())) {
+    if (run.term() < Math.max(promised, views.current().sealedBelow())) {
       return turnAway(Verdict.SEALED);
     }
-    if (replica == null || run.getTerm() > promised) {
+    if (replica == null || run.term() > promised) {
       if (passed(run)) {
         return turnAway(Verdict.SEALED);
       }
-      if (!run.hasStart()) {
+      if (!rare.hasStart()) {
         return turnAway(Verdict.EARLY);
       }
-      replica = promise(run);
+      primaries.resign(run.shard());
+      replica = replicas.findOrCreate(run.shard());
+      replica.startJoining(run.term(), rare.getStart());
     }
-    return append(replica, run);
+    return append(replica, run, rare);
   }
 
   /** A dropped replica no longer remembers that it was sealed, but the map does. */
-  private boolean passed(ShardRun run) {
-    ShardState state = views.current().shard(run.getShard());
-    return state != null && run.getTerm() < state.getOpen().getNumber();
+  private boolean passed(BatchReader run) {
+    ShardState state = views.current().shard(run.shard());
+    return state != null && run.term() < state.getOpen().getNumber();
   }
 
-  private Replica promise(ShardRun run) {
-    primaries.resign(run.getShard());
-    Replica replica = replicas.findOrCreate(run.getShard());
-    replica.startJoining(run.getTerm(), run.getStart());
-    return replica;
-  }
-
-  private RunRemark append(Replica replica, ShardRun run) {
+  private RunRemark append(Replica replica, BatchReader run, ShardRun rare) {
     Store.Replica disk = replica.disk();
-    if (skipsPast(run, disk.last())) {
+    if (run.hasEntries() && Frames.position(run.in, run.framesAt()) > disk.last() + 1) {
       return turnAway(Verdict.EARLY);
     }
-    if (run.getSerializedSize() > SMALL_RUN_BYTES && store.isSwamped()) {
+    if (run.end() - run.framesAt() > SMALL_RUN_BYTES && store.isSwamped()) {
       // Each other host has its own window, so together they could fill this one's heap.
       ports.probe().count("shard_run_put_off");
       return RunRemark.newBuilder().setVerdict(Verdict.EARLY).build();
     }
-    for (int index = 0; index < run.getEntriesCount(); index++) {
-      ShardEntry entry = run.getEntries(index);
-      if (entry.getPosition() > disk.last()) {
-        disk.append(entry.getBodyLost() ? withoutState(replica, entry) : entry);
+    for (int at = run.framesAt(); at < run.end(); at += Frames.bytesAt(run.in, at)) {
+      if (Frames.position(run.in, at) <= disk.last()) {
+        continue;
+      }
+      if (Frames.bodyLost(run.in, at)) {
+        disk.append(withoutState(replica, Frames.entry(run.in, at)));
+      } else {
+        disk.append(run.in, at);
       }
     }
     if (replica.finishJoining()) {
@@ -153,21 +154,17 @@ public final class Backup {
     } else if (replica.joining()) {
       ports.probe().count("shard_tail_in_parts");
     }
-    disk.commit(run.getCommitted());
-    if (run.getUnvouchedFrom() > 0) {
-      replica.vouch().write(run.getUnvouchedFrom());
+    disk.commit(run.committed());
+    if (run.unvouchedFrom() > 0) {
+      replica.vouch().write(run.unvouchedFrom());
     }
-    replica.coverage().raiseHorizon(run.getHorizon());
-    MemoryState memory = placementCheck.memory();
-    long has = asksFirst(run) ? disk.last() : 0;
-    if (has == 0 && replica.complete() && memory == MemoryState.MEMORY_ROOMY) {
-      return RunRemark.getDefaultInstance();
+    if (rare.getHorizon() > 0) {
+      replica.coverage().raiseHorizon(rare.getHorizon());
     }
-    return RunRemark.newBuilder()
-        .setIncomplete(!replica.complete())
-        .setMemory(memory)
-        .setLast(has)
-        .build();
+    long has = !run.hasEntries() && holdsTailBack(rare) ? disk.last() : 0;
+    return has == 0 && replica.complete()
+        ? PLAIN
+        : RunRemark.newBuilder().setIncomplete(!replica.complete()).setLast(has).build();
   }
 
   /** A disk with no gaps has the body that a head belongs to. Any other may have an older one. */
@@ -177,13 +174,9 @@ public final class Backup {
         : entry.toBuilder().setKind(ShardEntry.Kind.PUT).build();
   }
 
-  /** Whether the primary holds its starting tail back until it hears how much of it is needed. */
-  private static boolean asksFirst(ShardRun run) {
-    return run.getEntriesCount() == 0 && run.getStart().getLast() > run.getStart().getCommitted();
-  }
-
-  private static boolean skipsPast(ShardRun run, long last) {
-    return run.getEntriesCount() > 0 && run.getEntries(0).getPosition() > last + 1;
+  /** A primary that sends a start without its tail waits to hear how much of that is needed. */
+  private static boolean holdsTailBack(ShardRun rare) {
+    return rare.hasStart() && rare.getStart().getLast() > rare.getStart().getCommitted();
   }
 
   private RunRemark turnAway(Verdict verdict) {

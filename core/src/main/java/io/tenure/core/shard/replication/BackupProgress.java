@@ -4,7 +4,6 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.RunRemark;
-import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.TermStart;
@@ -23,6 +22,7 @@ final class BackupProgress {
    */
   record Sent(
       BackupProgress backup,
+      CommitMachine machine,
       int attempt,
       boolean starts,
       long after,
@@ -41,7 +41,7 @@ final class BackupProgress {
     }
 
     void repeatOpenQuestion() {
-      if (!isVoid() && question > backup.machine.answered(backup.number)) {
+      if (!isVoid() && question > machine.answered(backup.number)) {
         backup.wake();
       }
     }
@@ -57,9 +57,10 @@ final class BackupProgress {
   private final CommitMachine machine;
   private final int number;
   private final Link link;
-  private final long shard;
+
   private final long term;
   private final TermStart start;
+  private final long startsAfter;
   private final boolean asksFirst;
   private boolean started;
 
@@ -72,6 +73,7 @@ final class BackupProgress {
   private long toldCommitted;
   private long committedAtTick;
   private long toldHorizon;
+  private boolean owesHorizon;
   private long toldUnvouched;
   private long latestBatch;
   private boolean complete;
@@ -93,7 +95,7 @@ final class BackupProgress {
     this.start = start;
     this.asksFirst = asksFirst;
     term = primary.term().getNumber();
-    shard = primary.replica.id.packed();
+    startsAfter = start.getLast();
     sent = start.getCommitted();
     toldHorizon = start.getHorizon();
     toldUnvouched = machine.vouched(number);
@@ -102,7 +104,7 @@ final class BackupProgress {
   }
 
   private boolean joined() {
-    return synced() >= start.getLast();
+    return synced() >= startsAfter;
   }
 
   private long synced() {
@@ -159,10 +161,11 @@ final class BackupProgress {
     // A busy shard's next entry will carry the commit mark.
     boolean untoldForATick = toldCommitted < committedAtTick;
     committedAtTick = primary.tail.committed();
+    owesHorizon = toldHorizon < primary.replica.coverage().horizon();
     if (untoldForATick
         || !started
         || sent < primary.tail.last()
-        || toldHorizon < primary.replica.coverage().horizon()
+        || owesHorizon
         || isOwedWord()
         || !complete
         || !objection.isEmpty()
@@ -175,129 +178,125 @@ final class BackupProgress {
     return joined() && toldUnvouched < machine.vouch();
   }
 
-  /** Fills in the next run, up to about so many bytes. */
-  Sent write(ShardRun.Builder run, int room) {
+  /** Writes the next run, with entries until the batch has about so many bytes. */
+  Sent write(BatchWriter batch, int limit) {
     queued = false;
     Tail tail = primary.tail;
     toldCommitted = tail.committed();
-    run.setShard(shard).setTerm(term).setCommitted(toldCommitted);
-    if (!started) {
-      run.setStart(start);
-      started = true;
-    }
-    if (toldHorizon < primary.replica.coverage().horizon()) {
+    long word = isOwedWord() ? machine.vouch() : 0;
+    toldUnvouched = Math.max(toldUnvouched, word);
+    batch.beginRun(primary.shard, term, toldCommitted, word);
+    boolean starts = !started;
+    if (starts || owesHorizon) {
       toldHorizon = primary.replica.coverage().horizon();
-      run.setHorizon(toldHorizon);
-    }
-    if (isOwedWord()) {
-      toldUnvouched = machine.vouch();
-      run.setUnvouchedFrom(toldUnvouched);
+      addRareFields(batch, starts);
+      started = true;
+      owesHorizon = false;
     }
     long after = sent;
     long last = asksFirst && synced() < 0 ? after : tail.last();
-    int bytes = addEntries(run, after, last, complete, room);
-    sent += run.getEntriesCount();
-    long work = unsentWork;
-    if (sent < tail.last()) {
-      work = Math.min(work, bytes);
-    }
-    if (sent < last && bytes >= room) {
+    int from = batch.size();
+    sent = addEntries(batch, after, last, complete, limit);
+    long work = sent < tail.last() ? Math.min(unsentWork, batch.size() - from) : unsentWork;
+    unsentWork -= work;
+    if (sent < last && batch.size() >= limit) {
       wake();
     }
-    unsentWork -= work;
-    long through = run.hasStart() || sent > after ? sent : -1;
+    long through = starts || sent > after ? sent : -1;
     return new Sent(
-        this,
-        attempt,
-        run.hasStart(),
-        after,
-        through,
-        run.getUnvouchedFrom(),
-        complete,
-        machine.questions(),
-        work);
+        this, machine, attempt, starts, after, through, word, complete, machine.questions(), work);
   }
 
   /** A link keeps no entries while it waits, or a host's many links could fill its heap. */
-  ShardRun writeAgain(Sent earlier) {
-    ShardRun.Builder run = ShardRun.newBuilder().setShard(shard).setTerm(term);
+  void writeAgain(BatchWriter batch, Sent earlier) {
     if (earlier.isVoid()) {
-      return run.build();
+      batch.beginRun(primary.shard, term, 0, 0);
+      return;
     }
-    run.setCommitted(primary.tail.committed()).setHorizon(toldHorizon);
-    run.setUnvouchedFrom(earlier.unvouchedFrom());
-    if (earlier.starts()) {
-      run.setStart(start);
-    }
+    batch.beginRun(primary.shard, term, primary.tail.committed(), earlier.unvouchedFrom());
+    addRareFields(batch, earlier.starts());
     long after = Math.max(earlier.after(), synced());
-    addEntries(run, after, earlier.through(), earlier.toComplete(), Integer.MAX_VALUE);
-    if (after + run.getEntriesCount() < earlier.through()) {
+    long reached =
+        addEntries(batch, after, earlier.through(), earlier.toComplete(), Integer.MAX_VALUE);
+    if (reached < earlier.through()) {
       // Later runs would be turned away for good, and block the link for every other shard.
       attempt++;
       started = synced() >= 0;
       toldUnvouched = machine.vouched(number);
       sent = Math.max(synced(), start.getCommitted());
     }
-    return run.build();
+  }
+
+  private void addRareFields(BatchWriter batch, boolean starts) {
+    ShardRun.Builder fields = ShardRun.newBuilder().setHorizon(toldHorizon);
+    batch.addRareFields((starts ? fields.setStart(start) : fields).build());
   }
 
   /**
-   * Stops once the room is used, or before a damaged entry that may yet be avoided. Returns the
-   * bytes added.
+   * Stops once the batch has so many bytes, or before a damaged entry that may yet be avoided.
+   * Returns the position that it reached.
    */
-  private int addEntries(
-      ShardRun.Builder run, long after, long through, boolean toComplete, int room) {
+  private long addEntries(
+      BatchWriter batch, long after, long through, boolean toComplete, int limit) {
     Store.Tail onDisk = null;
-    int bytes = 0;
-    for (long position = after + 1; position <= through && bytes < room; position++) {
+    long position = after + 1;
+    for (; position <= through && batch.size() < limit; position++) {
       Pending change = primary.tail.at(position);
-      boolean whole = !toComplete && (change.needsBody || position <= start.getLast());
-      ShardEntry entry = change.entry;
-      if (entry == null || (whole && entry.getKind() == ShardEntry.Kind.HEAD)) {
-        onDisk = onDisk == null ? primary.replica.disk().tail() : onDisk;
-        try {
-          entry = whole ? onDisk.whole(position) : onDisk.entry(position);
-        } catch (Refusal damaged) {
-          if (!primary.mustDoWithoutStates()) {
-            primary.cannotRead(damaged);
-            break;
-          }
-          entry = onDisk.front(position).toBuilder().setBodyLost(true).build();
-        }
+      boolean whole = !toComplete && (change.needsBody || position <= startsAfter);
+      if (change.addTo(batch, whole)) {
+        continue;
       }
-      run.addEntries(entry);
-      bytes += entry.getSerializedSize();
+      onDisk = onDisk == null ? primary.replica.disk().tail() : onDisk;
+      try {
+        batch.add(whole ? onDisk.whole(position) : onDisk.entry(position));
+      } catch (Refusal damaged) {
+        if (!primary.mustDoWithoutStates()) {
+          primary.cannotRead(damaged);
+          break;
+        }
+        batch.add(onDisk.front(position).toBuilder().setBodyLost(true).build());
+      }
     }
-    return bytes;
+    return position - 1;
   }
 
-  /** The caller then advances the primary. */
-  void acknowledge(long batch, Sent run, RunRemark remark) {
+  /** Says whether the primary should advance. */
+  boolean acknowledge(long batch, Sent run, RunRemark remark) {
     if (run.isVoid()) {
-      return;
+      return false;
     }
     if (remark.getVerdict() == RunRemark.Verdict.SEALED) {
       primary.deposed();
-      return;
+      return false;
     }
     boolean wasJoined = joined();
-    boolean wasComplete = complete;
     boolean wasHeard = synced() >= 0;
-    machine.heard(
-        number, Math.max(run.through(), remark.getLast()), run.unvouchedFrom(), run.question());
-    sent = Math.max(sent, synced());
-    if ((!wasHeard && sent < primary.tail.last()) || isOwedWord()) {
-      wake();
+    long through = Math.max(run.through(), remark.getLast());
+    boolean due = machine.heard(number, through, run.unvouchedFrom(), run.question());
+    if (!wasJoined) {
+      sent = Math.max(sent, synced());
+      if ((!wasHeard && sent < primary.tail.last()) || isOwedWord()) {
+        wake();
+      }
     }
-
+    boolean wasComplete = complete;
     if (batch >= latestBatch) {
       latestBatch = batch;
       complete = !remark.getIncomplete();
-      objection = remark.getObjection();
-      memory = remark.getMemory();
+      // Checked first, since storing a reference in an old object is dear even if it is the same.
+      if (!objection.equals(remark.getObjection()) || memory != remark.getMemory()) {
+        objection = remark.getObjection();
+        memory = remark.getMemory();
+      }
     }
     if (wasJoined != joined() || wasComplete != complete) {
       primary.membersChanged();
     }
+    return due;
+  }
+
+  /** For {@link ShardLookahead}. */
+  long peek() {
+    return latestBatch + attempt;
   }
 }

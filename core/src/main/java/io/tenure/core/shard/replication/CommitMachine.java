@@ -24,6 +24,9 @@ import java.util.Queue;
  *       of the commit. Otherwise the backups might go on without the primary, and take it for a
  *       {@linkplain io.tenure.core.shard.ShortRecords short record}. A read has only this stage.
  * </ol>
+ *
+ * <p>A {@link io.tenure.core.shard.Change.Grant} that is synced behind a record which is not yet
+ * vouched for is told so at once, and commits in its turn.
  */
 final class CommitMachine {
   /** Members are numbered in the term's order. */
@@ -55,6 +58,10 @@ final class CommitMachine {
   private long startsAfter;
   private long vouch;
   private long questions;
+
+  // How far it has looked for entries to vouch for, and for grants that overtake.
+  private long lookedForWhole;
+  private long lookedForGrants;
   private boolean open;
 
   CommitMachine(Tail tail, Effects effects) {
@@ -72,6 +79,8 @@ final class CommitMachine {
     startsAfter = tail.last();
     vouch = unvouchedFrom;
     sealed = -1;
+    lookedForWhole = 0;
+    lookedForGrants = 0;
     progress = new long[members * NUMBERS];
     for (int member = 0; member < members; member++) {
       progress[member * NUMBERS + SYNCED] = -1;
@@ -148,17 +157,19 @@ final class CommitMachine {
    * @param synced it has synced the entries up to here
    * @param vouched it has synced this vouch, in a later write than the entries before it
    * @param answered it still followed the term once this question had been asked
+   * @return whether it was the last member to get somewhere. If not, no step has come due
    */
-  void heard(int member, long synced, long vouched, long answered) {
-    int at = member * NUMBERS;
-    progress[at + SYNCED] = Math.max(progress[at + SYNCED], synced);
-    progress[at + VOUCHED] = Math.max(progress[at + VOUCHED], vouched);
-    progress[at + ANSWERED] = Math.max(progress[at + ANSWERED], answered);
+  boolean heard(int member, long synced, long vouched, long answered) {
+    boolean last = raise(member, SYNCED, synced);
+    last |= raise(member, VOUCHED, vouched);
+    return raise(member, ANSWERED, answered) || last;
   }
 
-  /** The primary's disk has sealed the entries up to here. */
-  void sealed(long through) {
+  /** The primary's disk has sealed the entries up to here. Returns as {@link #heard} does. */
+  boolean sealed(long through) {
+    long before = durable();
     sealed = Math.max(sealed, through);
+    return durable() > before;
   }
 
   /** Completes if the members, asked after this call, still follow the term. */
@@ -181,13 +192,13 @@ final class CommitMachine {
     while (mayCommit() && !waitsForVouch(tail.committed() + 1)) {
       commitFirst();
     }
-    long synced = least(SYNCED);
-    if (open
-        && tail.committed() < synced
-        && waitsForVouch(tail.committed() + 1)
-        && vouch <= synced) {
-      vouch = synced + 1;
+    if (open && hasNewlySyncedWhole()) {
+      vouch = least(SYNCED) + 1;
       effects.vouch(vouch);
+    }
+    while (open && Math.max(lookedForGrants, tail.committed()) < durable()) {
+      lookedForGrants = Math.max(lookedForGrants, tail.committed()) + 1;
+      tail.at(lookedForGrants).overtake();
     }
     while (open && !unconfirmed.isEmpty() && questions - unconfirmed.size() < least(ANSWERED)) {
       unconfirmed.remove().answer();
@@ -228,10 +239,30 @@ final class CommitMachine {
     effects.ask();
   }
 
+  private boolean hasNewlySyncedWhole() {
+    long position = Math.max(Math.max(lookedForWhole, tail.committed()) + 1, vouch);
+    lookedForWhole = least(SYNCED);
+    while (position <= lookedForWhole && !needsVouch(position)) {
+      position++;
+    }
+    return position <= lookedForWhole;
+  }
+
   private boolean waitsForVouch(long position) {
-    return vouch > 0
-        && (position <= startsAfter || tail.at(position).mayBeWhole)
-        && position >= least(VOUCHED);
+    return position >= least(VOUCHED) && needsVouch(position);
+  }
+
+  private boolean needsVouch(long position) {
+    return vouch > 0 && (position <= startsAfter || tail.at(position).mayBeWhole);
+  }
+
+  private boolean raise(int member, int number, long value) {
+    long before = progress[member * NUMBERS + number];
+    if (value <= before) {
+      return false;
+    }
+    progress[member * NUMBERS + number] = value;
+    return least(number) > before;
   }
 
   private long durable() {

@@ -5,10 +5,8 @@ import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.PeerTimer;
 import io.tenure.core.wire.RunRemark;
-import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
-import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.StillSyncing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,9 +50,9 @@ final class Link {
     long chaser;
 
     Flight(
-        ShardBatch batch, List<BackupProgress.Sent> runs, Arrears.Lot lot, PeerTimer.Sent timed) {
-      id = batch.getId();
-      bytes = batch.getSerializedSize();
+        long id, int bytes, List<BackupProgress.Sent> runs, Arrears.Lot lot, PeerTimer.Sent timed) {
+      this.id = id;
+      this.bytes = bytes;
       this.runs = runs;
       this.lot = lot;
       this.timed = timed;
@@ -64,6 +62,7 @@ final class Link {
   private final ShardMember peer;
   private final @Nullable Address address;
   private final Messenger messenger;
+  private final BatchWriter batch;
   private final ShardLookahead lookahead;
   private final Arrears arrears;
   private final PeerTimer timer;
@@ -74,16 +73,19 @@ final class Link {
   private long lastBatch;
   private int users;
   private boolean ready;
+  private boolean readsFlat;
 
   /**
    * @param address null for a host that has left the roster, and will be replaced
    * @param lastBatch far from the id of any batch that the peer may yet answer
+   * @param batch shared with the other links
    */
   Link(
       ShardMember peer,
       @Nullable Address address,
       long lastBatch,
       Messenger messenger,
+      BatchWriter batch,
       ShardLookahead lookahead,
       Arrears arrears,
       PeerTimer timer,
@@ -92,6 +94,7 @@ final class Link {
     this.address = address;
     this.lastBatch = lastBatch;
     this.messenger = messenger;
+    this.batch = batch;
     this.lookahead = lookahead;
     this.arrears = arrears;
     this.timer = timer;
@@ -149,6 +152,7 @@ final class Link {
   }
 
   void acknowledge(ShardBatchAck ack) {
+    readsFlat |= ack.getReadsFlat();
     Flight flight = find(ack.getId());
     if (flight == null) {
       repeatOvertaken(ack.getId());
@@ -156,21 +160,21 @@ final class Link {
     }
     flight.early = false;
     int remarks = 0;
-    var answered = new ArrayList<Primary>(flight.runs.size());
+    lookahead.forAnswers(flight.runs);
+    var due = new ArrayList<Primary>();
     for (int run = 0; run < flight.runs.size(); run++) {
       RunRemark remark =
           remarks < ack.getRemarksCount() && ack.getRemarks(remarks).getRun() == run
               ? ack.getRemarks(remarks++)
-              : RunRemark.getDefaultInstance();
+              : Backup.PLAIN;
       BackupProgress.Sent sent = flight.runs.get(run);
       if (remark.getVerdict() == RunRemark.Verdict.EARLY) {
         flight.early |= !sent.isVoid();
-      } else {
-        sent.backup().acknowledge(ack.getId(), sent, remark);
-        answered.add(sent.backup().primary);
+      } else if (sent.backup().acknowledge(ack.getId(), sent, remark)) {
+        due.add(sent.backup().primary);
       }
     }
-    Prefetcher.inGroups(answered, lookahead::forAdvancing, Primary::advance);
+    Prefetcher.inGroups(due, lookahead::forAdvancing, Primary::advance);
     if (!flight.early) {
       timer.answered(flight.timed, flights.indexOf(flight) == 0, ack.getMarkingNanos());
       land(flight);
@@ -216,11 +220,12 @@ final class Link {
   private void repeat(Flight flight) {
     if (flight.bytes <= CHEAP_BYTES) {
       transmit(flight);
-    } else if (address != null) {
+    } else {
       if (flight.chaser == 0) {
         flight.chaser = ++lastBatch;
       }
-      messenger.send(address, batch(flight.chaser).build());
+      batch.begin(flight.chaser, peer.getIncarnation());
+      send();
     }
   }
 
@@ -232,48 +237,47 @@ final class Link {
     }
   }
 
-  private ShardBatch.Builder batch(long id) {
-    return ShardBatch.newBuilder().setId(id).setToIncarnation(peer.getIncarnation());
-  }
-
   private void sendBatch() {
-    ShardBatch.Builder batch = batch(++lastBatch);
+    batch.begin(++lastBatch, peer.getIncarnation());
     var runs = new ArrayList<BackupProgress.Sent>(waiting.size());
-    int room = BATCH_BYTES;
     long work = 0;
-    while (room > 0 && !waiting.isEmpty()) {
+    boolean syncs = false;
+    while (batch.size() < BATCH_BYTES && !waiting.isEmpty()) {
       BackupProgress backup = waiting.remove();
       if (!backup.retired()) {
-        ShardRun.Builder builder = ShardRun.newBuilder();
-        BackupProgress.Sent sent = backup.write(builder, room);
+        BackupProgress.Sent sent = backup.write(batch, BATCH_BYTES);
         runs.add(sent);
         work += sent.work();
-        ShardRun run = builder.build();
-        batch.addRuns(run);
-        room -= run.getSerializedSize();
+        syncs |= sent.syncs();
       }
     }
     if (!runs.isEmpty()) {
-      ShardBatch whole = batch.build();
-      flightBytes += whole.getSerializedSize();
-      boolean syncs = runs.stream().anyMatch(BackupProgress.Sent::syncs);
-      var flight = new Flight(whole, runs, arrears.begin(work), timer.sent(flightBytes, syncs));
+      flightBytes += batch.size();
+      var flight =
+          new Flight(
+              lastBatch, batch.size(), runs, arrears.begin(work), timer.sent(flightBytes, syncs));
       flights.add(flight);
-      transmit(flight, whole);
+      send(flight);
     }
   }
 
   private void transmit(Flight flight) {
-    ShardBatch.Builder again = batch(flight.id);
-    flight.runs.forEach(sent -> again.addRuns(sent.backup().writeAgain(sent)));
-    transmit(flight, again.build());
+    batch.begin(flight.id, peer.getIncarnation());
+    flight.runs.forEach(sent -> sent.backup().writeAgain(batch, sent));
+    send(flight);
   }
 
-  private void transmit(Flight flight, ShardBatch batch) {
+  private void send(Flight flight) {
     flight.chaser = 0;
     flight.sentAsOldest = flights.indexOf(flight) == 0;
-    if (address != null) {
-      messenger.send(address, batch);
+    send();
+  }
+
+  private void send() {
+    if (address != null && readsFlat) {
+      messenger.sendFlat(address, batch.array(), 0, batch.size());
+    } else if (address != null) {
+      messenger.send(address, BatchMessages.toMessage(batch.array(), batch.size()));
     }
   }
 

@@ -167,7 +167,7 @@ final class LiveHandle implements PrimaryHandle {
 
   private @Nullable Refusal whyNot(Change change) {
     return switch (change) {
-      case Change.Amend _, Change.Mark _, Change.Remove _ -> null;
+      case Change.Amend _, Change.Grant _, Change.Mark _, Change.Remove _ -> null;
       case Change.Preserve copy -> whyCannotPreserve(RECORD_BYTES + copy.body().size());
       case Change.Save _, Change.SaveHead _, Change.Note _, Change.Batch _ -> {
         Refusal unmet = primary.members().whyCannotMeet(change.need());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Sends what all of this host's primaries appended, and syncs it here at the same time. Its one
@@ -35,6 +36,7 @@ public final class Outbox {
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
   private final List<Primary> unsynced = new ArrayList<>();
+  private final BatchWriter batch = new BatchWriter();
   private final Arrears ownArrears;
   private long unsyncedWork;
   private boolean flushDue;
@@ -64,6 +66,7 @@ public final class Outbox {
               host == null ? null : host.peer().address(),
               ports.random().nextLong(1L << 62),
               messenger,
+              batch,
               lookahead,
               new Arrears(ports.scheduler()),
               lookout.timer(member),
@@ -92,7 +95,9 @@ public final class Outbox {
     return store.stuckNanos();
   }
 
-  void dropUnusedLinks() {
+  /** Gives back what has not been needed for a while. */
+  void tidy() {
+    batch.trim();
     links.values().removeIf(Link::closeIfUnused);
   }
 
@@ -116,24 +121,29 @@ public final class Outbox {
       tickSoon();
     }
     if (!unsynced.isEmpty()) {
-      List<Primary> primaries = List.copyOf(unsynced);
+      var marks = new ArrayList<Primary.SyncMark>(unsynced.size());
+      unsynced.forEach(primary -> marks.add(primary.mark()));
       unsynced.clear();
-      var marks = new ArrayList<Primary.SyncMark>(primaries.size());
-      primaries.forEach(primary -> marks.add(primary.mark()));
       Arrears.Lot lot = ownArrears.begin(unsyncedWork);
       unsyncedWork = 0;
-      store.sync(
+      store.syncSealed(
           () -> {
             ownArrears.clear(lot);
-            marks.forEach(Primary.SyncMark::synced);
-            primaries.forEach(Primary::advance);
-            store.seal(
-                () -> {
-                  marks.forEach(Primary.SyncMark::sealed);
-                  Prefetcher.inGroups(primaries, lookahead::forAdvancing, Primary::advance);
-                });
-          });
+            advance(marks, Primary.SyncMark::synced);
+          },
+          () -> advance(marks, Primary.SyncMark::sealed));
     }
+  }
+
+  private void advance(List<Primary.SyncMark> marks, Predicate<Primary.SyncMark> step) {
+    lookahead.forMarks(marks);
+    var due = new ArrayList<Primary>();
+    for (Primary.SyncMark mark : marks) {
+      if (step.test(mark)) {
+        due.add(mark.primary());
+      }
+    }
+    Prefetcher.inGroups(due, lookahead::forAdvancing, Primary::advance);
   }
 
   private void acknowledge(Peer from, ShardBatchAck ack) {

@@ -12,6 +12,7 @@ import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
+import io.tenure.core.wire.CommitReceipt;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -23,16 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The shards that this host leads: follows the map, and tells the controller how terms go. */
 public final class Primaries {
-  /** Told how far a shard that this host leads has committed. */
-  public interface CommitListener {
-    void committed(ShardId shard, long term, long position);
-  }
 
   /** After a rebuild, completes once the replica has what it can get for that term. */
   public interface Preparation {
@@ -58,7 +56,7 @@ public final class Primaries {
   private final Preparation gathering;
   private final Map<ShardId, Gathered> gathered = new HashMap<>();
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
-  private CommitListener commitListener = (_, _, _) -> {};
+  private Consumer<Supplier<CommitReceipt>> commitListener = _ -> {};
 
   public Primaries(
       Ports ports,
@@ -102,7 +100,8 @@ public final class Primaries {
     listeners.add(listener);
   }
 
-  public void onCommit(CommitListener listener) {
+  /** Told when a shard commits, and not again until it has fetched that shard's receipt. */
+  public void onCommit(Consumer<Supplier<CommitReceipt>> listener) {
     commitListener = listener;
   }
 
@@ -167,6 +166,14 @@ public final class Primaries {
     }
   }
 
+  /** Asks the shard's backups now how they are, and not only with its next entry or tick. */
+  public void pollBackups(long shard) {
+    Primary primary = byShard.get(shard);
+    if (primary != null) {
+      primary.ask();
+    }
+  }
+
   /** The replica gained records, or was found to have lost one. */
   public void coverageChanged(Replica replica) {
     Primary primary = byShard.get(replica.id.packed());
@@ -182,7 +189,7 @@ public final class Primaries {
 
   public void tick() {
     List.copyOf(byShard.values()).forEach(Primary::tick);
-    outbox.dropUnusedLinks();
+    outbox.tidy();
     loans.tick();
   }
 
@@ -227,8 +234,8 @@ public final class Primaries {
     return state != null && state.getPrimaryFilling();
   }
 
-  void committed(ShardId shard, long term, long position) {
-    commitListener.committed(shard, term, position);
+  void committed(Supplier<CommitReceipt> receipt) {
+    commitListener.accept(receipt);
   }
 
   void announce(PrimaryHandle handle) {

@@ -9,6 +9,7 @@ import io.tenure.core.shard.Need;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.CommitReceipt;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermStart;
@@ -36,6 +37,7 @@ final class Primary implements CommitMachine.Effects {
   /** Leaves room for the handles that one term may have. */
   private static final int HANDLE_BITS = 20;
 
+  final long shard;
   final Replica replica;
   final Tail tail;
   final CommitMachine machine;
@@ -43,6 +45,11 @@ final class Primary implements CommitMachine.Effects {
   private final Primaries host;
   private final Horizon horizon;
   private Members members;
+  private long termNumber;
+
+  /** The term of its last commit, while that has no receipt; otherwise 0. */
+  private long untoldTerm;
+
   private boolean resigned;
   private boolean syncDue;
   private @Nullable LiveHandle handle;
@@ -58,6 +65,7 @@ final class Primary implements CommitMachine.Effects {
   Primary(Primaries host, Replica replica, Tail.Budget budget) {
     this.host = host;
     this.replica = replica;
+    shard = replica.id.packed();
     tail = new Tail(budget, replica.disk().committed());
     machine = new CommitMachine(tail, this);
     loans = new ShardLoans(host.loans(), replica.id.table(), tail);
@@ -94,6 +102,7 @@ final class Primary implements CommitMachine.Effects {
     tail.extendTo(replica.disk().last());
     retireBackups();
     members = new Members(replica.id, next, host.placementCheck());
+    termNumber = next.getNumber();
     if (members.areShortHanded()) {
       replica.shortRecords().addTail(next.getNumber(), replica.disk());
     }
@@ -142,7 +151,7 @@ final class Primary implements CommitMachine.Effects {
 
   /** A member has joined a later term. */
   void deposed() {
-    host.resign(replica.id.packed());
+    host.resign(shard);
   }
 
   void resign() {
@@ -170,16 +179,9 @@ final class Primary implements CommitMachine.Effects {
 
   /** Adds an entry, which is sent and synced once a caller {@linkplain #await waits} for it. */
   void append(Change.Single change, boolean needsBody) {
-    ShardEntry entry =
-        ShardEntry.newBuilder()
-            .setPosition(tail.last() + 1)
-            .setKind(change.kind())
-            .setKey(change.key())
-            .setHead(change.head())
-            .setBody(change.body())
-            .build();
-    replica.disk().append(entry);
-    tail.add(Pending.of(entry, needsBody));
+    var entry = Pending.of(shard, tail.last() + 1, change, needsBody);
+    entry.appendTo(replica.disk());
+    tail.add(entry);
   }
 
   /** The entries since the last call count as one change, of their joint size. */
@@ -228,13 +230,16 @@ final class Primary implements CommitMachine.Effects {
     }
     if (tail.committed() > before) {
       loans.renewIfLow();
-      host.committed(replica.id, term().getNumber(), tail.committed());
+      if (untoldTerm == 0) {
+        host.committed(this::receipt);
+      }
+      untoldTerm = termNumber;
     }
     if (handle == null
         && tail.committed() >= serveAfter
         && !replica.coverage().hasGaps()
         && !host.isKnownAsFilling(replica.id)) {
-      lastHandle = Math.max(lastHandle + 1, term().getNumber() << HANDLE_BITS);
+      lastHandle = Math.max(lastHandle + 1, termNumber << HANDLE_BITS);
       handle = new LiveHandle(this, lastHandle);
       host.announce(handle);
     }
@@ -249,8 +254,11 @@ final class Primary implements CommitMachine.Effects {
 
   @Override
   public void commit(long position, Pending entry) {
-    if (entry.entry != null && !members.areShortHanded()) {
-      replica.shortRecords().supersede(entry.entry);
+    if (entry.mayBeWhole && !replica.shortRecords().isEmpty() && !members.areShortHanded()) {
+      ShardEntry whole = entry.entry();
+      if (whole != null) {
+        replica.shortRecords().supersede(whole);
+      }
     }
     Refusal misplaced = members.whyCannotMeet(entry.awaited());
     if (misplaced != null) {
@@ -272,31 +280,31 @@ final class Primary implements CommitMachine.Effects {
   /** What this host's own sync, begun now, will prove. */
   SyncMark mark() {
     syncDue = false;
-    return new SyncMark(this, term().getNumber(), tail.last(), machine.vouch());
+    return new SyncMark(this, machine, termNumber, tail.last(), machine.vouch());
   }
 
-  /** It proves nothing in a later term. */
-  record SyncMark(Primary primary, long term, long last, long vouch) {
-    /** It is in the log, and has yet to be sealed. */
-    void synced() {
-      if (isCurrent()) {
-        primary.machine.heard(CommitMachine.PRIMARY, last, vouch, 0);
-      }
+  /** It proves nothing in a later term. Each step says whether the primary should advance. */
+  record SyncMark(Primary primary, CommitMachine machine, long term, long last, long vouch) {
+    boolean synced() {
+      return term == primary.termNumber && machine.heard(CommitMachine.PRIMARY, last, vouch, 0);
     }
 
-    void sealed() {
-      if (isCurrent()) {
-        boolean wereJoined = primary.machine.allJoined();
-        primary.machine.sealed(last);
-        if (!wereJoined) {
-          primary.membersChanged();
-        }
+    boolean sealed() {
+      if (term != primary.termNumber) {
+        return false;
       }
+      if (!machine.allJoined()) {
+        primary.membersChanged();
+      }
+      return machine.sealed(last);
     }
+  }
 
-    private boolean isCurrent() {
-      return term == primary.term().getNumber();
-    }
+  /** The host tells the voters of its commits only now and then, and asks for the latest. */
+  private CommitReceipt receipt() {
+    var receipt = CommitReceipt.newBuilder().setShard(shard).setTerm(untoldTerm);
+    untoldTerm = 0;
+    return receipt.setPosition(tail.committed()).build();
   }
 
   /** Runs about once a second. */

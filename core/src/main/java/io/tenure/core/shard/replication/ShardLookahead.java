@@ -4,12 +4,14 @@ import io.tenure.core.port.Prefetcher;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.store.Store;
-import io.tenure.core.wire.ShardRun;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The steps through the objects of many shards, for a {@link Prefetcher}. */
 final class ShardLookahead {
+  private static final int LEAST_RUNS = 4;
+
+  private final long[] shards = new long[64];
   private final Prefetcher fetch = new Prefetcher();
   private final Store store;
 
@@ -30,16 +32,32 @@ final class ShardLookahead {
     store.prefetchCommits(due);
   }
 
-  /** For a backup that appends each run, and commits what came before. */
-  void forFollowing(List<ShardRun> runs, Replicas held) {
-    var replicas = new ArrayList<Replica>(runs.size());
-    for (ShardRun run : runs) {
-      Replica replica = held.find(run.getShard());
+  void forAnswers(List<BackupProgress.Sent> runs) {
+    for (BackupProgress.Sent run : runs) {
+      fetch.read(run.backup().peek() + run.machine().synced(CommitMachine.PRIMARY));
+    }
+  }
+
+  void forMarks(List<Primary.SyncMark> marks) {
+    for (Primary.SyncMark mark : marks) {
+      fetch.read(mark.primary().shard + mark.machine().synced(CommitMachine.PRIMARY));
+    }
+  }
+
+  /** For a backup, before each run that it appends and commits. It looks a group ahead. */
+  void forFollowing(BatchReader batch, int index, Replicas held) {
+    if (index % shards.length != 0 || batch.runs() - index < LEAST_RUNS) {
+      return;
+    }
+    int count = batch.shardsAhead(shards);
+    var replicas = new ArrayList<Replica>(count);
+    for (int run = 0; run < count; run++) {
+      Replica replica = held.find(shards[run]);
       if (replica != null) {
         replicas.add(replica);
       }
     }
-    var disks = new ArrayList<Store.Replica>(replicas.size());
+    var disks = new ArrayList<Store.Replica>(count);
     for (Replica replica : replicas) {
       fetch.read(replica.term());
       disks.add(replica.disk());

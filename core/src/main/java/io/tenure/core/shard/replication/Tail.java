@@ -110,7 +110,7 @@ final class Tail {
   void removeFirst() {
     Pending first = at(++committed);
     ring[slot(committed, ring)] = null;
-    first.entry = null;
+    first.leaveToDisk();
     bytes -= first.bytes;
     if (first.isAwaited()) {
       charge(-1, first);
@@ -128,7 +128,7 @@ final class Tail {
     var results = new ArrayList<Async<Done>>();
     for (long position = committed + 1; position <= last; position++) {
       Pending change = at(position);
-      change.entry = null;
+      change.leaveToDisk();
       Async<Done> result = change.takeResult();
       if (result != null) {
         charge(-1, change);

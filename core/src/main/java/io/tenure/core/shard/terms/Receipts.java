@@ -14,11 +14,13 @@ import io.tenure.core.wire.CommitReceiptsRequest;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Finds disks that were all put back to an earlier moment of one term, which no member of the shard
@@ -39,7 +41,7 @@ public final class Receipts {
   private final HeardReceipts heard;
   private final ReceiptBook logged = new ReceiptBook();
   private final Function<CommitReceipts, Async<CommitReceipts>> log;
-  private final Map<Long, CommitReceipt> latest = new TreeMap<>();
+  private final List<Supplier<CommitReceipt>> due = new ArrayList<>();
   private boolean resting;
   private Async<?> gathering = Async.DONE;
 
@@ -60,9 +62,9 @@ public final class Receipts {
     heard.onAdd(listener);
   }
 
-  /** On a shard's primary. */
-  public void committed(ShardId shard, long term, long position) {
-    latest.put(shard.packed(), receipt(shard.packed(), term, position));
+  /** On a shard's primary, which is asked for its receipt only as that is sent. */
+  public void committed(Supplier<CommitReceipt> shard) {
+    due.add(shard);
     if (!resting) {
       resting = true;
       ports.scheduler().soon(this::send);
@@ -120,10 +122,13 @@ public final class Receipts {
   }
 
   private void send() {
-    resting = !latest.isEmpty();
+    resting = !due.isEmpty();
     if (resting) {
-      var receipts = CommitReceipts.newBuilder().addAllReceipts(latest.values()).build();
-      latest.clear();
+      var receipts =
+          CommitReceipts.newBuilder()
+              .addAllReceipts(due.stream().map(Supplier::get).toList())
+              .build();
+      due.clear();
       otherVoters().forEach(voter -> messenger.send(voter, receipts));
       if (roster.voters().contains(ports.self().name())) {
         heard.add(receipts);

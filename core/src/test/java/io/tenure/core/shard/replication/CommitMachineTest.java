@@ -4,11 +4,11 @@ import static io.tenure.core.shard.replication.CommitMachine.PRIMARY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.Need;
-import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.shard.Change;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CommitMachineTest {
+  private static final ByteString KEY = ByteString.copyFromUtf8("k");
   private static final int B = 1;
   private static final int C = 2;
 
@@ -54,6 +55,33 @@ class CommitMachineTest {
     assertThat(save.isDone()).isFalse();
     shard.answered(1, C);
     assertThat(save.succeeded()).isTrue();
+  }
+
+  @Test
+  void aGrantBehindASaveIsToldOnceItIsSyncedAndSealedAndCommitsInItsTurn() {
+    shard.openTerm(3);
+    shard.save();
+    Async<Done> grant = shard.append(new Change.Grant(KEY, KEY, () -> shard.told.add("granted")));
+    shard.synced(2, PRIMARY, B);
+    shard.synced(1, C);
+    shard.sealed(2);
+    assertThat(shard.told).containsExactly("vouch before 2");
+
+    shard.synced(2, C);
+    assertThat(shard.told).containsExactly("vouch before 2", "granted");
+    assertThat(grant.isDone()).isFalse();
+    shard.vouched(2, PRIMARY, B, C);
+    assertThat(shard.told).endsWith("granted", "commit 1", "ask", "commit 2");
+    assertThat(grant.succeeded()).isTrue();
+  }
+
+  @Test
+  void aSaveIsVouchedForWhileAHeadBeforeItWaitsForTheSeal() {
+    shard.openTerm(3);
+    shard.head();
+    shard.save();
+    shard.synced(2, PRIMARY, B, C);
+    assertThat(shard.told).containsExactly("vouch before 3");
   }
 
   @Test
@@ -166,7 +194,6 @@ class CommitMachineTest {
             if (!words.isEmpty()) {
               int word = words.size() - 1 - random.nextInt(Math.min(words.size(), 6));
               words.get(word).run();
-              shard.machine.advance();
             }
           }
         }
@@ -176,7 +203,6 @@ class CommitMachineTest {
           catchUp(member);
         }
         words.forEach(Runnable::run);
-        shard.machine.advance();
       }
       assertThat(calls).allMatch(Async::succeeded);
     }
@@ -205,7 +231,7 @@ class CommitMachineTest {
       if (member == PRIMARY) {
         long through = synced[PRIMARY];
         sealed = through;
-        words.add(() -> machine.sealed(through));
+        words.add(() -> advanceIf(machine.sealed(through)));
       }
       long last = shard.tail.last();
       long vouch = machine.vouch();
@@ -213,7 +239,13 @@ class CommitMachineTest {
       synced[member] = last;
       vouched[member] = vouch;
       knowsCommitted[member] = shard.tail.committed();
-      words.add(() -> machine.heard(member, last, vouch, question));
+      words.add(() -> advanceIf(machine.heard(member, last, vouch, question)));
+    }
+
+    private void advanceIf(boolean due) {
+      if (due) {
+        shard.machine.advance();
+      }
     }
   }
 
@@ -233,16 +265,16 @@ class CommitMachineTest {
     }
 
     Async<Done> head() {
-      return append(ShardEntry.Kind.HEAD, Need.MEMBERS);
+      return append(new Change.Amend(KEY, KEY));
     }
 
     Async<Done> save() {
-      return append(ShardEntry.Kind.PUT, Need.RULES);
+      return append(new Change.Save(KEY, KEY, KEY));
     }
 
-    private Async<Done> append(ShardEntry.Kind kind, Need need) {
-      tail.add(Pending.of(ShardEntry.newBuilder().setKind(kind).build(), false));
-      return tail.awaitLast(100, need);
+    Async<Done> append(Change.Single change) {
+      tail.add(Pending.of(1, tail.last() + 1, change, false));
+      return tail.awaitLast(100, change.need());
     }
 
     void synced(long through, int... members) {

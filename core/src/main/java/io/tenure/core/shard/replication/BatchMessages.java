@@ -1,0 +1,50 @@
+package io.tenure.core.shard.replication;
+
+import io.tenure.core.store.Frames;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardRun;
+import java.util.Objects;
+
+/**
+ * Turns a flat batch into the message that says the same, and back. Release 0.3.1 knows only the
+ * message, so a link sends that until its peer has said that it reads the other.
+ */
+public final class BatchMessages {
+  private BatchMessages() {}
+
+  public static ShardBatch toMessage(byte[] flat, int length) {
+    BatchReader batch = Objects.requireNonNull(BatchReader.open(flat, 0, length));
+    var message = ShardBatch.newBuilder().setId(batch.id()).setToIncarnation(batch.toIncarnation());
+    while (batch.next()) {
+      ShardRun.Builder run =
+          batch.rareFields().toBuilder()
+              .setShard(batch.shard())
+              .setTerm(batch.term())
+              .setCommitted(batch.committed())
+              .setUnvouchedFrom(batch.unvouchedFrom());
+      for (int at = batch.framesAt(); at < batch.end(); at += Frames.bytesAt(batch.in, at)) {
+        run.addEntries(Frames.entry(batch.in, at));
+      }
+      message.addRuns(run);
+    }
+    return message.build();
+  }
+
+  static void write(ShardBatch message, BatchWriter out) {
+    out.begin(message.getId(), message.getToIncarnation());
+    for (ShardRun run : message.getRunsList()) {
+      out.beginRun(run.getShard(), run.getTerm(), run.getCommitted(), run.getUnvouchedFrom());
+      if (run.hasStart() || run.getHorizon() > 0) {
+        out.addRareFields(
+            run.toBuilder()
+                .clearShard()
+                .clearTerm()
+                .clearCommitted()
+                .clearUnvouchedFrom()
+                .clearEntries()
+                .build());
+      }
+      run.getEntriesList().forEach(out::add);
+    }
+  }
+}
