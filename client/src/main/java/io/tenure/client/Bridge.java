@@ -118,8 +118,8 @@ final class Bridge {
     wanted.run(listener);
   }
 
-  /** The end of a session concerns every object, and has no deadline. */
-  void tellLost(Runnable listener) {
+  /** For a loss or a letter, which may concern every object at once, and have no deadline. */
+  void tellUnhurried(Runnable listener) {
     lost.run(listener);
   }
 

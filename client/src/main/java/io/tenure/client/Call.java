@@ -126,7 +126,9 @@ abstract class Call {
    * moment, it would end unknown.
    */
   private long timeToAnswerNanos() {
-    return kind == Request.CallCase.WRITE && !unsure && last.getCode() == ErrorCode.OVERLOADED
+    return (kind == Request.CallCase.WRITE || kind == Request.CallCase.TRANSACT)
+            && !unsure
+            && last.getCode() == ErrorCode.OVERLOADED
         ? Math.min(ATTEMPT_TIMEOUT_NANOS, context.options().timeout().toNanos() / 3)
         : 0;
   }
@@ -134,7 +136,7 @@ abstract class Call {
   final Urgency urgency() {
     return switch (kind) {
       case ACTIVATE, MINT -> Urgency.CLAIM;
-      case WRITE -> unsure ? Urgency.UNSURE_WRITE : Urgency.OWNER;
+      case WRITE, TRANSACT -> unsure ? Urgency.UNSURE_WRITE : Urgency.OWNER;
       default -> Urgency.OWNER;
     };
   }
@@ -159,7 +161,7 @@ abstract class Call {
       return;
     }
     last = answer.getFailure();
-    unsure |= last.getCode() == ErrorCode.UNKNOWN && kind != Request.CallCase.READ;
+    unsure |= last.getCode() == ErrorCode.UNKNOWN && !onlyReads();
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();
     }
@@ -181,6 +183,12 @@ abstract class Call {
    */
   private boolean rulesMayMend() {
     return Failures.mending(last) && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
+  }
+
+  private boolean onlyReads() {
+    return kind == Request.CallCase.READ
+        || kind == Request.CallCase.INBOX
+        || kind == Request.CallCase.LOOK;
   }
 
   private boolean primaryFailed() {

@@ -4,8 +4,13 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -98,6 +103,43 @@ public final class ClientCore {
     }
   }
 
+  /** Puts a letter in an object's inbox, once for each key. */
+  public void post(
+      String className,
+      String id,
+      String key,
+      long issuedAtMs,
+      ByteString body,
+      Callback<Posted> callback) {
+    if (!Ids.isUnicode(id) || !Ids.isUnicode(key)) {
+      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+      return;
+    }
+    ObjectRef to = Requests.name(className, id);
+    var post = Post.newBuilder().setTo(to).setKey(key).setIssuedAtMs(issuedAtMs).setBody(body);
+    Errand.run(
+        keeper,
+        context.deadline(),
+        to,
+        Request.newBuilder().setPost(post),
+        callback.from(Response::getPosted));
+  }
+
+  /** An object's last saved state, wherever it is and whoever owns it. */
+  public void look(String className, String id, Callback<Contents> callback) {
+    if (!Ids.isUnicode(id)) {
+      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+      return;
+    }
+    ObjectRef name = Requests.name(className, id);
+    Errand.run(
+        keeper,
+        context.deadline(),
+        name,
+        Request.newBuilder().setLook(name),
+        callback.from(Response::getContents));
+  }
+
   /** Ends the session and with it all ownership. Calls under way fail, as unknown if sent. */
   public void close(Runnable done) {
     keeper.close(
@@ -142,6 +184,8 @@ public final class ClientCore {
     Session session = keeper.current();
     if (session != null && notice.hasWanted()) {
       session.wanted(notice.getWanted());
+    } else if (session != null && notice.hasMail()) {
+      session.mail(notice.getMail());
     }
   }
 }

@@ -8,9 +8,12 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Inbox;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Transaction;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.ArrayDeque;
@@ -39,7 +42,18 @@ public final class Holding {
   private @Nullable Consumer<Loss> onLost;
 
   /** A write that ended unknown. Only a successful repeat settles it, so that comes first. */
-  private @Nullable Write unsettled;
+  private @Nullable Request unsettled;
+
+  private @Nullable Runnable onMail;
+
+  /** How many letters the inbox had when this was last told. */
+  private int letters;
+
+  /** There may be a letter that no listener has heard of. */
+  private boolean mailWaits;
+
+  /** An atomic write made the present version, so a delete must name it. */
+  private boolean savedTogether;
 
   /** The application has made no call since it was told that a write's outcome is unknown. */
   private boolean unattended;
@@ -60,6 +74,7 @@ public final class Holding {
     this.grant = grant;
     proof = slot.proof(grant.getEpoch());
     contents = contents(grant.getVersion(), grant.getState());
+    noteLetters(grant.getLetters());
   }
 
   public String className() {
@@ -107,9 +122,25 @@ public final class Holding {
     }
   }
 
+  /** Runs whenever the inbox may have a new letter; at once, if it already may. */
+  public void onMail(Runnable listener) {
+    onMail = listener;
+    if (mailWaits) {
+      mail();
+    }
+  }
+
   /** If the outcome is {@code UNKNOWN}, the next write or read repeats this one first. */
   public void write(ByteString state, Callback<Written> callback) {
-    enqueueWrite(state, callback::failed, () -> save(state, callback));
+    enqueueWrite(state, callback::failed, () -> save(release -> request(state, release), callback));
+  }
+
+  /** The same, with letters. In the draft's write only the state is set. */
+  public void write(Part draft, Callback<Written> callback) {
+    enqueueWrite(
+        draft.getWrite().getState(),
+        callback::failed,
+        () -> save(release -> request(draft, release), callback));
   }
 
   /** Saves and lets go, in one commit. Ownership ends even if the write fails. */
@@ -117,18 +148,21 @@ public final class Holding {
     enqueueWrite(
         state,
         releasingOnFailure(callback),
-        () -> {
-          if (unsettled == null) {
-            var request = Request.newBuilder().setWrite(nextWrite(state).setRelease(true));
-            new Parting(request, callback.from(Response::getWritten)).start();
-          } else {
-            save(
-                state,
-                Callback.of(
-                    written -> releaseNext(() -> callback.done(written)),
-                    failure -> releaseNext(() -> callback.failed(failure))));
-          }
-        });
+        () -> saveLast(release -> request(state, release), callback));
+  }
+
+  public void writeAndRelease(Part draft, Callback<Written> callback) {
+    enqueueWrite(
+        draft.getWrite().getState(),
+        releasingOnFailure(callback),
+        () -> saveLast(release -> request(draft, release), callback));
+  }
+
+  /** The letters that no saved write has consumed. */
+  public void inbox(Callback<Inbox> callback) {
+    enqueue(
+        callback::failed,
+        () -> use(() -> Request.newBuilder().setInbox(proof), callback.from(Response::getInbox)));
   }
 
   /** Asks the cluster, which also proves that the grant still stands. */
@@ -150,11 +184,58 @@ public final class Holding {
 
   /** Ends ownership even if it fails. */
   public void delete(Callback<Empty> callback) {
+    delete(false, callback);
+  }
+
+  /** With {@code discard}, letters in the inbox go too. */
+  public void delete(boolean discard, Callback<Empty> callback) {
     enqueue(
         releasingOnFailure(callback),
-        () ->
-            new Parting(Request.newBuilder().setDelete(proof), callback.from(Response::getDone))
-                .start());
+        () -> {
+          Hold.Builder hold = proof.toBuilder().setDiscard(discard);
+          if (savedTogether) {
+            hold.setVersion(contents.getVersion());
+          }
+          new Parting(Request.newBuilder().setDelete(hold), callback.from(Response::getDone))
+              .start();
+        });
+  }
+
+  Slot slot() {
+    return slot;
+  }
+
+  /** Takes a turn for a call on several objects, which lasts until {@link #callEnded}. */
+  void join(Consumer<Failure> refused, Runnable ready) {
+    enqueue(refused, () -> afterSettling(refused, ready));
+  }
+
+  /** The draft as this object's next write. */
+  Part.Builder next(Part draft) {
+    return draft.toBuilder().setWrite(nextWrite(draft.getWrite().getState()));
+  }
+
+  void savedTogether(Write write) {
+    contents = contents(write.getVersion(), write.getState());
+    savedTogether = true;
+    letters = 0;
+  }
+
+  void mail() {
+    Runnable listener = onMail;
+    mailWaits = listener == null;
+    if (listener != null && isOwned()) {
+      listener.run();
+    }
+  }
+
+  /** A notice can be lost, so a count that has risen tells of mail too. */
+  private void noteLetters(int count) {
+    boolean more = count > letters;
+    letters = count;
+    if (more) {
+      mail();
+    }
   }
 
   boolean needsStanding() {
@@ -223,7 +304,7 @@ public final class Holding {
     }
   }
 
-  private boolean stillGood() {
+  boolean stillGood() {
     if (!session.covers(needsStanding())) {
       lose(session.valid() ? Loss.STANDING_ENDED : Loss.SESSION_ENDED);
     }
@@ -248,19 +329,51 @@ public final class Holding {
     }
   }
 
-  private void save(ByteString state, Callback<Written> callback) {
+  private void save(NextWrite write, Callback<Written> callback) {
     Callback<Response> told = callback.from(Response::getWritten);
-    if (unsettled != null && unsettled.getState().equals(state)) {
-      new Use(Request.newBuilder().setWrite(unsettled), told).startAgain();
+    if (unsettled != null && unsettled.equals(write.request(false).build())) {
+      new Use(unsettled.toBuilder(), told).startAgain();
     } else {
-      use(() -> Request.newBuilder().setWrite(nextWrite(state)), told);
+      use(() -> write.request(false), told);
     }
   }
 
-  private void noteSaved(Write write) {
+  private void saveLast(NextWrite write, Callback<Written> callback) {
+    if (unsettled == null) {
+      new Parting(write.request(true), callback.from(Response::getWritten)).start();
+    } else {
+      save(
+          write,
+          Callback.of(
+              written -> releaseNext(() -> callback.done(written)),
+              failure -> releaseNext(() -> callback.failed(failure))));
+    }
+  }
+
+  private Request.Builder request(ByteString state, boolean release) {
+    return Request.newBuilder().setWrite(nextWrite(state).setRelease(release));
+  }
+
+  private Request.Builder request(Part draft, boolean release) {
+    if (draft.getSendCount() + draft.getConsumeCount() == 0) {
+      return request(draft.getWrite().getState(), release);
+    }
+    Part.Builder part = next(draft);
+    part.getWriteBuilder().setRelease(release);
+    return Request.newBuilder().setTransact(Transaction.newBuilder().addParts(part));
+  }
+
+  private void noteSaved(Request.Builder request, Written written) {
+    Write write =
+        request.hasWrite() ? request.getWrite() : request.getTransact().getParts(0).getWrite();
     contents = contents(write.getVersion(), write.getState());
     unsettled = null;
     unattended = false;
+    savedTogether = false;
+    if (written.hasInbox()) {
+      letters = 0;
+    }
+    noteLetters(written.getLetters());
   }
 
   /** Releases ahead of any calls that wait. If that fails, the client goes on trying. */
@@ -287,7 +400,15 @@ public final class Holding {
     if (unsettled == null) {
       new Use(request.get(), callback).start();
     } else {
-      new Settling(unsettled, request, callback).startAgain();
+      afterSettling(callback::failed, () -> use(request, callback));
+    }
+  }
+
+  private void afterSettling(Consumer<Failure> refused, Runnable next) {
+    if (unsettled == null) {
+      next.run();
+    } else {
+      new Settling(unsettled, Callback.of(settled -> next.run(), refused)).startAgain();
     }
   }
 
@@ -330,13 +451,18 @@ public final class Holding {
     }
   }
 
-  private void callEnded() {
+  void callEnded() {
     busy = false;
     advance();
   }
 
   private static Contents contents(long version, ByteString state) {
     return Contents.newBuilder().setVersion(version).setState(state).build();
+  }
+
+  /** A write that gets its version when its turn comes. */
+  private interface NextWrite {
+    Request.Builder request(boolean release);
   }
 
   /** A write or read. */
@@ -363,8 +489,10 @@ public final class Holding {
     @Override
     final void finish(Response verdict) {
       if (!verdict.hasFailure()) {
-        if (request.hasWrite()) {
-          noteSaved(request.getWrite());
+        if (verdict.hasWritten()) {
+          noteSaved(request, verdict.getWritten());
+        } else if (verdict.hasInbox()) {
+          letters = verdict.getInbox().getLettersCount();
         }
         succeeded(verdict);
         return;
@@ -373,7 +501,12 @@ public final class Holding {
       if (Failures.endsGrant(lastFailure())) {
         lose(Loss.TAKEN);
       } else if (unknown && mayYetSucceed()) {
-        unsettled = request.getWrite();
+        Request.Builder call = Request.newBuilder();
+        unsettled =
+            (request.hasWrite()
+                    ? call.setWrite(request.getWrite())
+                    : call.setTransact(request.getTransact()))
+                .build();
       } else if (unknown || Failures.is(verdict, ErrorCode.WRONG_VERSION)) {
         lose(Loss.WRITE_UNKNOWN);
       }
@@ -397,16 +530,13 @@ public final class Holding {
 
   /** The repeat of an unsettled write, which goes before the call that the application made. */
   private final class Settling extends Use {
-    private final Supplier<Request.Builder> next;
-
-    Settling(Write write, Supplier<Request.Builder> next, Callback<Response> callback) {
-      super(Request.newBuilder().setWrite(write), callback);
-      this.next = next;
+    Settling(Request write, Callback<Response> next) {
+      super(write.toBuilder(), next);
     }
 
     @Override
     void succeeded(Response answer) {
-      use(next, callback);
+      callback.done(answer);
     }
 
     @Override
@@ -442,7 +572,7 @@ public final class Holding {
         slot.release(epoch());
       }
       if (verdict.hasWritten()) {
-        noteSaved(request.getWrite());
+        noteSaved(request, verdict.getWritten());
       }
       // A grant that has ended is all that a release asks for. It proves no write or delete.
       if (!verdict.hasFailure() || (freed && request.hasRelease())) {

@@ -72,7 +72,10 @@ final class Link implements Connection.Listener {
             case ACTIVATE, MINT -> response.hasGrant();
             case WRITE ->
                 response.hasWritten() && response.getWritten().getVersion() == writtenVersion;
-            case READ -> response.hasContents();
+            case READ, LOOK -> response.hasContents();
+            case TRANSACT -> response.hasWritten();
+            case INBOX -> response.hasInbox();
+            case POST -> response.hasPosted();
             case OPEN_SESSION, RENEW -> response.hasLease();
             case ROUTES -> response.hasRoutes();
             default -> response.hasDone();

@@ -23,8 +23,7 @@ public interface Observer {
       };
 
   /**
-   * An activate, mint, prefetch, write, read, release or delete is about to be sent for the first
-   * time.
+   * A call about an object is about to be sent for the first time.
    *
    * @return told the one verdict on all its attempts, as the application would be
    */

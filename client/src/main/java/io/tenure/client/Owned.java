@@ -3,7 +3,10 @@ package io.tenure.client;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.Inbox;
+import io.tenure.protocol.wire.Letter;
 import io.tenure.protocol.wire.Written;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,23 @@ public final class Owned implements AutoCloseable {
     return holding.grant().getCreated();
   }
 
+  /** Whether the object came from another cluster for this activation. */
+  public boolean roamed() {
+    return holding.grant().getRoamed();
+  }
+
+  /**
+   * Whether an owner or an earlier claimant was in the way, so that the wait included their hold.
+   */
+  public boolean contended() {
+    return holding.grant().getContended();
+  }
+
+  /** Whether the last owner did not release it: its session ended, or the object was taken. */
+  public boolean takenOver() {
+    return holding.grant().getTakenOver();
+  }
+
   /** 0 for a new object, and one more for each acknowledged write. */
   public long version() {
     return holding.contents().getVersion();
@@ -59,7 +79,7 @@ public final class Owned implements AutoCloseable {
 
   /** Sets what runs, once and on a thread that may block, if ownership ends unasked. */
   public Owned onLost(Consumer<Loss> listener) {
-    bridge.tryRun(() -> holding.onLost(loss -> bridge.tellLost(() -> listener.accept(loss))));
+    bridge.tryRun(() -> holding.onLost(loss -> bridge.tellUnhurried(() -> listener.accept(loss))));
     return this;
   }
 
@@ -94,6 +114,29 @@ public final class Owned implements AutoCloseable {
         (Callback<Written> done) -> holding.writeAndRelease(copy, done), written -> written);
   }
 
+  /** Begins a write that sends or consumes letters, or is part of {@link Tenure#writeAll}. */
+  public Save saving(byte[] state) {
+    return new Save(bridge, holding, state);
+  }
+
+  /**
+   * Sets what runs, on a thread that may block, whenever the inbox may have a new letter; at once,
+   * if it was granted with some. Runs may overlap.
+   */
+  public Owned onMail(Runnable listener) {
+    bridge.tryRun(() -> holding.onMail(() -> bridge.tellUnhurried(listener)));
+    return this;
+  }
+
+  /** The letters that no saved write has consumed, in no order. */
+  public List<Letter> inbox() {
+    return bridge.await(this::inboxAsync);
+  }
+
+  public CompletableFuture<List<Letter>> inboxAsync() {
+    return bridge.call(holding::inbox, Inbox::getLettersList);
+  }
+
   /** The state as the cluster has it, which also proves that the grant still stands. */
   public byte[] read() {
     return bridge.await(this::readAsync);
@@ -112,13 +155,22 @@ public final class Owned implements AutoCloseable {
     return bridge.<Empty, @Nullable Void>part(holding::release, done -> null);
   }
 
-  /** Deletes the object. Ownership ends even if this fails. */
+  /** Deletes the object, unless it has letters. Ownership ends even if this fails. */
   public void delete() {
     bridge.await(this::deleteAsync);
   }
 
   public CompletableFuture<@Nullable Void> deleteAsync() {
     return bridge.<Empty, @Nullable Void>part(holding::delete, done -> null);
+  }
+
+  /** The same, and destroys the letters in its inbox or on their way there. */
+  public void deleteWithLetters() {
+    bridge.await(this::deleteWithLettersAsync);
+  }
+
+  public CompletableFuture<@Nullable Void> deleteWithLettersAsync() {
+    return bridge.<Empty, @Nullable Void>part(done -> holding.delete(true, done), done -> null);
   }
 
   /** Releases the object, and never fails. In a future's stage it does not wait for that. */

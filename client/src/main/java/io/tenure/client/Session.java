@@ -133,6 +133,7 @@ final class Session {
     if (!ended) {
       noticeLapse();
       lease.getWantedList().forEach(this::wanted);
+      lease.getMailList().forEach(this::mail);
       for (Tenancy doubted : lease.getDoubtedList()) {
         slotOf(doubted).releaseIfStray(doubted.getEpoch());
       }
@@ -142,6 +143,13 @@ final class Session {
   void wanted(Tenancy tenancy) {
     if (!ended && tenancy.getSession() == id) {
       slotOf(tenancy).wanted(tenancy.getEpoch());
+    }
+  }
+
+  void mail(Tenancy tenancy) {
+    Slot slot = slots.get(new ObjectName(tenancy.getClassName(), tenancy.getId()));
+    if (slot != null) {
+      slot.mail();
     }
   }
 

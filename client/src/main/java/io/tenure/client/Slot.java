@@ -24,6 +24,10 @@ final class Slot {
   private @Nullable Activation activation;
   private @Nullable Holding holding;
   private boolean leaving;
+
+  /** The notice of a letter has overtaken a grant. */
+  private boolean mailCame;
+
   private @Nullable Creation untold;
 
   /** A grant that created the object, and was let go before the application saw it. */
@@ -151,6 +155,9 @@ final class Slot {
     if (wanted) {
       granted.wanted();
     }
+    if (mailCame) {
+      mail();
+    }
     for (Claimant claimant : List.copyOf(queue)) {
       if (claimant.outOfPatience()) {
         turnAway(claimant, owned());
@@ -167,6 +174,13 @@ final class Slot {
       holding.wanted();
     } else {
       releaseIfStray(epoch);
+    }
+  }
+
+  void mail() {
+    mailCame = holding == null;
+    if (holding != null) {
+      holding.mail();
     }
   }
 

@@ -2,12 +2,17 @@ package io.tenure.client;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Posted;
+import io.tenure.protocol.wire.Written;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A game server's link to its cluster. One is enough for a process, and any thread may use it.
@@ -131,6 +136,57 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(id, "id");
     return bridge.call(
         (Callback<Boolean> done) -> core.prefetch(className, id, create, done), taken -> taken);
+  }
+
+  /**
+   * Saves two to eight objects of this client, all or none, whoever dies. They may consume letters,
+   * but send none.
+   *
+   * @throws TenureException with {@code UNKNOWN} if all may have been saved. All are then given up,
+   *     and activating them again shows which
+   */
+  public void writeAll(Save... saves) {
+    bridge.await(() -> writeAllAsync(List.of(saves)));
+  }
+
+  public CompletableFuture<@Nullable Void> writeAllAsync(List<Save> saves) {
+    List<AtomicWrite.Entry> entries = saves.stream().map(save -> save.entry(bridge)).toList();
+    return bridge.<Written, @Nullable Void>call(
+        done -> AtomicWrite.start(entries, done), written -> null);
+  }
+
+  /**
+   * Puts a letter in the inbox of an object that this client need not own. It is safe to repeat
+   * with the same key and time, from any process.
+   *
+   * @param issuedAt when the key was made, such as the time of an order
+   * @return false if it had been delivered before
+   */
+  public boolean post(String className, String id, String key, Instant issuedAt, byte[] body) {
+    return bridge.await(() -> postAsync(className, id, key, issuedAt, body));
+  }
+
+  public CompletableFuture<Boolean> postAsync(
+      String className, String id, String key, Instant issuedAt, byte[] body) {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(key, "key");
+    long issuedAtMs = issuedAt.toEpochMilli();
+    ByteString copy = ByteString.copyFrom(body);
+    return bridge.call(
+        (Callback<Posted> done) -> core.post(className, id, key, issuedAtMs, copy, done),
+        posted -> !posted.getRepeat());
+  }
+
+  /** An object's last saved state and version. It is neither owned, moved nor disturbed. */
+  public Contents look(String className, String id) {
+    return bridge.await(() -> lookAsync(className, id));
+  }
+
+  public CompletableFuture<Contents> lookAsync(String className, String id) {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+    return bridge.call((Callback<Contents> done) -> core.look(className, id, done), seen -> seen);
   }
 
   /**

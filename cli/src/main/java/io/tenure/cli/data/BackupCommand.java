@@ -72,9 +72,7 @@ public final class BackupCommand implements Subcommand, Runnable {
       long absentIds = absent.finish();
       var manifest =
           new BackupFolder.Manifest(
-              lostIds == null || (absentIds == 0 && lostIds.isEmpty())
-                  ? BackupFolder.FORMAT
-                  : BackupFolder.FORMAT_WITH_LOSSES,
+              folder.format(lostIds != null && (absentIds > 0 || !lostIds.isEmpty())),
               taken,
               cut.version(),
               cut.era(),

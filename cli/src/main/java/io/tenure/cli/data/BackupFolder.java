@@ -45,6 +45,9 @@ final class BackupFolder {
   /** Release 0.3.0 must refuse a backup with losses, as it would restore them as deleted. */
   static final int FORMAT_WITH_LOSSES = 2;
 
+  /** Release 0.3.1 must refuse a backup with envelopes, as it would drop their letters. */
+  static final int FORMAT_WITH_ENVELOPES = 3;
+
   private static final String MANIFEST = "backup.json";
   private static final String ABSENT = "absent.jsonl";
   private static final String SUMS = "SHA256SUMS";
@@ -57,6 +60,7 @@ final class BackupFolder {
 
   private final Path folder;
   private final Map<String, String> sums = new TreeMap<>();
+  private volatile boolean hasEnvelopes;
 
   /**
    * What a backup has.
@@ -120,6 +124,11 @@ final class BackupFolder {
         text.writeBytes(Json.write(line.getId()));
         text.writeBytes(ascii(",\"version\":" + line.getVersion() + ",\"state\":\""));
         text.writeBytes(Base64.getEncoder().encode(line.getState().toByteArray()));
+        if (!line.getEnvelope().isEmpty()) {
+          hasEnvelopes = true;
+          text.writeBytes(ascii("\",\"envelope\":\""));
+          text.writeBytes(Base64.getEncoder().encode(line.getEnvelope().toByteArray()));
+        }
         text.writeBytes(ascii("\"}\n"));
       }
       long stateBytes = lines.stream().mapToLong(line -> line.getState().size()).sum();
@@ -173,6 +182,14 @@ final class BackupFolder {
     }
   }
 
+  /** The oldest format that can hold what has been written. */
+  int format(boolean withLosses) {
+    if (hasEnvelopes) {
+      return FORMAT_WITH_ENVELOPES;
+    }
+    return withLosses ? FORMAT_WITH_LOSSES : FORMAT;
+  }
+
   Writer absentWriter() throws IOException {
     return new Writer(ABSENT);
   }
@@ -211,10 +228,10 @@ final class BackupFolder {
       byte[] json = Files.readAllBytes(folder.resolve(MANIFEST));
       requireSum(MANIFEST, sum(json));
       int format = Json.bind(Json.TOLERANT, json, Format.class).format();
-      if (format != FORMAT && format != FORMAT_WITH_LOSSES) {
+      if (format < FORMAT || format > FORMAT_WITH_ENVELOPES) {
         throw CommandFailure.badInput(
             "%s has backup format %d, and this release reads up to %d"
-                .formatted(folder, format, FORMAT_WITH_LOSSES));
+                .formatted(folder, format, FORMAT_WITH_ENVELOPES));
       }
       return Json.bind(Json.TOLERANT, json, Manifest.class);
     } catch (IOException | JacksonException unreadable) {

@@ -30,7 +30,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Streams the objects of a JSON Lines file, and names the line of the first that is bad. */
 final class BackupReader {
   private static final StreamReadConstraints LIMITS =
-      StreamReadConstraints.builder().maxStringLength(Limits.STATE_BYTES / 3 * 4 + 4).build();
+      StreamReadConstraints.builder()
+          .maxStringLength((Limits.STATE_BYTES + Limits.ENVELOPE_BYTES) / 3 * 4 + 4)
+          .build();
 
   private static final JsonMapper MAPPER =
       Json.strict(JsonMapper.builder(JsonFactory.builder().streamReadConstraints(LIMITS).build()))
@@ -137,7 +139,7 @@ final class BackupReader {
           return new End(line, "expected an object with id and state");
         }
         Refusals.checkId(object.id());
-        Refusals.checkState(object.bytes().length);
+        var _ = object.body();
         each.accept(object, line);
       }
       return new End(parser.currentLocation().getLineNr(), null);

@@ -187,7 +187,7 @@ final class Census {
   private void read(
       Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/catalog/%s/page?seat=%d&rereads&end=%d%s"
+        "/v1/catalog/%s/page?seat=%d&rereads&envelopes&end=%d%s"
             .formatted(className, source.seat(), to, options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source); ) {

@@ -39,7 +39,8 @@ public final class ExportCommand implements Subcommand, Runnable {
   private long objects;
 
   /** As {@code import} reads it, but without its checks: whatever is stored must come out. */
-  private record Line(String id, String state, long version, @Nullable String home) {}
+  private record Line(
+      String id, String state, @Nullable String envelope, long version, @Nullable String home) {}
 
   private record Report(long objects, String file) {}
 
@@ -97,7 +98,9 @@ public final class ExportCommand implements Subcommand, Runnable {
   private synchronized void append(OutputStream lines, ObjectInfo object) {
     String state = Objects.requireNonNull(object.state());
     try {
-      lines.write(Json.write(new Line(object.id(), state, object.version(), object.home())));
+      lines.write(
+          Json.write(
+              new Line(object.id(), state, object.envelope(), object.version(), object.home())));
       lines.write('\n');
       objects++;
     } catch (IOException failure) {

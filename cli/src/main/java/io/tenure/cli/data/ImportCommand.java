@@ -115,7 +115,9 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   }
 
   private Saved homed(Saved object) {
-    return home == null ? object : new Saved(object.id(), object.state(), object.version(), home);
+    return home == null
+        ? object
+        : new Saved(object.id(), object.state(), object.envelope(), object.version(), home);
   }
 
   private static String describe(Loader.Tally tally) {

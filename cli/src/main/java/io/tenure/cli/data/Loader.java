@@ -74,8 +74,7 @@ final class Loader {
 
     /** A large state goes alone, as a request has room for little more than the largest. */
     boolean hasRoomFor(Saved object) {
-      return objects.size() < BATCH_OBJECTS
-          && characters + object.state().length() <= BATCH_CHARACTERS;
+      return objects.size() < BATCH_OBJECTS && characters + object.characters() <= BATCH_CHARACTERS;
     }
   }
 
@@ -95,7 +94,7 @@ final class Loader {
       open(line);
     }
     window.add(new Hashed(Ids.hash(object.id()), object));
-    characters += object.state().length();
+    characters += object.characters();
     // At a low rate a window is a second's worth, so that a run that stops has little to repeat.
     if (window.size() >= Math.min(WINDOW_OBJECTS, perSecond) || characters >= windowCharacters) {
       closeWindow();
@@ -155,7 +154,7 @@ final class Loader {
         byHome.put(object.home(), batch);
       }
       batch.objects.add(object);
-      batch.characters += object.state().length();
+      batch.characters += object.characters();
     }
     byHome.values().forEach(batch -> flush(batch, firstLine));
   }

@@ -151,7 +151,7 @@ final class PartReader {
     var ref = new BackupRoutes.PageRef(reading, cursors);
     byte[] answer;
     try {
-      answer = hosts.call(process, at -> at.post("/v1/backup/page", ref, byte[].class));
+      answer = hosts.call(process, at -> at.post("/v1/backup/page?envelopes", ref, byte[].class));
     } catch (CommandFailure failure) {
       // The last host that was left did not answer. It may be restarting, and the cut outlasts
       // that.

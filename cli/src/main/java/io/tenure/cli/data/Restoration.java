@@ -195,14 +195,13 @@ final class Restoration {
             return;
           }
           if (!batch.isEmpty()
-              && (batch.size() == BATCH_OBJECTS
-                  || bytes.sum() + line.state().length > BATCH_BYTES)) {
+              && (batch.size() == BATCH_OBJECTS || bytes.sum() + line.bytes() > BATCH_BYTES)) {
             each.accept(List.copyOf(batch));
             batch.clear();
             bytes.reset();
           }
           batch.add(line);
-          bytes.add(line.state().length);
+          bytes.add(line.bytes());
         });
     each.accept(batch);
   }

@@ -118,6 +118,10 @@ public final class RestoreCommand implements Subcommand, Runnable {
     OldHost.refuse(named);
 
     BackupRoutes.Standing standing = standing();
+    if (manifest.format() >= BackupFolder.FORMAT_WITH_ENVELOPES && !standing.envelopes()) {
+      throw CommandFailure.refused(
+          "the backup has letters, which need release 0.4.0 on every host of the group; upgrade them first");
+    }
     Map<String, String> homes = homes(standing.homes());
     // A minted id must not be put in two homes under one name.
     String name = folder.id() + (homes.containsValue(home) ? "-" + home : "") + selection.suffix();

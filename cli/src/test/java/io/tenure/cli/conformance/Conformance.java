@@ -59,10 +59,10 @@ abstract class Conformance {
 
   private List<String> command;
   private Lab lab;
-  private Tenure rival;
-  private Tap tap;
-  private Candidate client;
-  private String id;
+  Tenure rival;
+  Tap tap;
+  Candidate client;
+  String id;
 
   /** What starts the client's adapter. It may use the folder. {@code -Dadapter} overrides it. */
   abstract List<String> command(Path folder) throws Exception;
@@ -472,19 +472,19 @@ abstract class Conformance {
     return lab.hosts().stream().map(LabHost::address).toList();
   }
 
-  private String activate(String how) {
+  String activate(String how) {
     return client.ask("activate inventory", id, how);
   }
 
-  private void create() {
+  void create() {
     assertThat(activate("fail create")).isEqualTo("ok 0");
   }
 
-  private String status() {
+  String status() {
     return client.ask("status", id);
   }
 
-  private void assertRepeatedUnchanged(Predicate<Response> answers, String line) {
+  void assertRepeatedUnchanged(Predicate<Response> answers, String line) {
     var attempts = new CopyOnWriteArrayList<Request>();
     tap.filter(
         call -> {
@@ -507,14 +507,15 @@ abstract class Conformance {
     Request first = attempts.getFirst();
     assertThat(attempts)
         .hasSizeGreaterThan(1)
-        .isSubsetOf(first, first.toBuilder().setUnsure(first.hasWrite()).build());
+        .isSubsetOf(
+            first, first.toBuilder().setUnsure(first.hasWrite() || first.hasTransact()).build());
   }
 
   private static Duration spanOf(List<Tap.Exchange> calls) {
     return Duration.ofNanos(calls.getLast().askedNanos() - calls.getFirst().askedNanos());
   }
 
-  private static Response refuse(Tap.Exchange call, ErrorCode code) {
+  static Response refuse(Tap.Exchange call, ErrorCode code) {
     return call.response().toBuilder().setFailure(Failure.newBuilder().setCode(code)).build();
   }
 }

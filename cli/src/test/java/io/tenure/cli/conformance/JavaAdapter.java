@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tenure.client.Claim;
 import io.tenure.client.Options;
 import io.tenure.client.Owned;
+import io.tenure.client.Save;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
+import io.tenure.protocol.wire.Contents;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ public final class JavaAdapter {
   private final Tenure tenure;
   private final Map<String, Owned> held = new HashMap<>();
   private final Set<Owned> wanted = ConcurrentHashMap.newKeySet();
+  private final Set<Owned> mailed = ConcurrentHashMap.newKeySet();
 
   private JavaAdapter(Tenure tenure) {
     this.tenure = tenure;
@@ -79,12 +83,47 @@ public final class JavaAdapter {
         yield "";
       }
       case "status" -> !object.isOwned() ? "gone" : wanted.contains(object) ? "wanted" : "owned";
+      case "send" ->
+          Long.toString(
+              object
+                  .saving(bytes(words, 2))
+                  .send(words.get(3), words.get(4), bytes(words, 5))
+                  .write()
+                  .getVersion());
+      case "mail" -> Boolean.toString(mailed.contains(object));
+      case "inbox" ->
+          String.join(
+              " ", object.inbox().stream().map(letter -> letter.getBody().toStringUtf8()).toList());
+      case "consume" -> {
+        Save save = object.saving(bytes(words, 2));
+        object.inbox().forEach(save::consume);
+        yield Long.toString(save.write().getVersion());
+      }
+      case "write-all" -> {
+        tenure.writeAll(
+            object.saving(bytes(words, 2)), held.get(words.get(3)).saving(bytes(words, 4)));
+        yield "";
+      }
+      case "post" -> {
+        Instant issued = Instant.ofEpochMilli(Long.parseLong(words.get(4)));
+        yield tenure.post(words.get(1), words.get(2), words.get(3), issued, bytes(words, 5))
+            ? "new"
+            : "repeat";
+      }
+      case "look" -> {
+        Contents seen = tenure.look(words.get(1), words.get(2));
+        yield seen.getVersion() + " " + seen.getState().toStringUtf8();
+      }
       default -> throw new IllegalArgumentException("no such command: " + words);
     };
   }
 
+  private static byte[] bytes(List<String> words, int index) {
+    return words.get(index).getBytes(UTF_8);
+  }
+
   private Owned keep(Owned granted) {
     held.put(granted.id(), granted);
-    return granted.onWanted(() -> wanted.add(granted));
+    return granted.onWanted(() -> wanted.add(granted)).onMail(() -> mailed.add(granted));
   }
 }

@@ -3,7 +3,7 @@ package io.tenure.cli.conformance;
 import java.nio.file.Path;
 import java.util.List;
 
-class JavaConformanceTest extends Conformance {
+class JavaConformanceTest extends TransferConformance {
   @Override
   List<String> command(Path folder) {
     return List.of(

@@ -117,7 +117,10 @@ class BackupTest {
     BackupReader.read(
         backup,
         (Saved object, long line) ->
-            assertThat(states.put(object.id(), new String(object.bytes(), StandardCharsets.UTF_8)))
+            assertThat(
+                    states.put(
+                        object.id(),
+                        new String(object.body().state().toByteArray(), StandardCharsets.UTF_8)))
                 .isNull());
     return states;
   }

@@ -57,7 +57,7 @@ public final class Refusals {
 
   /** An older host would show an envelope as the state, and drop it at the next write. */
   public static void requireEnvelopes(ConfigView configView) {
-    if (!configView.groupRuns(new Release(Integer.MAX_VALUE))) {
+    if (!configView.groupRuns(Release.V0_4)) {
       throw unavailable(
           "letters, posts, looks and atomic writes begin once every host of the group runs release"
               + " 0.4.0; `tenure status` shows which do not");

@@ -273,7 +273,10 @@ final class Courier {
               .setBodyBytes(letter.getBody().size());
       return ask(letter.getTo(), TransferStep.newBuilder().setBook(wanted), fence)
           .handle(
-              booked -> change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket())),
+              booked -> {
+                ports.probe().count("transfer_letter_booked");
+                return change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket()));
+              },
               refusal -> {
                 if (!Finder.isGone(refusal)
                     && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {

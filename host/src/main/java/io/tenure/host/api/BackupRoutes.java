@@ -1,5 +1,6 @@
 package io.tenure.host.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
@@ -8,17 +9,20 @@ import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.http.Binary;
+import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
@@ -35,7 +39,11 @@ public final class BackupRoutes implements RouteSet {
 
   /** One object, as it is sent and as a line of a backup's file. */
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
-  public record Line(String id, long version, byte[] state) {}
+  public record Line(String id, long version, byte[] state, byte @Nullable [] envelope) {
+    public int bytes() {
+      return state.length + (envelope == null ? 0 : envelope.length);
+    }
+  }
 
   /** An id that was lost, or else deleted, as it is sent and as a line of a backup's file. */
   public record Absent(String className, String id, boolean lost) {}
@@ -70,8 +78,10 @@ public final class BackupRoutes implements RouteSet {
    *
    * @param backup the one that is being restored, if any
    * @param homes for each cluster that has ever joined, the one that has its objects now
+   * @param envelopes whether every host knows letters and open tickets
    */
-  public record Standing(@Nullable String backup, Map<String, String> homes, int era) {}
+  public record Standing(
+      @Nullable String backup, Map<String, String> homes, int era, boolean envelopes) {}
 
   /** The era that a restore has begun. */
   public record Begun(int era) {}
@@ -113,9 +123,10 @@ public final class BackupRoutes implements RouteSet {
         "/v1/backup/page",
         Role.OPERATOR_STEP,
         PageRef.class,
-        (_, body) ->
+        (call, body) ->
             backups
                 .pages(body.reading(), body.cursors())
+                .map(pages -> unlessDropped(call, pages))
                 .map(pages -> new Binary(CutPages.newBuilder().addAllPages(pages).build())));
     router.get(
         "/v1/backup/served/{class}",
@@ -136,7 +147,11 @@ public final class BackupRoutes implements RouteSet {
     router.get(
         "/v1/restore",
         Role.OPERATOR,
-        _ -> node.group().operator().current().map(held -> standing(held, restores)));
+        _ ->
+            node.group()
+                .operator()
+                .current()
+                .map(held -> standing(held, restores, node.group().groupRuns(Release.V0_4))));
     router.post(
         "/v1/restore",
         Role.OPERATOR,
@@ -192,6 +207,15 @@ public final class BackupRoutes implements RouteSet {
         (call, body) -> restores.finish(body.restore(), body.era(), call.principal()));
   }
 
+  private static List<CutPage> unlessDropped(Call call, List<CutPage> pages) {
+    CatalogRoutes.requireEnvelopesKept(
+        call,
+        pages.stream()
+            .flatMap(page -> page.getRecordsList().stream())
+            .anyMatch(record -> !record.getObject().getEnvelope().isEmpty()));
+    return pages;
+  }
+
   private static Taken taken(Backups.Taken cut) {
     Configuration under = cut.configuration();
     return new Taken(
@@ -206,11 +230,11 @@ public final class BackupRoutes implements RouteSet {
         cut.lostIds());
   }
 
-  private static Standing standing(Configuration held, Restores restores) {
+  private static Standing standing(Configuration held, Restores restores, boolean envelopes) {
     var homes = new TreeMap<String, String>();
     restores.homes().forEach((cluster, seat) -> homes.put(cluster, seat.getCluster()));
     return new Standing(
-        held.hasRestore() ? held.getRestore().getBackup() : null, homes, held.getEra());
+        held.hasRestore() ? held.getRestore().getBackup() : null, homes, held.getEra(), envelopes);
   }
 
   private static @Nullable Integer era(@Nullable String text) {
@@ -253,6 +277,8 @@ public final class BackupRoutes implements RouteSet {
               .setId(line.id())
               .setVersion(line.version())
               .setState(UnsafeByteOperations.unsafeWrap(line.state()))
+              .setEnvelope(
+                  line.envelope() == null ? ByteString.EMPTY : ByteString.copyFrom(line.envelope()))
               .build());
     }
     return restores.put(body.restore(), body.className(), body.home(), objects);

@@ -1,9 +1,12 @@
 package io.tenure.host.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
@@ -32,9 +35,15 @@ public final class CatalogRoutes implements RouteSet {
    * One line of a backup.
    *
    * @param state in base64
+   * @param envelope its letters and open tickets, in base64, as an export gave them
    * @param version 1 if absent
    */
-  public record Saved(String id, String state, @Nullable Long version, @Nullable String home) {
+  public record Saved(
+      String id,
+      String state,
+      @Nullable String envelope,
+      @Nullable Long version,
+      @Nullable String home) {
     public Saved {
       if (version != null && (version < 0 || version > 1L << 53)) {
         throw new IllegalArgumentException("version must be between 0 and 2^53");
@@ -42,15 +51,27 @@ public final class CatalogRoutes implements RouteSet {
     }
 
     Importer.Line line() {
-      return new Importer.Line(
-          id, UnsafeByteOperations.unsafeWrap(bytes()), version == null ? 1 : version, home);
+      return new Importer.Line(id, body(), version == null ? 1 : version, home);
     }
 
-    public byte[] bytes() {
+    /** Refuses one that is malformed or too large. */
+    public Wrapped body() {
+      ByteString bytes = decode("state", state);
+      Refusals.checkState(bytes.size());
+      return envelope == null
+          ? Wrapped.bare(bytes)
+          : Wrapped.imported(decode("envelope", envelope), bytes);
+    }
+
+    public int characters() {
+      return state.length() + (envelope == null ? 0 : envelope.length());
+    }
+
+    private static ByteString decode(String name, String base64) {
       try {
-        return Base64.getDecoder().decode(state);
+        return UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(base64));
       } catch (IllegalArgumentException malformed) {
-        throw new Refusal(ErrorCode.INVALID, "state is not base64: " + malformed.getMessage());
+        throw new Refusal(ErrorCode.INVALID, name + " is not base64: " + malformed.getMessage());
       }
     }
   }
@@ -58,7 +79,7 @@ public final class CatalogRoutes implements RouteSet {
   /** The body of an import. */
   public record Batch(List<Saved> objects) {
     int bytes() {
-      return objects.stream().mapToInt(each -> each.id().length() + each.state().length()).sum();
+      return objects.stream().mapToInt(each -> each.id().length() + each.characters()).sum();
     }
   }
 
@@ -132,7 +153,22 @@ public final class CatalogRoutes implements RouteSet {
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
     return node.objects()
         .pages()
-        .read(call.path("class"), seat, call.flag("directory"), request.build());
+        .read(call.path("class"), seat, call.flag("directory"), request.build())
+        .map(
+            page -> {
+              requireEnvelopesKept(
+                  call, page.objects().stream().anyMatch(each -> each.envelope() != null));
+              return page;
+            });
+  }
+
+  /** An older command would leave them out, and report success. */
+  static void requireEnvelopesKept(Call call, boolean any) {
+    if (any && !call.flag("envelopes")) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "a tenure command before 0.4.0 cannot save objects' letters; use a later one");
+    }
   }
 
   private static long number(Call call, String name) {

@@ -1,6 +1,8 @@
 package io.tenure.sim.group;
 
 import com.google.protobuf.ByteString;
+import io.tenure.check.Call;
+import io.tenure.client.AtomicWrite;
 import io.tenure.client.Callback;
 import io.tenure.client.Claim;
 import io.tenure.client.ClientCore;
@@ -17,11 +19,15 @@ import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Inbox;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
 import io.tenure.sim.history.Recorder;
 import io.tenure.sim.world.Machine;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A game server: the client library on a machine of its own, with its calls recorded. */
@@ -31,10 +37,12 @@ public final class SimClient {
   private final SimGroup group;
   private final Options options;
   private final Machine<Library> machine;
+  private Consumer<Call> history;
   private boolean likeHttp;
 
   SimClient(SimGroup group, String cluster, String name, Options options) {
     this.group = group;
+    history = group.history()::add;
     this.options = options.withLabel(cluster + "/" + name);
     machine = group.world().machine(cluster, name, this::build);
     machine.start();
@@ -47,7 +55,7 @@ public final class SimClient {
             ports.scheduler()::nowNanos,
             reading -> machine.trueNanos(reading) / 1000,
             object -> true,
-            group.history()::add);
+            call -> history.accept(call));
     var clientPorts = new SimClientPorts(group, machine, ports, () -> likeHttp);
     var core = new ClientCore(clientPorts, options.withObserver(recorder));
     return new Library(core, recorder);
@@ -59,6 +67,12 @@ public final class SimClient {
    */
   public SimClient likeHttp() {
     likeHttp = true;
+    return this;
+  }
+
+  /** From now on its calls are recorded there, and not in the group's history. */
+  public SimClient recordingTo(Consumer<Call> other) {
+    history = other;
     return this;
   }
 
@@ -99,6 +113,32 @@ public final class SimClient {
     return ask(callback -> holding.writeAndRelease(state, callback));
   }
 
+  public Async<Written> write(Holding holding, Part draft) {
+    return ask(callback -> holding.write(draft, callback));
+  }
+
+  public Async<Written> writeAndRelease(Holding holding, Part draft) {
+    return ask(callback -> holding.writeAndRelease(draft, callback));
+  }
+
+  public Async<Written> writeAll(List<AtomicWrite.Entry> entries) {
+    return ask(callback -> AtomicWrite.start(entries, callback));
+  }
+
+  public Async<Inbox> inbox(Holding holding) {
+    return ask(holding::inbox);
+  }
+
+  public Async<Posted> post(
+      String className, String id, String key, long issuedAtMs, ByteString body) {
+    return ask(
+        callback -> machine.get().core().post(className, id, key, issuedAtMs, body, callback));
+  }
+
+  public Async<Contents> look(String className, String id) {
+    return ask(callback -> machine.get().core().look(className, id, callback));
+  }
+
   public Async<Contents> read(Holding holding) {
     return ask(holding::read);
   }
@@ -109,6 +149,10 @@ public final class SimClient {
 
   public Async<Empty> delete(Holding holding) {
     return ask(holding::delete);
+  }
+
+  public Async<Empty> deleteWithLetters(Holding holding) {
+    return ask(callback -> holding.delete(true, callback));
   }
 
   public Async<Done> close() {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes backups amid a run's faults and changes, and at the end takes the group back to one. */
@@ -73,18 +74,24 @@ final class Archivist {
     taken.forEach(each -> each.holdAgainst(group.history()));
   }
 
-  /** Only once the history has been checked, since a restore undoes acknowledged writes. */
-  void restoreOne() {
+  /**
+   * Only once the history has been checked, since a restore undoes acknowledged writes.
+   *
+   * @param restored told when the backup's cut was asked for, in microseconds
+   */
+  void restoreOne(LongConsumer restored) {
     if (taken.isEmpty()) {
       return;
     }
     var serving = new ArrayList<>(ConfigurationWatch.joined(group.configurations().latest()));
     var keeper =
         new Keeper(group, () -> dice.pick(group.hosts(dice.pick(serving))), Keeper.PATIENCE);
-    Keeper.Backup backup = dice.pick(taken).backup();
+    CutCheck cut = dice.pick(taken);
+    Keeper.Backup backup = cut.backup();
     Map<String, Long> epochs = restore(keeper, backup);
     world.runFor(Duration.ofSeconds(5));
     visitAll(serving, backup, epochs);
+    restored.accept(cut.beganUs());
     restoreAmidLatecomers(keeper, serving);
   }
 
@@ -118,6 +125,8 @@ final class Archivist {
         .filter(call -> call.outcome().equals(Call.OK))
         .forEach(call -> epochs.merge(call.object(), call.epoch(), Math::max));
     backup.objects().keySet().forEach(name -> epochs.putIfAbsent(name.toString(), 0L));
+    // Their states change as the tickets in the backup are closed, so they are counted instead.
+    epochs.keySet().removeIf(object -> object.contains("/" + Market.PREFIX));
     world.trace().note("restoring backup " + backup.name());
     keeper.restore(backup);
     world.count("backup_restored");

@@ -183,6 +183,7 @@ final class Faults {
           REBUILD,
           BACKUPS,
           LOST_SHARDS,
+          TRANSFERS,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };

@@ -30,6 +30,11 @@ public final class SeededRun {
   private static final int BACKUPS_ONE_IN = 8;
   private static final int LOST_SHARDS_ONE_IN = 6;
 
+  private static final int MARKETS_ONE_IN = 4;
+
+  /** Most past bugs lay where two features met, so a market has more of both. */
+  private static final int EITHER_BESIDE_A_MARKET_ONE_IN = 4;
+
   private final long seed;
   private final Dice dice;
   private final Plan plan;
@@ -38,6 +43,7 @@ public final class SeededRun {
   private final @Nullable ShardLosses shardLosses;
   private final LossWatch losses;
   private final @Nullable Archivist archivist;
+  private final @Nullable Market market;
 
   /**
    * Prepares a run.
@@ -55,15 +61,21 @@ public final class SeededRun {
     losses = new LossWatch(group);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));
+    var traders = new Dice(new SplittableRandom(seed * 37));
+    market =
+        allowed.contains(Trouble.TRANSFERS) && traders.oneIn(MARKETS_ONE_IN)
+            ? new Market(group, traders, plan)
+            : null;
     archivist =
-        allowed.contains(Trouble.BACKUPS) && own.oneIn(BACKUPS_ONE_IN)
+        allowed.contains(Trouble.BACKUPS)
+                && own.oneIn(market == null ? BACKUPS_ONE_IN : EITHER_BESIDE_A_MARKET_ONE_IN)
             ? new Archivist(group, own)
             : null;
     shardLosses =
         allowed.contains(Trouble.LOST_SHARDS)
                 && archivist == null
                 && ShardLosses.fits(plan)
-                && own.oneIn(LOST_SHARDS_ONE_IN)
+                && own.oneIn(market == null ? LOST_SHARDS_ONE_IN : EITHER_BESIDE_A_MARKET_ONE_IN)
             ? new ShardLosses(group, own, plan)
             : null;
   }
@@ -89,7 +101,7 @@ public final class SeededRun {
               }
             });
     if (archivist != null && failure == null && wrong == null) {
-      wrong = failureOf(archivist::restoreOne);
+      wrong = failureOf(() -> archivist.restoreOne(market == null ? _ -> {} : market::count));
     }
     long fingerprint = world.fingerprint();
     for (Call call : group.history()) {
@@ -116,6 +128,9 @@ public final class SeededRun {
     var operators = new Operators(group, dice, plan);
     var faults = new Faults(group, dice, plan, operators);
     load.start();
+    if (market != null) {
+      market.start();
+    }
     faults.start();
     operators.start();
     if (shardLosses != null) {
@@ -133,14 +148,23 @@ public final class SeededRun {
     operators.stop();
     faults.heal();
     load.heal();
+    if (market != null) {
+      market.heal();
+    }
     if (shardLosses != null) {
       shardLosses.finish();
     }
     world.runFor(RECOVERY.dividedBy(2));
     load.stop();
+    if (market != null) {
+      market.stop();
+    }
     world.runFor(RECOVERY.dividedBy(2));
     world.trace().note("full service is due");
     new Audit(group, load).run();
+    if (market != null) {
+      market.count();
+    }
     if (world.probe("message_too_large") > 0) {
       throw new BrokenInvariant("MESSAGES_FIT", "a host built a message that no link carries");
     }

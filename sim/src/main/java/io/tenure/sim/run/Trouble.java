@@ -37,7 +37,8 @@ public enum Trouble {
   REBUILD,
   SLOW_HANDOVER,
   BACKUPS,
-  LOST_SHARDS;
+  LOST_SHARDS,
+  TRANSFERS;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -10,13 +10,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.Timer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a machine's program: its clock, its thread and its end of the network. */
 final class SimProcess implements Scheduler, Network {
-  private static final long WALL_AT_START_MILLIS = 1_800_000_000_000L;
   private static final long BUSY_NANOS = 20_000;
   private static final long LONGEST_COMPUTATION_NANOS = 50_000_000;
   private static final int MAX_TASKS_AT_ONE_INSTANT = 4096;
@@ -187,7 +187,7 @@ final class SimProcess implements Scheduler, Network {
 
   @Override
   public long wallMillis() {
-    return WALL_AT_START_MILLIS + world.nowNanos() / 1_000_000 + machine.wallErrorMillis();
+    return world.wallMillis() + machine.wallErrorMillis();
   }
 
   @Override

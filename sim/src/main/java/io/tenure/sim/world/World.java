@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One simulated run. The same seed and the same calls give the same events in the same order. */
 public final class World {
+  private static final long WALL_AT_START_MILLIS = 1_800_000_000_000L;
+
   /** Two clocks this far off in opposite directions still differ by less than the 10% slack. */
   public static final double MAX_DRIFT = 0.045;
 
@@ -76,6 +78,11 @@ public final class World {
   /** Makes a run that spins fail instead of hang. */
   public void limitEvents(long most) {
     maxEvents = most;
+  }
+
+  /** What a wall clock shows that is right. */
+  public long wallMillis() {
+    return WALL_AT_START_MILLIS + nowNanos() / 1_000_000;
   }
 
   /** True time since the start, which no process can see. */

@@ -1,0 +1,121 @@
+package io.tenure.cli.conformance;
+
+import static io.tenure.cli.Waiting.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Response;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+
+/** The further duties of a client that has letters, posts, looks and atomic writes. */
+abstract class TransferConformance extends Conformance {
+  /** An adapter of one's own may know none of these lines. */
+  @Target(ElementType.METHOD)
+  @Retention(RetentionPolicy.RUNTIME)
+  @Test
+  @DisabledIfSystemProperty(named = "transfers", matches = "false")
+  private @interface Case {}
+
+  @Case
+  void sendsOneLetterThoughItsAnswerIsLost() {
+    create();
+    try (Owned other = rival.activate("inventory", other(), Claim.FAIL.orCreate())) {
+      assertRepeatedUnchanged(
+          Response::hasWritten, "send " + id + " rest inventory " + other() + " sword");
+      until(() -> assertThat(other.inbox()).hasSize(1));
+      assertThat(client.ask("delete", id)).isEqualTo("ok");
+      assertThat(other.inbox())
+          .extracting(letter -> letter.getBody().toStringUtf8())
+          .containsExactly("sword");
+    }
+  }
+
+  @Case
+  void hearsOfALetterAndConsumesItWithAWrite() {
+    create();
+    rival.post("inventory", id, "order", Instant.now(), "coins".getBytes(UTF_8));
+    until(() -> assertThat(client.ask("mail", id)).isEqualTo("ok true"));
+    assertThat(status()).isEqualTo("ok owned");
+    assertThat(client.ask("inbox", id)).isEqualTo("ok coins");
+    assertRepeatedUnchanged(Response::hasWritten, "consume " + id + " rich");
+    assertThat(client.ask("inbox", id)).isEqualTo("ok");
+    assertThat(client.ask("read", id)).isEqualTo("ok rich");
+  }
+
+  @Case
+  void settlesAnUnknownWriteWithItsLetterBeforeTheNext() {
+    create();
+    var attempts = new AtomicInteger();
+    var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(60_000);
+    tap.filter(
+        call -> {
+          if (!call.request().hasTransact()) {
+            return call.response();
+          }
+          return attempts.incrementAndGet() == 1
+              ? refuse(call, ErrorCode.UNKNOWN)
+              : call.response().toBuilder().setFailure(unmet).build();
+        });
+    assertThat(client.ask("send", id, "rest inventory", id, "sword")).isEqualTo("error UNKNOWN");
+    tap.filter(Tap.Exchange::response);
+    assertThat(client.ask("write", id, "rest")).isEqualTo("ok 2");
+    until(() -> assertThat(client.ask("inbox", id)).isEqualTo("ok sword"));
+  }
+
+  @Case
+  void writesTwoObjectsOnceThoughTheAnswerIsLost() {
+    createBoth();
+    assertRepeatedUnchanged(
+        Response::hasWritten, "write-all " + id + " sword " + other() + " shield");
+    assertThat(client.ask("look inventory", other())).isEqualTo("ok 1 shield");
+    assertThat(client.ask("write", other(), "more")).isEqualTo("ok 2");
+    assertThat(client.ask("delete", id)).isEqualTo("ok");
+  }
+
+  @Case
+  void givesUpEveryObjectOfAnAtomicWriteThatStaysUnknown() {
+    createBoth();
+    tap.filter(
+        call -> call.request().hasTransact() ? refuse(call, ErrorCode.UNKNOWN) : call.response());
+    assertThat(client.ask("write-all", id, "sword", other(), "shield")).isEqualTo("error UNKNOWN");
+    assertThat(status()).isEqualTo("ok gone");
+    assertThat(client.ask("status", other())).isEqualTo("ok gone");
+    assertThat(activate("wait")).isEqualTo("ok 1 sword");
+    assertThat(client.ask("activate inventory", other(), "wait")).isEqualTo("ok 1 shield");
+  }
+
+  @Case
+  void postsOnceAndLooksWithoutOwning() {
+    try (Owned other = rival.activate("inventory", id, Claim.FAIL.orCreate())) {
+      other.write("sword".getBytes(UTF_8));
+      long now = System.currentTimeMillis();
+      assertRepeatedUnchanged(
+          Response::hasPosted, "post inventory " + id + " order " + now + " coins");
+      assertThat(client.ask("post inventory", id, "order", "" + now, "coins"))
+          .isEqualTo("ok repeat");
+      assertThat(client.ask("look inventory", id)).isEqualTo("ok 1 sword");
+      assertThat(client.ask("look inventory nobody")).isEqualTo("error NOT_FOUND");
+      assertThat(other.inbox()).hasSize(1);
+    }
+  }
+
+  private String other() {
+    return id + "2";
+  }
+
+  private void createBoth() {
+    create();
+    assertThat(client.ask("activate inventory", other(), "fail create")).isEqualTo("ok 0");
+  }
+}

@@ -1,0 +1,49 @@
+package io.tenure.client;
+
+import io.tenure.protocol.wire.ObjectRef;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+
+/** A post or a look: a call about an object that the client need not own. */
+final class Errand extends Call {
+  private final Request.Builder request;
+  private final Callback<Response> callback;
+
+  private Errand(
+      Session session,
+      ObjectRef name,
+      long deadline,
+      Request.Builder request,
+      Callback<Response> callback) {
+    super(session, new ObjectName(name.getClassName(), name.getId()), deadline);
+    this.request = request;
+    this.callback = callback;
+  }
+
+  static void run(
+      SessionKeeper keeper,
+      long deadline,
+      ObjectRef name,
+      Request.Builder request,
+      Callback<Response> callback) {
+    keeper.withSession(
+        deadline,
+        Callback.of(
+            session -> new Errand(session, name, deadline, request, callback).start(),
+            callback::failed));
+  }
+
+  @Override
+  Request.Builder request() {
+    return request;
+  }
+
+  @Override
+  void finish(Response verdict) {
+    if (verdict.hasFailure()) {
+      callback.failed(verdict.getFailure());
+    } else {
+      callback.done(verdict);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.tenure.sim.objects;
+
+import static io.tenure.sim.objects.Exchanges.CLUSTER;
+import static io.tenure.sim.objects.Exchanges.RACK;
+import static io.tenure.sim.objects.Exchanges.about;
+import static io.tenure.sim.objects.Exchanges.letter;
+import static io.tenure.sim.objects.Exchanges.state;
+import static io.tenure.sim.objects.Exchanges.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.SavedObject;
+import io.tenure.core.wire.TransferStep.KindCase;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Transaction;
+import io.tenure.protocol.wire.Written;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AtomicWriteTest {
+  private static final String ANN = Exchanges.inShard(0, "ann");
+  private static final String BOB = Exchanges.inShard(1, "bob");
+  private static final String CAT = Exchanges.inShard(1, "cat");
+
+  private final Stage stage = Stage.of("a", "b", "c");
+  private final Exchanges story = new Exchanges(stage);
+  private final SimClient client = stage.client("a");
+  private Holding ann;
+  private Holding bob;
+  private Holding cat;
+
+  private void hold(String className) {
+    ann = story.holding("a", className, ANN, "axe");
+    bob = story.holding("a", className, BOB, "bow");
+    cat = story.holding("a", className, CAT, "cap");
+  }
+
+  private List<String> seen(String className) {
+    return Stream.of(ANN, BOB, CAT).map(id -> story.look("b", className, id)).toList();
+  }
+
+  /** Those that the decider tells, and those that ask it, are not heard. */
+  private SimNetwork.Fault unheard(String id) {
+    return story.drop(step(KindCase.DECIDED).and(about(id)).or(step(KindCase.VERDICT)));
+  }
+
+  private Hold.Builder proof(Holding holding) {
+    return Hold.newBuilder()
+        .setClassName(holding.className())
+        .setId(holding.id())
+        .setSession(stage.await(client.session()))
+        .setEpoch(holding.epoch());
+  }
+
+  private Part.Builder part(Holding holding, long version, String text) {
+    return Part.newBuilder()
+        .setWrite(Stage.write(proof(holding).build(), version, text).getWrite());
+  }
+
+  private Response transact(Part.Builder... parts) {
+    var all = Transaction.newBuilder();
+    Stream.of(parts).forEach(all::addParts);
+    return stage.raw("a", Request.newBuilder().setTransact(all));
+  }
+
+  @Test
+  void ownersGoOnSavingAfterItWithoutWaitingForATimer() {
+    hold(CLUSTER);
+    long began = stage.world.nowNanos();
+    stage.await(story.rotate("a", ann, bob));
+    stage.await(story.rotate("a", bob, cat, ann));
+    stage.await(client.write(cat, Stage.text(cat) + "!"));
+    // Two commits, and two in the background; then two, and three before the last is applied; and
+    // one.
+    assertThat(stage.world.nowNanos() - began)
+        .isLessThan(Stage.ROUND_TRIP.multipliedBy(12).toNanos());
+    assertThat(seen(CLUSTER)).containsExactly("axe", "cap", "bow!");
+    stage.group.check("a", "b", "c");
+  }
+
+  @Test
+  void nothingIsSavedUnlessEveryPartIsPrepared() {
+    hold(RACK);
+    SimNetwork.Fault lost = story.drop(step(KindCase.PREPARE).and(about(CAT)));
+    Response refused = transact(part(ann, 2, "bow"), part(bob, 2, "cap"), part(cat, 2, "axe"));
+    assertThat(refused.getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    lost.heal();
+    assertThat(seen(RACK)).containsExactly("axe", "bow", "cap");
+    stage.await(story.rotate("a", ann, bob, cat));
+    assertThat(seen(RACK)).containsExactly("bow", "cap", "axe");
+  }
+
+  @Test
+  void aPartThatAsksEarlyIsNotToldNoWhileTheWriteMayStillBeDecided() {
+    hold(RACK);
+    SimNetwork.Fault slow = story.holdFirst(step(KindCase.PREPARE).and(about(CAT)));
+    Async<Written> write = story.rotate("a", ann, bob, cat);
+    stage.world.runFor(Duration.ofMillis(100));
+    client.look(RACK, BOB);
+    stage.run(1);
+    assertThat(stage.world.probe("transfer_verdict_asked")).isPositive();
+    slow.heal();
+    stage.await(write);
+    assertThat(seen(RACK)).containsExactly("bow", "cap", "axe");
+  }
+
+  @Test
+  void theNextOwnerInAnotherClusterGetsAPartThatWasNeverApplied() {
+    hold(RACK);
+    SimNetwork.Fault unheard = unheard(BOB);
+    stage.await(story.rotate("a", ann, bob));
+    stage.killClient("a");
+    stage.run(20);
+    unheard.heal();
+    story.drop(step(KindCase.DECIDED));
+    assertThat(stage.get("b", RACK, BOB)).isEqualTo("axe");
+    assertThat(stage.get("c", RACK, ANN)).isEqualTo("bow");
+  }
+
+  @Test
+  void untilTheOthersHaveAppliedItTheDeciderSavesButPassesNothingOn() {
+    hold(RACK);
+    unheard(BOB);
+    stage.await(story.rotate("a", ann, bob));
+    stage.await(client.write(ann, "bow"));
+    assertThat(transact(part(ann, 4, "").addSend(letter(RACK, CAT, "bow"))).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(transact(part(cat, 2, "bow"), part(ann, 4, "cap")).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(stage.raw("a", Request.newBuilder().setDelete(proof(ann))).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(stage.raw("a", Request.newBuilder().setRead(proof(bob))).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void ifTheDeciderIsLostAPartIsUndoneUnlessAnotherMayHaveTakenEffect() {
+    hold(RACK);
+    SimNetwork.Fault unheard = unheard(CAT);
+    stage.await(story.rotate("a", ann, bob, cat));
+    stage.run(1);
+    for (Holding each : List.of(bob, cat)) {
+      stage.await(client.release(each));
+      stage.client("b").prefetch(RACK, each.id(), false);
+    }
+    stage.run(2);
+    stage.darken("a");
+    unheard.heal();
+    stage.retire("b", "a", "b");
+    stage.abandon("b", "a");
+    stage.run(40);
+
+    assertThat(stage.shown("b", RACK, ANN)).isEqualTo("LOST");
+    assertThat(stage.shown("b", RACK, CAT)).isEqualTo("cap");
+    assertThat(stage.shown("c", RACK, BOB)).isEqualTo("LOST");
+    SavedObject kept = keeper("b").backup().objects().get(new Keeper.Name(RACK, BOB));
+    assertThat(kept.getState().toStringUtf8()).isEqualTo("bow");
+    assertThat(kept.getEnvelope().toStringUtf8()).contains("cap");
+    Holding afresh = stage.await(stage.client("b").activate(RACK, BOB, Claim.FAIL.acceptingLoss()));
+    assertThat(afresh.grant().getCreated()).isTrue();
+    assertThat(afresh.contents()).isEqualTo(Contents.getDefaultInstance());
+    stage.await(stage.client("b").write(afresh, "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void ownersInARetiredClusterTradeAndSaveWithoutTheirHeir(String className) {
+    hold(className);
+    SimNetwork.Fault apart =
+        story.drop(
+            flight ->
+                flight.body() instanceof ClusterRequest request
+                    && request.hasStep()
+                    && flight.to().cluster().equals("b"));
+    stage.retire("b", "a", "b");
+    stage.run(2);
+    stage.await(story.rotate("a", ann, bob, cat));
+    stage.await(story.rotate("a", ann, bob));
+    stage.await(client.writeAndRelease(bob, ByteString.copyFromUtf8(Stage.text(bob) + "!")));
+    stage.await(
+        client.writeAndRelease(cat, state("").addSend(letter(className, ANN, "axe")).build()));
+    stage.await(client.release(ann));
+    apart.heal();
+    stage.awaitHandover("b");
+
+    assertThat(seen(className)).containsExactly("cap", "bow!", "");
+    stage.run(20);
+    assertThat(story.inbox("c", stage.hold("c", className, ANN))).containsExactly("axe");
+  }
+
+  @Test
+  void aBackupInMidWriteRestoresAllOfIt() {
+    hold(CLUSTER);
+    SimNetwork.Fault unheard = unheard(BOB);
+    stage.await(story.rotate("a", ann, bob));
+    Keeper.Backup backup = keeper("b").backup();
+    assertThat(backup.objects().get(new Keeper.Name(CLUSTER, BOB)).getState().toStringUtf8())
+        .isEqualTo("bow");
+    unheard.heal();
+    stage.await(story.rotate("a", bob, cat));
+    keeper("b").restore(backup);
+    assertThat(seen(CLUSTER)).containsExactly("bow", "axe", "cap");
+  }
+
+  @Test
+  void aRepeatIsKnownOnlyIfEveryPartIsTheSame() {
+    hold(RACK);
+    assertThat(transact(part(ann, 2, "bow"), part(bob, 2, "axe")).hasWritten()).isTrue();
+    assertThat(transact(part(ann, 2, "bow"), part(bob, 2, "axe")).hasWritten()).isTrue();
+    assertThat(transact(part(ann, 2, "bow"), part(cat, 2, "axe")).getFailure().getCode())
+        .isEqualTo(ErrorCode.WRONG_VERSION);
+    assertThat(seen(RACK)).containsExactly("bow", "axe", "cap");
+  }
+
+  @Test
+  void aDeleteMustNameTheVersionThatAnAtomicWriteMade() {
+    hold(RACK);
+    transact(part(ann, 2, ""), part(bob, 2, "axe bow"));
+    for (Hold.Builder unaware : List.of(proof(bob), proof(bob).setVersion(1))) {
+      assertThat(stage.raw("a", Request.newBuilder().setDelete(unaware)).getFailure().getCode())
+          .isEqualTo(ErrorCode.WRONG_VERSION);
+    }
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(stage.raw("a", Request.newBuilder().setDelete(proof(ann).setVersion(2))).hasDone())
+          .isTrue();
+    }
+    assertThat(seen(RACK)).containsExactly("NOT_FOUND", "axe bow", "cap");
+  }
+
+  @Test
+  void aWriteThatIsRefusedNamesItsPartAndChangesNothing() {
+    hold(RACK);
+    Holding other = story.holding("a", CLUSTER, "other", "orb");
+    Part.Builder foreign = part(bob, 2, "");
+    foreign.getWriteBuilder().getHoldBuilder().setSession(1);
+    String huge = "x".repeat(Limits.STATE_BYTES - 2);
+    assertThat(
+            Stream.of(
+                    part(other, 2, ""),
+                    foreign,
+                    part(ann, 2, ""),
+                    part(bob, 2, "").addSend(letter(RACK, CAT, "")),
+                    part(bob, 3, ""),
+                    part(bob, 2, "").addConsume(7),
+                    part(bob, 2, huge))
+                .map(second -> transact(part(ann, 2, ""), second).getFailure().getCode().name()))
+        .containsExactly(
+            "INVALID", "INVALID", "INVALID", "INVALID", "WRONG_VERSION", "CONFLICT", "TOO_LARGE");
+
+    stage.raw("a", Request.newBuilder().setRelease(proof(cat)));
+    assertThat(stage.refusal(story.rotate("a", ann, bob, cat))).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(Stream.of(ann, bob, cat).map(Holding::isOwned)).containsExactly(true, true, false);
+    assertThat(seen(RACK)).containsExactly("axe", "bow", "cap");
+  }
+
+  private Keeper keeper(String cluster) {
+    return new Keeper(stage.group, () -> stage.group.hosts(cluster).getFirst(), Keeper.PATIENCE);
+  }
+}

@@ -1,0 +1,304 @@
+package io.tenure.sim.objects;
+
+import static io.tenure.sim.objects.Exchanges.CLUSTER;
+import static io.tenure.sim.objects.Exchanges.RACK;
+import static io.tenure.sim.objects.Exchanges.letter;
+import static io.tenure.sim.objects.Exchanges.state;
+import static io.tenure.sim.objects.Exchanges.step;
+import static io.tenure.sim.objects.Exchanges.stepAnswerTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.TransferStep.KindCase;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.OpenSession;
+import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Request;
+import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LetterTest {
+  private final Stage stage = Stage.of("a", "b", "c");
+  private final Exchanges story = new Exchanges(stage);
+  private final Holding ann = story.holding("a", RACK, "ann", "sword");
+  private final Holding bob = story.holding("b", RACK, "bob", "");
+
+  @Test
+  void theOwnerInAnotherClusterIsToldAtOnceAndKeepsItsObject() {
+    var told = new AtomicInteger();
+    bob.onMail(told::incrementAndGet);
+    stage.await(story.give("a", ann, "bob"));
+    stage.world.runFor(Stage.ROUND_TRIP.multipliedBy(4));
+    assertThat(told).hasValue(1);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+    story.consumeAll("b", bob, "sword");
+    assertThat(story.inbox("b", bob)).isEmpty();
+    assertThat(story.look("c", RACK, "bob")).isEqualTo("sword");
+    assertThat(bob.isOwned()).isTrue();
+  }
+
+  @Test
+  void anOwnerWithNoConnectionIsToldAsItRenews() {
+    SimClient http = stage.group.client("c").likeHttp();
+    var told = new AtomicInteger();
+    stage.await(http.activate(RACK, "cat", Claim.FAIL.orCreate())).onMail(told::incrementAndGet);
+    stage.await(story.give("a", ann, "cat"));
+    stage.run(5);
+    assertThat(told).hasValue(1);
+  }
+
+  @Test
+  void lateCopiesOfEveryStepBringNothingOnceTheLetterIsConsumed() {
+    SimNetwork.Fault book = story.holdFirst(step(KindCase.BOOK));
+    SimNetwork.Fault deliver = story.holdFirst(step(KindCase.DELIVER));
+    stage.await(story.give("a", ann, "bob"));
+    stage.run(20);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+    story.consumeAll("b", bob, "sword");
+    book.heal();
+    stage.world.runFor(Duration.ofMillis(100));
+    deliver.heal();
+    stage.run(5);
+    assertThat(story.inbox("b", bob)).isEmpty();
+    stage.await(stage.client("b").delete(bob));
+  }
+
+  @Test
+  void oneThatWasDeliveredDoesNotReturnWhenItsReceiverIsDeleted() {
+    SimNetwork.Fault slow = story.holdFirst(step(KindCase.DELIVER));
+    stage.await(story.give("a", ann, "bob"));
+    stage.run(1);
+    SimNetwork.Fault unanswered = story.drop(stepAnswerTo("a"));
+    slow.heal();
+    stage.run(1);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+    story.consumeAll("b", bob, "sword");
+    stage.await(stage.client("b").delete(bob));
+    unanswered.heal();
+    stage.run(40);
+    assertThat(story.inbox("a", ann)).isEmpty();
+    stage.await(stage.client("a").delete(ann));
+  }
+
+  @Test
+  void oneThatCannotBeDeliveredReturnsWithTheReason() {
+    stage.darken("b");
+    stage.await(
+        stage
+            .client("a")
+            .write(
+                ann,
+                state("")
+                    .addSend(letter(RACK, "nobody", "sword"))
+                    .addSend(letter(RACK, "bob", "shield").setReturnAfterMs(10_000))
+                    .build()));
+    stage.run(5);
+    assertThat(story.inbox("a", ann)).containsExactly("NOT_FOUND sword");
+    stage.run(30);
+    assertThat(story.inbox("a", ann)).containsExactly("NOT_FOUND sword", "UNAVAILABLE shield");
+  }
+
+  @Test
+  void itDoesNotLeaveBeforeAStandbyHasItsWrite() {
+    Holding cat = story.holding("a", CLUSTER, "cat", "cap");
+    stage.drop(ClusterRequest.KindCase.COPY, (from, _) -> from.equals("a"));
+    stage.client("a").write(cat, state("").addSend(letter(RACK, "bob", "cap")).build());
+    stage.run(5);
+    assertThat(stage.world.probe("transfer_letter_booked")).isZero();
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    assertThat(stage.shown("b", CLUSTER, "cat")).isEqualTo("cap");
+    assertThat(story.inbox("b", bob)).isEmpty();
+  }
+
+  @Test
+  void aNewPrimaryFinishesWhatTheLastLeftOpen() {
+    SimNetwork.Fault lost = story.drop(step(KindCase.DELIVER));
+    stage.await(story.give("a", ann, "bob"));
+    stage.killClient("a");
+    stage.run(1);
+    stage.group.hosts("a").forEach(Machine::restart);
+    lost.heal();
+    stage.run(45);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+  }
+
+  @Test
+  void aDeliveryFromBeforeARestoreIsRefusedAfterIt() {
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+    SimNetwork.Fault unanswered = story.drop(stepAnswerTo("a"));
+    stage.await(story.give("a", ann, "bob"));
+    stage.run(1);
+    Keeper.Backup booked = keeper.backup();
+    SimNetwork.Fault late = story.holdFirst(step(KindCase.DELIVER));
+    unanswered.heal();
+    stage.run(20);
+    SimNetwork.Fault idle = story.drop(step(KindCase.BOOK));
+    keeper.restore(booked);
+    stage.run(5);
+    late.heal();
+    stage.run(1);
+    idle.heal();
+    stage.run(40);
+    assertThat(story.inbox("b", stage.hold("b", RACK, "bob"))).containsExactly("sword");
+  }
+
+  @Test
+  void aDeleteKeepsLettersUnlessItDiscardsThemAndWaitsForThoseUnderWay() {
+    SimNetwork.Fault slow = story.drop(step(KindCase.BOOK));
+    stage.await(story.give("a", ann, "bob"));
+    Async<Empty> deleted = stage.client("a").delete(ann);
+    stage.run(3);
+    assertThat(deleted.isDone()).isFalse();
+    slow.heal();
+    stage.await(deleted);
+    assertThat(stage.refusal(stage.client("b").delete(bob))).isEqualTo(ErrorCode.NOT_EMPTY);
+    Holding again = stage.hold("b", RACK, "bob");
+    assertThat(again.grant().getLetters()).isOne();
+    stage.await(stage.client("b").deleteWithLetters(again));
+    assertThat(story.look("a", RACK, "bob")).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void theLargestStateMovesAndIsRestoredWithAFullInbox() {
+    Holding cat = stage.hold("a", CLUSTER, "cat");
+    // It begins as an envelope of no length would.
+    var largest = ByteString.copyFrom(new byte[Limits.STATE_BYTES]);
+    var body = ByteString.copyFrom(new byte[Limits.LETTER_BYTES]);
+    long now = stage.world.wallMillis();
+    IntStream.range(0, 15)
+        .forEach(i -> stage.await(stage.client("b").post(CLUSTER, "cat", "k" + i, now, body)));
+    assertThat(stage.refusal(stage.client("b").post(CLUSTER, "cat", "k", now, body)))
+        .isEqualTo(ErrorCode.FULL);
+    stage.await(stage.client("a").writeAndRelease(cat, largest));
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+    keeper.restore(keeper.backup());
+
+    Holding moved = stage.hold("c", CLUSTER, "cat");
+    assertThat(moved.contents().getState().equals(largest)).isTrue();
+    assertThat(story.inbox("c", moved)).hasSize(15);
+  }
+
+  @Test
+  void aWritePastALimitChangesNothing() {
+    Part.Builder many = state("");
+    IntStream.range(0, 7)
+        .forEach(_ -> many.addSend(letter(RACK, "bob", "x".repeat(Limits.LETTER_BYTES))));
+    assertThat(
+            Stream.of(
+                    many,
+                    state("").addSend(letter(RACK, "bob", "x".repeat(Limits.LETTER_BYTES + 1))),
+                    state("").addSend(letter("nonesuch", "bob", "")),
+                    state("").addSend(letter(RACK, "", "")),
+                    state("").addConsume(1))
+                .map(draft -> stage.refusal(stage.client("a").write(ann, draft.build())).name()))
+        .containsExactly("FULL", "TOO_LARGE", "INVALID", "INVALID", "CONFLICT");
+    assertThat(story.look("b", RACK, "ann")).isEqualTo("sword");
+    assertThat(story.inbox("b", bob)).isEmpty();
+  }
+
+  @Test
+  void aPostIsTakenOnceThoughItsKeyIsForgotten() {
+    long now = stage.world.wallMillis();
+    long yesterday = now - Duration.ofDays(1).toMillis();
+    assertThat(story.post("a", RACK, "bob", "old", yesterday)).isEqualTo("new");
+    assertThat(story.post("c", RACK, "bob", "old", yesterday)).isEqualTo("repeat");
+    IntStream.range(0, 64).forEach(i -> story.post("b", RACK, "bob", "k" + i, now));
+    assertThat(story.post("a", RACK, "bob", "old", yesterday)).isEqualTo("TOO_OLD");
+    assertThat(story.post("a", RACK, "bob", "late", yesterday + 1)).isEqualTo("new");
+    assertThat(story.post("a", RACK, "bob", "early", now + 3_600_000)).isEqualTo("INVALID");
+    assertThat(story.post("a", RACK, "nobody", "k", now)).isEqualTo("NOT_FOUND");
+    assertThat(story.inbox("b", bob)).hasSize(66);
+  }
+
+  @Test
+  void aPostIsNotTakenAgainByTheNextObjectOfItsName() {
+    long now = stage.world.wallMillis();
+    story.post("a", RACK, "bob", "coins", now);
+    story.consumeAll("b", bob, "");
+    stage.await(stage.client("b").delete(bob));
+    stage.put("c", RACK, "bob", "new");
+    var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
+    keeper.restore(keeper.backup());
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
+    assertThat(story.post("a", RACK, "bob", "gems", now + 1)).isEqualTo("new");
+  }
+
+  @Test
+  void aPostIsNotTakenAgainByAnObjectThatWasLostAndStartedAgain() {
+    long now = stage.world.wallMillis();
+    story.post("a", RACK, "bob", "coins", now);
+    stage.darken("b");
+    stage.retire("a", "b", "a");
+    stage.abandon("a", "b");
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("LOST");
+    stage.await(stage.client("a").activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  void aStepThatChangesNothingIsAnsweredOnlyIfNoHeirCanHaveTheObject() {
+    long now = stage.world.wallMillis();
+    stage.put("a", CLUSTER, "cat", "");
+    story.post("a", CLUSTER, "cat", "coins", now);
+    stage.drop(ClusterRequest.KindCase.CHECK_OPEN, (_, _) -> true);
+    assertThat(story.post("a", CLUSTER, "cat", "coins", now)).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void aLookAtHomeLeavesTheClusterForNothing() {
+    stage.put("a", CLUSTER, "cat", "cap");
+    long began = stage.world.nowNanos();
+    assertThat(story.look("a", CLUSTER, "cat")).isEqualTo("cap");
+    assertThat(stage.world.nowNanos() - began).isLessThan(Stage.ROUND_TRIP.toNanos() / 4);
+  }
+
+  @Test
+  void allOfItWaitsForTheLastHostOfTheGroupToBeUpgraded() {
+    var mixed =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.host("b/h2").install(Release.V0_3_1),
+            List.of("a", "b"));
+    var early = new Exchanges(mixed);
+    Holding cat = early.holding("a", RACK, "cat", "cap");
+    mixed.put("b", RACK, "dan", "");
+    assertThat(mixed.refusal(early.give("a", cat, "dan"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(early.post("a", RACK, "cat", "k", 1)).isEqualTo("UNAVAILABLE");
+    assertThat(apiLevel(mixed)).isLessThan(Requests.TRANSFERS_LEVEL);
+
+    Machine<Node> old = mixed.group.host("b/h2");
+    old.kill();
+    old.install(Release.CURRENT);
+    old.start();
+    mixed.await(early.give("a", cat, "dan"));
+    mixed.run(10);
+    assertThat(early.inbox("b", mixed.hold("b", RACK, "dan"))).containsExactly("cap");
+  }
+
+  private static int apiLevel(Stage at) {
+    return at.raw("a", Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
+        .getLease()
+        .getApiLevel();
+  }
+}
