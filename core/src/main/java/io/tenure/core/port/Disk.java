@@ -51,6 +51,29 @@ public interface Disk {
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();
 
+  /**
+   * Makes two writes to different files, which may share one flush of the device. The second's file
+   * has no other write under way. A crash before {@code synced} runs may keep any part of each.
+   */
+  default void writeBoth(Write first, Write second, Runnable synced) {
+    var left = new int[] {2};
+    Runnable one =
+        () -> {
+          if (--left[0] == 0) {
+            synced.run();
+          }
+        };
+    first.start(one);
+    second.start(one);
+  }
+
+  /** The arguments of {@link File#write}. */
+  record Write(File file, long offset, ByteBuffer data) {
+    public void start(Runnable synced) {
+      file.write(offset, data, synced);
+    }
+  }
+
   /** A large file. */
   interface File {
     long size();

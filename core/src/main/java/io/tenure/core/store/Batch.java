@@ -1,8 +1,8 @@
 package io.tenure.core.store;
 
+import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -78,7 +78,7 @@ final class Batch {
     return frame == null ? null : frame.get();
   }
 
-  /** Puts the promised frames in the buffer. Must come before {@link #write}. */
+  /** Puts the promised frames in the buffer. Must come before {@link #finish}. */
   void fill() {
     reserve(promisedBytes);
     while (!promised.isEmpty()) {
@@ -102,34 +102,29 @@ final class Batch {
    * the {@link Parity}. A small batch that grows the file adds more, so that the next ones
    * overwrite.
    *
-   * @param behind the batches, all of this segment, that the disk has still to sync before this one
-   * @param proves whether it may tell recovery that the others have synced
+   * @param proves whether it may tell recovery that the batches before it have synced
    */
-  void write(Deque<Batch> behind, boolean proves, int segmentBytes, Runnable synced) {
+  Disk.Write finish(boolean proves, int segmentBytes) {
     int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
     if (proves && bytes() > firstFrame) {
-      FrameCodec.openBatch(buffer, firstFrame, behind.size());
+      FrameCodec.openBatch(buffer, firstFrame, 0);
     }
     int end = offset + bytes();
     int ahead = 0;
     if (end > segment.file.size() && bytes() < SMALL_BYTES) {
       ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
     }
-    // This write overwrites the parity of those that it is behind, and does not prove them synced.
-    if (!behind.isEmpty()) {
-      parity = parityOf(behind);
-    }
-    addTo(parity);
+    parity.add(buffer, 0, bytes());
     int length = wholePages(Math.max(end + ahead, Parity.end(parity.from(), end))) - offset;
     reserve(length - bytes());
     Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
     parity.writeTo(buffer, offset, segment.header.salt());
-    segment.file.write(offset, ByteBuffer.wrap(buffer.array(), 0, length), synced);
+    return new Disk.Write(segment.file, offset, ByteBuffer.wrap(buffer.array(), 0, length));
   }
 
   /**
    * Carries on the parity of the write before, if this one only says something of entries that are
-   * in that. Must come before {@link #write}.
+   * in that. Must come before {@link #finish}.
    */
   void follow(Written before) {
     if (hasMeta && !hasEntries && end() - before.entriesEnd() < SMALL_BYTES) {
@@ -137,7 +132,7 @@ final class Batch {
     }
   }
 
-  /** After {@link #write}. */
+  /** After {@link #finish}. */
   Written written(@Nullable Written before) {
     return new Written(parity, hasEntries ? end() : before == null ? 0 : before.entriesEnd());
   }
@@ -145,22 +140,6 @@ final class Batch {
   /** For another batch, once this one has synced. */
   ByteBuffer buffer() {
     return buffer;
-  }
-
-  /** The last one's is carried on, until it covers too much that has synced since. */
-  private static Parity parityOf(Deque<Batch> unsynced) {
-    int from = unsynced.getFirst().offset;
-    Parity carried = unsynced.getLast().parity;
-    if (from - carried.from() < SMALL_BYTES) {
-      return carried;
-    }
-    var anew = new Parity(from);
-    unsynced.forEach(batch -> batch.addTo(anew));
-    return anew;
-  }
-
-  private void addTo(Parity covering) {
-    covering.add(buffer, 0, bytes());
   }
 
   private void encode(Frame frame) {

@@ -43,7 +43,7 @@ final class Compaction {
   private final WorkScheduler work;
   private final Log log;
   private final RollCall rollCall;
-  private final CommitMarks marks;
+  private final LogWriter writer;
   private final Segments segments;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
@@ -72,7 +72,7 @@ final class Compaction {
       WorkScheduler work,
       Log log,
       RollCall rollCall,
-      CommitMarks marks,
+      LogWriter writer,
       Segments segments,
       List<LogReplica> replicas,
       List<Segment> condemned,
@@ -82,7 +82,7 @@ final class Compaction {
     this.work = work;
     this.log = log;
     this.rollCall = rollCall;
-    this.marks = marks;
+    this.writer = writer;
     this.segments = segments;
     this.replicas = new ArrayDeque<>(replicas);
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
@@ -130,10 +130,10 @@ final class Compaction {
     if (replicas.isEmpty()) {
       log.anchor(firstSegment);
       // Until a mark has a copy of the last page, a power cut can garble it though it has synced.
-      marks.sync(this::finish);
+      writer.sync(this::finish);
     } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
-      log.sync(this::goOn);
+      writer.syncUnmarked(this::goOn);
     } else {
       scheduler.after(behind ? 0 : PAUSE_NANOS, this::goOn);
     }

@@ -38,7 +38,7 @@ final class Compactor {
   private final WorkScheduler work;
   private final Log log;
   private final RollCall rollCall;
-  private final CommitMarks marks;
+  private final LogWriter writer;
   private final Segments segments;
   private final Collection<LogReplica> replicas;
 
@@ -72,14 +72,14 @@ final class Compactor {
       WorkScheduler work,
       Log log,
       RollCall rollCall,
-      CommitMarks marks,
+      LogWriter writer,
       Segments segments,
       Collection<LogReplica> replicas) {
     this.ports = ports;
     this.work = work;
     this.log = log;
     this.rollCall = rollCall;
-    this.marks = marks;
+    this.writer = writer;
     this.segments = segments;
     this.replicas = replicas;
     sweptThrough = log.replayFrom();
@@ -311,7 +311,7 @@ final class Compactor {
             work,
             log,
             rollCall,
-            marks,
+            writer,
             segments,
             List.copyOf(replicas),
             condemned,

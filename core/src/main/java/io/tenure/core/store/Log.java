@@ -1,9 +1,9 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Coalesced;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ShardEntry;
@@ -12,52 +12,30 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Appends frames and reads them back. Small batches queue at the disk, which syncs together all
- * that it finds waiting, so no sync waits for the core's turn. Each batch says how many before it
- * had yet to sync; recovery tells a torn write by that.
- */
+/** Appends frames to batches, which a {@link LogWriter} takes, and reads them back. */
 final class Log {
   private static final int SCRATCH_BYTES = 64 << 10;
 
-  /**
-   * Frames that nobody waits for, a compaction's above all, leave the disk free up to these bounds.
-   */
-  private static final int UNAWAITED_BYTES = 128 << 10;
-
-  private static final long UNAWAITED_NANOS = 50_000_000;
-
-  /** Queueing saves a turn of the core. Beside more bytes or a slower disk, that is nothing. */
-  private static final int QUEUED_BYTES = 256 << 10;
-
-  private static final long QUICK_NANOS = 3_000_000;
-
   /** One being written, one that ends its segment and one that begins the next. */
-  private static final int LARGE_SPARES = 3;
-
-  /** A mark that has a copy of this much need not wait for it to sync. Half may be echoes. */
-  static final int MOST_COPIED_BYTES = 16 << 10;
-
-  private record Waiter(long end, Runnable action) {}
+  private static final int SPARE_BUFFERS = 3;
 
   final Echoes echoes;
   private final Ports ports;
   private final Segments segments;
-  private final Deque<Batch> atDisk = new ArrayDeque<>(2);
+  private @Nullable Batch atDisk;
 
   /** The last is the one that gathers. */
   private final Deque<Batch> unwritten = new ArrayDeque<>(2);
 
-  private final Deque<Waiter> waiters = new ArrayDeque<>(2);
-  private final Deque<Waiter> markers = new ArrayDeque<>(2);
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
-  private final Coalesced unawaited;
   private final LastPage lastPage = new LastPage();
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
+  private Runnable onNewBatch = () -> {};
+  private Runnable onBacklog = () -> {};
+  private int backlogBytes;
   private @Nullable Segment active;
   private Batch.@Nullable Written lastWrite;
   private int segmentLimit;
@@ -66,50 +44,34 @@ final class Log {
   private long writtenEnd;
   private long syncedEnd;
   private long appendedBytes;
-  private long writeBeganNanos;
-  private long headSinceNanos;
-  private boolean settled;
-  private boolean marked;
-  private boolean spacing;
-  private boolean quick;
-  private boolean pumpScheduled;
 
   Log(Ports ports, Segments segments, Echoes echoes) {
     this.echoes = echoes;
     this.ports = ports;
     this.segments = segments;
-    writeBeganNanos = ports.scheduler().nowNanos();
-    unawaited = new Coalesced(ports.scheduler(), UNAWAITED_NANOS, this::startWrite);
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
   }
 
   /**
    * Goes on after recovery, in a new segment: the old one may hold parts of a torn write. Its
-   * header or a mark would vouch for all that was recovered, so they wait until the device has
-   * that, and until {@code ready} completes.
+   * header or a mark would vouch for all that was recovered, so they must wait for the result: that
+   * the device has that.
    */
-  void resumeAfter(long recoveredEnd, Async<Done> ready) {
+  Async<?> resumeAfter(long recoveredEnd) {
     end = recoveredEnd;
     writtenEnd = recoveredEnd;
     syncedEnd = recoveredEnd;
-    Async.all(
-            Stream.concat(segments.all().stream().map(Segment::settle), Stream.of(ready)).toList())
-        .always(
-            () -> {
-              settled = true;
-              schedulePump();
-            });
+    return Async.all(segments.all().stream().map(Segment::settle).toList());
   }
 
-  /** For a mark, with a copy of all that has yet to sync below an address that is markable. */
+  /** For a mark, with a copy of all that is being written below an address. Good until then. */
   SegmentEnds endsThrough(long address) {
     Segment segment = Objects.requireNonNull(segments.at(syncedEnd));
     ByteString copy = lastPage.bytes();
-    for (Batch batch : atDisk) {
-      long wanted = address - (batch.end() - batch.bytes());
-      int bytes = Math.clamp(wanted, 0, batch.bytes());
-      copy = copy.concat(ByteString.copyFrom(batch.buffer().array(), 0, bytes));
+    if (atDisk != null && address > syncedEnd) {
+      int bytes = (int) (address - syncedEnd);
+      copy = copy.concat(UnsafeByteOperations.unsafeWrap(atDisk.buffer().array(), 0, bytes));
     }
     return new SegmentEnds(
         segment.name,
@@ -118,12 +80,11 @@ final class Log {
         new Parity.Patch(lastPage.offset(), copy));
   }
 
-  /**
-   * A mark of this process has synced. Until then no batch says that those before it have: it may
-   * garble their page, of which there is no copy yet, and nobody has been told of them.
-   */
-  void marked() {
-    marked = true;
+  /** One is told of each new batch, and one of each frame past so many that are unwritten. */
+  void onGrowth(Runnable newBatch, int bytes, Runnable backlog) {
+    onNewBatch = newBatch;
+    backlogBytes = bytes;
+    onBacklog = backlog;
   }
 
   /** Told, soon after, of each new segment. */
@@ -174,24 +135,10 @@ final class Log {
     long address = end;
     end = batch.end();
     appendedBytes += end - address;
-    if (end - writtenEnd > UNAWAITED_BYTES) {
-      schedulePump();
+    if (unwrittenBytes() > backlogBytes) {
+      onBacklog.run();
     }
     return address;
-  }
-
-  void sync(Runnable synced) {
-    waiters.add(new Waiter(end, synced));
-    schedulePump();
-  }
-
-  /**
-   * As {@link #sync}, but first tells when a mark can vouch for every frame so far: once they have
-   * synced, or if they are few, once their bytes are final.
-   */
-  void sync(Runnable markable, Runnable synced) {
-    markers.add(new Waiter(end, markable));
-    sync(synced);
   }
 
   /** Lets recovery skip the segments before this one, once all so far has synced. */
@@ -274,22 +221,40 @@ final class Log {
     return appendedBytes;
   }
 
-  /** The disk's free space may not show these yet. */
-  long unsyncedBytes() {
-    return Stream.concat(atDisk.stream(), unwritten.stream()).mapToLong(Batch::bytes).sum();
+  long writtenEnd() {
+    return writtenEnd;
   }
 
-  long stuckNanos() {
-    return atDisk.isEmpty() ? 0 : ports.scheduler().nowNanos() - headSinceNanos;
+  long syncedEnd() {
+    return syncedEnd;
+  }
+
+  /** Far too many once they reach into a new segment. */
+  long unwrittenBytes() {
+    return end - writtenEnd;
+  }
+
+  /** The disk's free space may not show these yet. */
+  long unsyncedBytes() {
+    long bytes = atDisk == null ? 0 : atDisk.bytes();
+    for (Batch batch : unwritten) {
+      bytes += batch.bytes();
+    }
+    return bytes;
   }
 
   boolean isSynced() {
-    return atDisk.isEmpty() && unwritten.isEmpty();
+    return end == syncedEnd;
   }
 
-  /** Whether more waits than the writes under way and one batch after them. */
+  /** Whether one that takes no more frames has yet to be written. */
+  boolean hasFullBatch() {
+    return unwritten.size() > 1;
+  }
+
+  /** Whether more waits than the write under way and one batch after it. */
   boolean isBackedUp() {
-    return unwritten.size() > (atDisk.isEmpty() ? 2 : 1);
+    return unwritten.size() > (atDisk == null ? 2 : 1);
   }
 
   void releaseBuffers() {
@@ -312,108 +277,47 @@ final class Log {
     ByteBuffer buffer = spareBuffers.isEmpty() ? ByteBuffer.allocate(0) : spareBuffers.pop();
     var batch = new Batch(segment, offset, buffer, echoes);
     unwritten.add(batch);
-    unawaited.request();
+    onNewBatch.run();
     return batch;
   }
 
-  private void schedulePump() {
-    if (!pumpScheduled) {
-      pumpScheduled = true;
-      ports
-          .scheduler()
-          .soon(
-              () -> {
-                pumpScheduled = false;
-                pump();
-              });
+  /**
+   * The oldest batch, if there is one. The one before must have {@linkplain #endWrite synced}.
+   *
+   * @param proves whether it may tell recovery so
+   */
+  Disk.@Nullable Write beginWrite(boolean proves) {
+    if (unwritten.isEmpty()) {
+      return null;
     }
+    // While it is still in line, since one of its frames may be a copy of another.
+    unwritten.getFirst().fill();
+    Batch batch = unwritten.removeFirst();
+    writtenEnd = batch.end();
+    if (lastWrite != null && batch.offset > 0) {
+      batch.follow(lastWrite);
+    }
+    Disk.Write write = batch.finish(proves, segmentLimit);
+    lastWrite = batch.written(lastWrite);
+    atDisk = batch;
+    return write;
   }
 
-  /** Starts the next write, then tells those whose changes have synced. */
-  private void pump() {
-    if (!settled) {
-      return;
-    }
-    if (end - writtenEnd > UNAWAITED_BYTES
-        || (!waiters.isEmpty() && waiters.getLast().end() > writtenEnd)) {
-      startWriteWhenDue();
-    } else if (!unwritten.isEmpty()) {
-      unawaited.request();
-    }
-    // Never across segments, whose addresses are far apart: a new one's file may not last.
-    tell(markers, writtenEnd - syncedEnd <= MOST_COPIED_BYTES ? writtenEnd : syncedEnd);
-    tell(waiters, syncedEnd);
-  }
-
-  private static void tell(Deque<Waiter> waiting, long reached) {
-    // Counted first, so that a callback that asks again does not keep the thread.
-    for (int n = waiting.size(); n > 0 && waiting.getFirst().end() <= reached; n--) {
-      waiting.removeFirst().action().run();
-    }
-  }
-
-  private void startWriteWhenDue() {
-    Scheduler scheduler = ports.scheduler();
-    long early = scheduler.spacingNanos() - (scheduler.nowNanos() - writeBeganNanos);
-    // A full batch can take no more, so it has nothing to wait for.
-    if (early <= 0 || unwritten.size() > 1) {
-      startWrite();
-    } else if (!spacing) {
-      spacing = true;
-      scheduler.after(
-          early,
-          () -> {
-            spacing = false;
-            pump();
-          });
-    }
-  }
-
-  private void startWrite() {
-    if (settled && !unwritten.isEmpty() && mayQueue(unwritten.getFirst())) {
-      // While it is still in line, since one of its frames may be a copy of another.
-      unwritten.getFirst().fill();
-      Batch batch = unwritten.removeFirst();
-      writtenEnd = batch.end();
-      long began = ports.scheduler().nowNanos();
-      writeBeganNanos = began;
-      if (atDisk.isEmpty()) {
-        headSinceNanos = began;
-      }
-      if (lastWrite != null && batch.offset > 0) {
-        batch.follow(lastWrite);
-      }
-      batch.write(atDisk, marked, segmentLimit, () -> written(began));
-      lastWrite = batch.written(lastWrite);
-      atDisk.add(batch);
-    }
-  }
-
-  /** Never behind an earlier segment: a header proves that all of that one had synced. */
-  private boolean mayQueue(Batch batch) {
-    Batch first = atDisk.peekFirst();
-    return first == null
-        || (quick
-            && first.segment == batch.segment
-            && batch.offset + batch.bytes() - first.offset < QUEUED_BYTES
-            && atDisk.size() <= FrameCodec.MOST_BEHIND);
-  }
-
-  private void written(long beganNanos) {
-    headSinceNanos = ports.scheduler().nowNanos();
-    quick = headSinceNanos - beganNanos < QUICK_NANOS;
-    Batch batch = atDisk.removeFirst();
+  void endWrite() {
+    Batch batch = Objects.requireNonNull(atDisk);
+    atDisk = null;
     syncedEnd = batch.end();
     lastPage.add(batch.offset, batch.buffer(), batch.bytes());
-    boolean small = batch.buffer().capacity() <= QUEUED_BYTES;
-    if (spareBuffers.size() < (small ? FrameCodec.MOST_BEHIND : LARGE_SPARES)) {
+    if (spareBuffers.size() < SPARE_BUFFERS) {
       spareBuffers.push(batch.buffer());
     }
-    pump();
   }
 
   private Batch unsyncedAt(long address) {
-    for (Batch batch : address < writtenEnd ? atDisk : unwritten) {
+    if (address < writtenEnd) {
+      return Objects.requireNonNull(atDisk);
+    }
+    for (Batch batch : unwritten) {
       if (address < batch.end()) {
         return batch;
       }

@@ -46,7 +46,7 @@ public final class LogStore implements Store {
   private final Compactor compactor;
   private final RollCall rollCall;
   private final MarkFiles markFiles;
-  private final CommitMarks marks;
+  private final LogWriter writer;
   private final Scrub scrub;
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
   private final Set<Long> newlyDamaged = new TreeSet<>();
@@ -66,13 +66,12 @@ public final class LogStore implements Store {
     this.ports = ports;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
     markFiles = new MarkFiles(ports.disk(), "mark-");
-    Mark mark = markFiles.recover(CommitMarks.LOG);
+    Mark mark = markFiles.recover(LogWriter.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     log = new Log(ports, segments, new Echoes(this::committed));
     rollCall = new RollCall(log, markFiles);
-    marks =
-        new CommitMarks(ports.scheduler(), markFiles, log, rollCall, mark == null ? 0 : mark.end());
-    compactor = new Compactor(ports, work, log, rollCall, marks, segments, replicas.values());
+    writer = new LogWriter(ports, log, markFiles, rollCall, mark == null ? 0 : mark.end());
+    compactor = new Compactor(ports, work, log, rollCall, writer, segments, replicas.values());
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
@@ -105,19 +104,19 @@ public final class LogStore implements Store {
 
   @Override
   public void sync(Runnable synced) {
-    marks.sync(synced);
+    writer.sync(synced);
   }
 
   @Override
   public void timedSync(LongConsumer synced) {
     var loggedAtNanos = new long[1];
-    log.sync(() -> loggedAtNanos[0] = ports.scheduler().nowNanos());
+    writer.syncUnmarked(() -> loggedAtNanos[0] = ports.scheduler().nowNanos());
     sync(() -> synced.accept(ports.scheduler().nowNanos() - loggedAtNanos[0]));
   }
 
   @Override
   public void seal(Runnable sealed) {
-    marks.repeat(sealed);
+    writer.seal(sealed);
   }
 
   @Override
@@ -132,7 +131,7 @@ public final class LogStore implements Store {
 
   @Override
   public long stuckNanos() {
-    return Math.max(log.stuckNanos(), marks.stuckNanos());
+    return writer.stuckNanos();
   }
 
   @Override
@@ -183,7 +182,8 @@ public final class LogStore implements Store {
   private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
     var recovery = new Recovery(ports.probe(), rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
-    log.resumeAfter(end, recovery.mayHaveLostReplicas() ? noteLoss.get() : Async.DONE);
+    Async<Done> noted = recovery.mayHaveLostReplicas() ? noteLoss.get() : Async.DONE;
+    writer.startAfter(log.resumeAfter(end).then(_ -> noted));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
     recovery.replicas().forEach(this::add);
     replicas.values().stream()
@@ -246,10 +246,11 @@ public final class LogStore implements Store {
     if (rollCall.isDue()) {
       rollCall.write();
       // So that either mark can be lost once the log has rested.
-      marks.sync(() -> {});
+      writer.sync(() -> {});
       compactor.consider();
     } else {
       log.releaseBuffers();
+      markFiles.releaseBuffer();
       compactor.checkRoom();
     }
     if (++ticksInSegment == SPARE_TICKS) {

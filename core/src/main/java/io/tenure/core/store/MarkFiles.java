@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,11 @@ public final class MarkFiles {
   private static final int TAG_OF_0_3_0 = 0x4d41524b;
 
   /** Holds any mark of the store's, so that after its first a file needs no more of the disk. */
-  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES + Log.MOST_COPIED_BYTES;
+  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES + LogWriter.MOST_COPIED_BYTES;
 
   private final Disk disk;
   private final List<String> names;
+  private ByteBuffer spare = ByteBuffer.allocate(0);
   private boolean hasMark;
   private int nextFile;
 
@@ -74,20 +76,27 @@ public final class MarkFiles {
     return hasMark;
   }
 
-  public void write(Mark mark, Runnable synced) {
+  /** The write of a mark to the file whose turn it is. Its bytes last until the next call. */
+  public Disk.Write next(Mark mark) {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();
     int bytes = Batch.wholePages(FrameCodec.bytes(mark.note()));
-    var out = ByteBuffer.allocate(file.size() < FILE_BYTES ? Math.max(bytes, FILE_BYTES) : bytes);
+    bytes = file.size() < FILE_BYTES ? Math.max(bytes, FILE_BYTES) : bytes;
+    ByteBuffer out = bytes <= spare.capacity() ? spare.clear() : ByteBuffer.allocate(bytes);
+    spare = bytes <= FILE_BYTES ? out : spare;
     FrameCodec.encode(
         new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
-    file.write(
-        0,
-        out.clear(),
-        () -> {
-          hasMark = true;
-          synced.run();
-        });
+    Arrays.fill(out.array(), out.position(), bytes, (byte) 0);
+    return new Disk.Write(file, 0, out.position(0).limit(bytes));
+  }
+
+  /** That write has synced. */
+  void synced() {
+    hasMark = true;
+  }
+
+  void releaseBuffer() {
+    spare = ByteBuffer.allocate(0);
   }
 
   private static @Nullable Mark read(Disk.File file) {

@@ -17,6 +17,9 @@ final class RollCall {
   /** The {@link #since} of a call that only carries lines of the ledger. */
   static final long NEVER = Long.MAX_VALUE;
 
+  /** A call that speaks for no part of the log. */
+  static final ShardEntry NOBODY = Frame.arguments(NEVER, ByteString.EMPTY, ByteString.EMPTY);
+
   /** With one proof, a second flipped bit could make damage look like a torn write. */
   private static final int PROOFS = 2;
 
@@ -97,11 +100,12 @@ final class RollCall {
     changedSinceLast = 0;
   }
 
-  /** Sees to it that a mark reaches back past the log's last call. */
-  void writeIfMarkIsFull() {
+  /** Sees to it that a mark reaches back past the log's last call, and to the second copies. */
+  void prepareForMark() {
     if (changedSinceLast > NAMES_IN_MARK / 2) {
       write();
     }
+    writeSecondCopies();
   }
 
   /**
@@ -112,7 +116,7 @@ final class RollCall {
       end = log.end();
       log.echoes.writeDue(log);
       if (ledger.isDueAt(log.end())) {
-        append(Frame.arguments(NEVER, ByteString.EMPTY, ByteString.EMPTY), false);
+        append(NOBODY, false);
       }
     }
   }

@@ -35,6 +35,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private final Folder folder;
   private final FileStore fileSystem;
+  private final boolean sharesFlushes;
   private final long lock;
   private final long copiedAtMillis;
   private final long quotaBytes;
@@ -50,6 +51,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     this.folder = folder;
     this.lock = folder.lockId();
     this.fileSystem = Files.getFileStore(folder.files());
+    this.sharesFlushes = WriteBack.worksOn(fileSystem);
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
     this.coldReads = new ColdReads(lanes::reply);
@@ -108,6 +110,15 @@ public final class FolderDisk implements Disk, AutoCloseable {
       opened.put(name, file);
     }
     return file;
+  }
+
+  @Override
+  public void writeBoth(Write first, Write second, Runnable synced) {
+    if (sharesFlushes && ((LargeFile) second.file()).canRide(second)) {
+      ((LargeFile) first.file()).write(first.offset(), first.data(), second, synced);
+    } else {
+      Disk.super.writeBoth(first, second, synced);
+    }
   }
 
   @Override

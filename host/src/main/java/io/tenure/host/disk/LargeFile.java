@@ -24,7 +24,10 @@ final class LargeFile implements Disk.File {
   /** Unmapping waits for every thread, for milliseconds, so no write may queue behind it. */
   private static final String UNMAPPING_LANE = "/unmapping";
 
-  private record Write(long offset, ByteBuffer data, Runnable synced) {}
+  /**
+   * @param rider another file's write, which shares this one's flush
+   */
+  private record Write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {}
 
   private final Path path;
   private final String name;
@@ -40,6 +43,11 @@ final class LargeFile implements Disk.File {
   private long reads;
   private long size;
   private boolean closed;
+
+  /** From its start, so much has been written by this process, and so has its blocks for good. */
+  private volatile long placedBytes;
+
+  private volatile @Nullable WriteBack writeBack;
 
   LargeFile(
       Path path,
@@ -116,12 +124,21 @@ final class LargeFile implements Disk.File {
 
   @Override
   public void write(long offset, ByteBuffer data, Runnable synced) {
+    write(offset, data, null, synced);
+  }
+
+  /** Whether that write only overwrites, so that it can ride with another file's. */
+  boolean canRide(Disk.Write write) {
+    return write.offset() + write.data().remaining() <= placedBytes;
+  }
+
+  void write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {
     requireOpen();
     if (offset + data.remaining() > size) {
       size = offset + data.remaining();
       onResize.accept(size);
     }
-    if (enqueue(new Write(offset, data, synced))) {
+    if (enqueue(new Write(offset, data, rider, synced))) {
       lanes.run(name, this::writeWaiting);
     }
   }
@@ -153,7 +170,14 @@ final class LargeFile implements Disk.File {
   void close() {
     closed = true;
     unmap();
-    lanes.run(name, () -> requireNonNull(channel).close());
+    lanes.run(
+        name,
+        () -> {
+          requireNonNull(channel).close();
+          if (writeBack != null) {
+            writeBack.close();
+          }
+        });
   }
 
   private void openMapping() {
@@ -194,22 +218,53 @@ final class LargeFile implements Disk.File {
     FileChannel out = requireNonNull(channel);
     List<Write> writes = takeWaiting();
     for (Write write : writes) {
-      room.patiently(() -> putOverBadPages(out, write));
+      Disk.Write rider = write.rider();
+      if (rider == null) {
+        put(write.offset(), write.data());
+      } else {
+        var other = (LargeFile) rider.file();
+        WriteBack others = other.writeBack();
+        // The rider first, so that a file system that journals data has it in no later commit.
+        other.put(rider.offset(), rider.data());
+        put(write.offset(), write.data());
+        writeBack().start();
+        if (!others.finish()) {
+          requireNonNull(other.channel).force(false);
+        }
+      }
     }
     out.force(false);
+    for (Write write : writes) {
+      if (write.offset() == 0) {
+        placedBytes = Math.max(placedBytes, write.data().remaining());
+      }
+    }
     lanes.reply(() -> writes.forEach(write -> write.synced().run()));
   }
 
-  private void putOverBadPages(FileChannel out, Write write) throws IOException {
+  private WriteBack writeBack() {
+    WriteBack opened = writeBack;
+    if (opened == null) {
+      opened = new WriteBack(path);
+      writeBack = opened;
+    }
+    return opened;
+  }
+
+  private void put(long offset, ByteBuffer data) throws IOException {
+    room.patiently(() -> putOverBadPages(requireNonNull(channel), offset, data));
+  }
+
+  private void putOverBadPages(FileChannel out, long offset, ByteBuffer data) throws IOException {
     try {
-      put(out, write.offset(), write.data());
+      put(out, offset, data);
     } catch (IOException failed) {
       if (NoRoom.caused(failed)) {
         throw failed;
       }
-      long end = Math.max(out.size(), write.offset() + write.data().remaining());
+      long end = Math.max(out.size(), offset + data.remaining());
       try {
-        put(out, BadPages.pageOf(write.offset()), badPages.widen(write.offset(), write.data()));
+        put(out, BadPages.pageOf(offset), badPages.widen(offset, data));
       } finally {
         out.truncate(end);
       }

@@ -34,6 +34,15 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public void writeBoth(Write first, Write second, Runnable synced) {
+    real.writeBoth(toReal(first), toReal(second), () -> syncs.add(synced));
+  }
+
+  private static Write toReal(Write write) {
+    return new Write(((SlowFile) write.file()).real(), write.offset(), write.data());
+  }
+
+  @Override
   public List<String> list() {
     return real.list();
   }

@@ -46,6 +46,26 @@ class FolderDiskTest {
     }
   }
 
+  /** The second file's first write in each process cannot share the flush. */
+  @Test
+  void twoWritesThatGoTogetherBothArrive() throws Exception {
+    int offset = 0;
+    for (int bytes : new int[] {8192, 4096, 12_288, 12_288}) {
+      var contents = new byte[bytes];
+      new Random(offset).nextBytes(contents);
+      try (FolderDisk disk = open()) {
+        for (int again = 0; again < 2; again++, offset += bytes) {
+          contents[0]++;
+          var log = new Disk.Write(disk.open("log"), offset, ByteBuffer.wrap(contents));
+          var mark = new Disk.Write(disk.open("mark"), 0, ByteBuffer.wrap(contents));
+          await(done -> disk.writeBoth(log, mark, done));
+          assertThat(Files.readAllBytes(folder.resolve("files/log"))).endsWith(contents);
+          assertThat(Files.readAllBytes(folder.resolve("files/mark"))).startsWith(contents);
+        }
+      }
+    }
+  }
+
   @Test
   void aFileThatIsCopiedBackShowsThoughUseDoesNot(@TempDir Path elsewhere) throws Exception {
     Path vote = folder.resolve("files/vote");

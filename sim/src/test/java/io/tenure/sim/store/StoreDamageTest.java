@@ -78,7 +78,7 @@ class StoreDamageTest {
   }
 
   @Test
-  void aWriteIsMendedThoughAnotherWasQueuedBehindIt() {
+  void whenSyncsComeFasterThanTheDiskTheLastWriteIsMendedAndNoEarlierOneIsForgotten() {
     for (int writes = 3; writes < 60; writes++) {
       var each = new Rig(writes, 1L << 30);
       var records = new ArrayList<ShardEntry>();
@@ -88,10 +88,20 @@ class StoreDamageTest {
         each.world.runFor(Duration.ofNanos(records.size() == 1 ? 1_000_000 : 150_000));
       }
       each.sync();
-      ShardEntry hit = records.get(writes - 2);
-      each.flip(hit.getBody());
-      each.restart();
-      assertThat(each.replica(1).body(hit.getKey())).isEqualTo(hit.getBody());
+      each.machine.kill();
+      SimDisk.Snapshot sound = each.machine.disk().snapshot();
+      for (ShardEntry hit : records.subList(writes - 3, writes)) {
+        each.machine.kill();
+        each.machine.disk().restore(sound);
+        each.flip(hit.getBody());
+        each.restart();
+        assertThat(each.replica(1).last()).isEqualTo(writes);
+        if (hit.equals(records.getLast()) || each.replica(1).damaged().isEmpty()) {
+          assertThat(each.replica(1).body(hit.getKey())).isEqualTo(hit.getBody());
+        } else {
+          assertThat(each.replica(1).damaged()).containsExactly(hit.getPosition());
+        }
+      }
     }
   }
 

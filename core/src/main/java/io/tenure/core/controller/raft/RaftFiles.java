@@ -3,8 +3,6 @@ package io.tenure.core.controller.raft;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
-import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.store.LastPage;
 import io.tenure.core.store.MarkFiles;
 import io.tenure.core.store.Parity;
@@ -174,9 +172,10 @@ final class RaftFiles {
     lastPage.add(offset, record, record.position());
     parity.writeTo(record, offset, (int) salt);
     var note = ShardEntry.newBuilder().setHead(last.toByteString()).setBody(copy);
-    var logged = new Async<Done>();
-    ports.disk().open(LOG).write(offset, record.clear(), () -> logged.complete(Done.DONE));
-    marks.write(new MarkFiles.Mark(salt, logEnd, note.build()), () -> logged.always(synced));
+    var write = new Disk.Write(ports.disk().open(LOG), offset, record.clear());
+    ports
+        .disk()
+        .writeBoth(write, marks.next(new MarkFiles.Mark(salt, logEnd, note.build())), synced);
   }
 
   private int checksum(long offset, ByteString body) {
