@@ -53,6 +53,7 @@ public final class Node {
     var publisher = new ViewPublisher(ports.scheduler(), controller, roster);
     publisher.follow(group, sessions);
     store = new LogStore(ports, work, controller::noteLostReplicas);
+    controller.onUpgrade(() -> store.noteFloor(controller.leastRelease()));
     shards = new ShardService(ports, messenger, work, controller, roster, publisher, store);
     shards.receipts().onHeard(group::noteShardCommit);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();

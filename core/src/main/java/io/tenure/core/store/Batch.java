@@ -59,23 +59,37 @@ final class Batch {
     return Segment.address(segment.number(), offset + bytes());
   }
 
+  /** It keeps none of the frame's bytes. */
   void add(Frame frame) {
     if (promised.isEmpty()) {
       encode(frame);
     } else {
-      addLater(FrameCodec.bytes(frame.entry()), () -> frame);
+      var copy = ByteBuffer.allocate(FrameCodec.bytes(frame.entry()));
+      FrameCodec.encode(frame, 0, copy);
+      add(copy, 0, frame.previous(), frame.committed(), States.NO_SLOT);
+    }
+  }
+
+  /** Copies a frame from a buffer, and gives it its place. */
+  void add(ByteBuffer in, int from, long previous, long committed, int slot) {
+    int bytes = FrameCodec.bytesAt(in, from);
+    if (promised.isEmpty()) {
+      reserve(bytes);
+      int at = buffer.position();
+      buffer.put(at, in, from, bytes).position(at + bytes);
+      FrameCodec.place(buffer, at, segment.tag(offset + at), previous, committed);
+      added(at, slot);
+    } else {
+      Frame bare = FrameCodec.decode(in, from, FrameCodec.uncheckedBody(in, from));
+      var frame =
+          new Frame(bare.op(), bare.replica(), previous, committed, bare.entry(), bare.bodyLost());
+      addLater(bytes, () -> frame);
     }
   }
 
   void addLater(int bytes, Supplier<Frame> frame) {
     promised.put(end(), frame);
     promisedBytes += bytes;
-  }
-
-  /** Null if the frame at the address is in the buffer. */
-  @Nullable Frame promisedAt(long address) {
-    Supplier<Frame> frame = promised.get(address);
-    return frame == null ? null : frame.get();
   }
 
   /** Puts the promised frames in the buffer. Must come before {@link #finish}. */
@@ -92,8 +106,17 @@ final class Batch {
     }
   }
 
+  /** As much of the frame at the address as the buffer has room for. */
   void read(long address, ByteBuffer into) {
-    into.put(buffer.array(), Segment.offsetOf(address) - offset, into.remaining());
+    Supplier<Frame> later = promised.isEmpty() ? null : promised.get(address);
+    if (later == null) {
+      into.put(buffer.array(), Segment.offsetOf(address) - offset, into.remaining());
+    } else {
+      Frame frame = later.get();
+      var whole = ByteBuffer.allocate(FrameCodec.bytes(frame.entry()));
+      FrameCodec.encode(frame, segment.tag(Segment.offsetOf(address)), whole);
+      into.put(whole.array(), 0, into.remaining());
+    }
   }
 
   /**
@@ -143,12 +166,17 @@ final class Batch {
   }
 
   private void encode(Frame frame) {
-    hasEntries |= frame.op() == Frame.Op.APPEND;
-    hasMeta |= frame.op() == Frame.Op.META;
     reserve(FrameCodec.bytes(frame.entry()));
     int at = buffer.position();
     FrameCodec.encode(frame, segment.tag(offset + at), buffer);
-    echoes.add(frame, Segment.address(segment.number(), offset + at), buffer, at);
+    added(at, States.NO_SLOT);
+  }
+
+  private void added(int at, int slot) {
+    Frame.Op op = FrameCodec.op(buffer, at);
+    hasEntries |= op == Frame.Op.APPEND;
+    hasMeta |= op == Frame.Op.META || op == Frame.Op.VOUCHES;
+    echoes.add(Segment.address(segment.number(), offset + at), slot, buffer, at);
   }
 
   /** With room for the parity, so that a full batch is not doubled for that. */

@@ -20,7 +20,7 @@ final class Bookmark {
   /** Frees the rows of a copy that was given up. */
   private static final long LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final Index index;
+  private final ReplicaState state;
   private final Scheduler scheduler;
   private Queue<Row> rows = new ArrayDeque<>(0);
   private Scheduler.@Nullable Timer expiry;
@@ -29,8 +29,8 @@ final class Bookmark {
   private long after;
   private long through;
 
-  Bookmark(Index index, Scheduler scheduler) {
-    this.index = index;
+  Bookmark(ReplicaState state, Scheduler scheduler) {
+    this.state = state;
     this.scheduler = scheduler;
   }
 
@@ -42,7 +42,7 @@ final class Bookmark {
       }
       after = at;
       for (Row marked = rows.peek(); marked != null; marked = rows.peek()) {
-        Row now = marked.position() > at ? index.find(marked.key()) : null;
+        Row now = marked.position() > at ? state.index().find(marked.key()) : null;
         if (now != null && now.position() == marked.position()) {
           return now.position() <= limit ? now : null;
         }
@@ -63,7 +63,7 @@ final class Bookmark {
 
   private void fill(long from, long limit) {
     forget();
-    List<Row> lowest = index.lowest(from, limit, ROWS);
+    List<Row> lowest = state.index().lowest(from, limit, ROWS);
     rows.addAll(lowest);
     through = lowest.size() < ROWS ? limit : lowest.getLast().position();
     expiry = scheduler.after(LASTS_NANOS, this::forget);

@@ -20,7 +20,7 @@ final class Budget {
   Budget(Scheduler scheduler, long allowedBytes) {
     this.allowedBytes = allowedBytes;
     this.scheduler = scheduler;
-    began = scheduler.nowNanos();
+    began = scheduler.freshNanos();
   }
 
   boolean isLeft() {
@@ -33,7 +33,7 @@ final class Budget {
 
   /** A read may have waited for the disk, so the clock has its say. */
   void spendOnRead(long bytes) {
-    boolean inTime = scheduler.nowNanos() - began < allowedBytes * NANOS_PER_BYTE;
+    boolean inTime = scheduler.freshNanos() - began < allowedBytes * NANOS_PER_BYTE;
     spend(inTime ? READ_BYTES + bytes : allowedBytes);
   }
 }

@@ -145,9 +145,9 @@ final class Compaction {
    */
   private void goOn() {
     if (owedBytes() > 0) {
-      long began = scheduler.nowNanos();
+      long began = scheduler.freshNanos();
       step();
-      work.tax(scheduler.nowNanos() - began);
+      work.tax(scheduler.freshNanos() - began);
     } else {
       work.run(
           Work.REPAIR,
@@ -190,7 +190,7 @@ final class Compaction {
 
   /** Whether the replica is finished. */
   private boolean compact(LogReplica replica, Budget budget) {
-    Index index = replica.state.index;
+    Index index = replica.state.index();
     rowsLeft = inReplica ? Math.min(rowsLeft, index.size()) : index.size();
     inReplica = true;
     while (rowsLeft > 0 && budget.isLeft()) {
@@ -202,7 +202,7 @@ final class Compaction {
 
   /** Whether the replica is finished. Entries that committed since the first pass move here. */
   private boolean snapshot(LogReplica replica, Budget budget) {
-    Index index = replica.state.index;
+    Index index = replica.state.index();
     long before = log.appendedBytes();
     if (!inReplica) {
       inReplica = true;
@@ -227,12 +227,12 @@ final class Compaction {
 
   /** Returns the row as it then is. */
   private Row moveIfCondemned(LogReplica replica, int number, Budget budget) {
-    Row row = replica.state.index.get(number);
+    Row row = replica.state.index().get(number);
     if (!isCondemned(row.bodyAt()) && !isCondemned(row.headAt())) {
       return row;
     }
     move(replica, row, budget);
-    return replica.state.index.get(number);
+    return replica.state.index().get(number);
   }
 
   /** A body stays where it is if only its head must go. */
@@ -240,7 +240,7 @@ final class Compaction {
     boolean withBody = isCondemned(row.bodyAt());
     ShardEntry entry = withBody ? replica.records.whole(row) : replica.records.front(row);
     budget.spendOnRead(withBody ? row.bodyBytes() : row.headBytes());
-    Index index = replica.state.index;
+    Index index = replica.state.index();
     if (entry == null && withBody && replica.records.front(row) != null) {
       // The head is kept, since a standby can supply a state but not its owner.
       index.put(row.losingBody());

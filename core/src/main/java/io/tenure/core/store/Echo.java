@@ -3,8 +3,10 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -26,11 +28,7 @@ final class Echo {
   private static final int PLACE_BYTES = 16;
 
   /** A frame without its body, as it was before it could be marked as opening a batch. */
-  record Front(long address, ByteBuffer bytes) {
-    long end() {
-      return address + bytes.limit();
-    }
-  }
+  record Front(long address, ByteBuffer bytes) {}
 
   /** Where a front is in the log, and in the fold. */
   private record Place(long address, int bytes, int checksum, int foldedAt) {}
@@ -56,21 +54,33 @@ final class Echo {
     return STRETCH_BYTES + 2 * longestFront;
   }
 
-  static Frame of(List<Front> fronts) {
-    var sizes =
-        fronts.stream().mapToInt(each -> each.bytes().limit() - FOLDED_FROM).summaryStatistics();
-    var fold = new byte[(int) Math.min(sizes.getSum(), widthFor(sizes.getMax()))];
-    var out = ByteBuffer.allocate(Integer.BYTES + fronts.size() * PLACE_BYTES + fold.length);
-    out.putInt(fronts.size());
-    int foldedAt = 0;
-    for (Front front : fronts) {
-      ByteBuffer bytes = front.bytes();
-      out.putLong(front.address()).putInt(bytes.limit()).putInt(bytes.getInt(FrameCodec.CHECKSUM));
-      foldIn(fold, foldedAt, bytes);
-      foldedAt += bytes.limit() - FOLDED_FROM;
+  /** Of the chosen fronts. Its body is a view of the buffer, which has room for them all. */
+  static Frame of(Fronts fronts, IntList chosen, ByteBuffer out) {
+    int sum = 0;
+    int longest = 0;
+    out.clear().putInt(chosen.size());
+    for (int i = 0; i < chosen.size(); i++) {
+      int front = chosen.getInt(i);
+      int bytes = fronts.length(front);
+      out.putLong(fronts.address(front)).putInt(bytes);
+      out.putInt(fronts.bytes().getInt(Fronts.frameOf(front) + FrameCodec.CHECKSUM));
+      sum += bytes - FOLDED_FROM;
+      longest = Math.max(longest, bytes - FOLDED_FROM);
     }
-    ByteString body = UnsafeByteOperations.unsafeWrap(out.put(fold).array());
+    int fold = out.position();
+    int width = Math.min(sum, widthFor(longest));
+    Arrays.fill(out.array(), fold, fold + width, (byte) 0);
+    for (int i = 0, to = 0; i < chosen.size(); i++) {
+      int front = chosen.getInt(i);
+      to = foldIn(fronts.bytes(), Fronts.frameOf(front), out.array(), fold, width, to);
+    }
+    ByteString body = UnsafeByteOperations.unsafeWrap(out.array(), 0, fold + width);
     return Frame.loose(Frame.Op.MOVED, 0, ShardEntry.newBuilder().setBody(body).build());
+  }
+
+  /** The most that the body of an echo of them can take. */
+  static int mostBytes(Fronts fronts, IntList chosen) {
+    return Integer.BYTES + chosen.size() * PLACE_BYTES + fronts.end();
   }
 
   List<Long> addresses() {
@@ -89,7 +99,7 @@ final class Echo {
         segment.read(offset, bytes);
         if (FlippedBit.soundOrCorrected(bytes, 0, segment.tag(offset))) {
           FrameCodec.clearBatchMark(bytes, 0);
-          foldIn(left, place.foldedAt(), bytes);
+          foldIn(bytes, 0, left, 0, left.length, place.foldedAt() % left.length);
         } else {
           lost.add(place);
         }
@@ -111,10 +121,12 @@ final class Echo {
     return restored;
   }
 
-  private static void foldIn(byte[] fold, int foldedAt, ByteBuffer front) {
-    for (int from = FOLDED_FROM, to = foldedAt % fold.length; from < front.limit(); from++) {
-      fold[to] ^= front.get(from);
-      to = to + 1 == fold.length ? 0 : to + 1;
-    }
+  /** Into a fold that begins at an offset of an array. Returns where in it the next one goes. */
+  private static int foldIn(ByteBuffer in, int at, byte[] out, int fold, int width, int to) {
+    int bytes = (int) FrameCodec.frontBytesAt(in, at) - FOLDED_FROM;
+    int before = Math.min(bytes, width - to);
+    Parity.xor(in.array(), at + FOLDED_FROM, out, fold + to, before);
+    Parity.xor(in.array(), at + FOLDED_FROM + before, out, fold, bytes - before);
+    return to + before == width ? bytes - before : to + bytes;
   }
 }

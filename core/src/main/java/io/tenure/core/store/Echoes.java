@@ -1,11 +1,9 @@
 package io.tenure.core.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 
 /**
  * Decides when an {@link Echo} is written. Each frame whose loss could cost a whole replica gets
@@ -16,48 +14,21 @@ final class Echoes {
   /** Rows wait for so much of the log, so that their echo is a small part of it. */
   private static final int ROWS_SPAN_BYTES = 1 << 20;
 
-  private static final class Pending {
-    final Frame.Op op;
-    final long replica;
-    final long position;
-    final Echo.Front front;
-    boolean echoedNearby;
-
-    Pending(Frame frame, long address, ByteBuffer in, int at) {
-      op = frame.op();
-      replica = frame.replica();
-      position = frame.entry().getPosition();
-      int bytes = FrameCodec.frontBytes(frame.entry());
-      front = new Echo.Front(address, ByteBuffer.allocate(bytes).put(0, in, at, bytes));
-    }
-
-    /** One that reaches into the address's page is echoed there, and again after it. */
-    boolean isWantedAt(long address, boolean resting) {
-      boolean begunBefore = Segment.endsInPageBefore(front.address() + 1, address);
-      return isDueAt(address) || (!echoedNearby && (resting || begunBefore));
-    }
-
-    boolean isDueAt(long address) {
-      return Segment.endsInPageBefore(front.end(), address);
-    }
-  }
-
-  private final LongUnaryOperator committed;
-  private final List<Pending> urgent = new ArrayList<>();
+  private final States states;
+  private final Fronts urgent = new Fronts();
 
   /** No answer rests on these, and the checkpoint before stays until their compaction ends. */
-  private final List<Pending> rows = new ArrayList<>();
+  private final Fronts rows = new Fronts();
 
+  private final IntArrayList chosen = new IntArrayList();
+  private ByteBuffer body = ByteBuffer.allocate(0);
   private long rowsEchoedAtBytes;
 
   /** In a replay: the frames that only a compaction replaces, and whose echo has yet to come. */
   private final Set<Long> unechoed = new HashSet<>();
 
-  /**
-   * @param committed how far the replica with that id has committed
-   */
-  Echoes(LongUnaryOperator committed) {
-    this.committed = committed;
+  Echoes(States states) {
+    this.states = states;
   }
 
   /** About how much the echoes of so many bytes of rows take. */
@@ -66,22 +37,26 @@ final class Echoes {
     return Math.min(rowsBytes, width + rowsBytes * width / ROWS_SPAN_BYTES);
   }
 
-  /** For a frame that has just been put in the buffer. */
-  void add(Frame frame, long address, ByteBuffer in, int at) {
-    switch (frame.op()) {
+  /**
+   * For a frame that has just been put in the buffer.
+   *
+   * @param slot its replica's, if it is an {@code APPEND}
+   */
+  void add(long address, int slot, ByteBuffer in, int at) {
+    switch (FrameCodec.op(in, at)) {
       case MERGE, MOVED -> {}
       case ROLL_CALL -> {
-        if (RollCall.since(frame.entry()) != RollCall.NEVER) {
-          urgent.add(new Pending(frame, address, in, at));
+        if (FrameCodec.position(in, at) != RollCall.NEVER) {
+          urgent.add(address, States.NO_SLOT, in, at);
         }
       }
-      case ROWS -> rows.add(new Pending(frame, address, in, at));
-      default -> urgent.add(new Pending(frame, address, in, at));
+      case ROWS -> rows.add(address, States.NO_SLOT, in, at);
+      default -> urgent.add(address, slot, in, at);
     }
   }
 
   /** The same in a replay, which need take up only the log's last page. */
-  void addAgain(Frame frame, long address, ByteBuffer in, int at) {
+  void addAgain(Frame frame, long address, int slot, ByteBuffer in, int at) {
     switch (frame.op()) {
       case CREATE, SNAPSHOT, ROWS -> unechoed.add(address);
       default -> {}
@@ -89,16 +64,20 @@ final class Echoes {
     if (Echo.is(frame) && !unechoed.isEmpty() && !frame.bodyLost()) {
       new Echo(frame.entry().getBody()).addresses().forEach(unechoed::remove);
     }
-    add(frame, address, in, at);
-    rows.clear();
-    while (!urgent.isEmpty() && urgent.getFirst().isDueAt(urgent.getLast().front.address())) {
-      urgent.removeFirst();
+    int before = urgent.end();
+    if (frame.op() != Frame.Op.ROWS) {
+      add(address, slot, in, at);
+    }
+    if (urgent.end() > before && urgent.isDueAt(0, address)) {
+      urgent.removeDueAt(address);
     }
   }
 
   /** After a replay: whether it rested on a checkpoint that has no echo, and will get none. */
   boolean areMissing() {
-    urgent.forEach(each -> unechoed.remove(each.front.address()));
+    for (int front = 0; front < urgent.end(); front = urgent.next(front)) {
+      unechoed.remove(urgent.address(front));
+    }
     return !unechoed.isEmpty();
   }
 
@@ -107,7 +86,7 @@ final class Echoes {
     if (log.appendedBytes() - rowsEchoedAtBytes >= ROWS_SPAN_BYTES) {
       writeRows(log, false);
     }
-    while (!urgent.isEmpty() && urgent.getFirst().isWantedAt(log.end(), false)) {
+    while (urgent.end() > 0 && urgent.isWantedAt(0, log.end(), false)) {
       write(log, urgent, false);
     }
   }
@@ -118,29 +97,46 @@ final class Echoes {
     write(log, urgent, true);
   }
 
+  /** Gives back what a burst took. */
+  void shrink() {
+    urgent.shrink();
+    rows.shrink();
+    body = ByteBuffer.allocate(0);
+  }
+
   private void writeRows(Log log, boolean resting) {
     write(log, rows, resting);
     rowsEchoedAtBytes = log.appendedBytes();
   }
 
-  private void write(Log log, List<Pending> pending, boolean resting) {
+  private void write(Log log, Fronts pending, boolean resting) {
     long address = log.end();
-    var fronts = new ArrayList<Echo.Front>(pending.size());
-    for (Pending each : pending) {
-      if (each.isWantedAt(address, resting)) {
-        each.echoedNearby = true;
-        if (!hasCommitted(each)) {
-          fronts.add(each.front);
+    chosen.clear();
+    for (int front = 0; front < pending.end(); front = pending.next(front)) {
+      if (pending.isWantedAt(front, address, resting)) {
+        pending.echoed(front);
+        if (!hasCommitted(pending, front)) {
+          chosen.add(front);
         }
       }
     }
-    pending.removeIf(each -> each.isDueAt(address));
-    if (!fronts.isEmpty()) {
-      log.append(Echo.of(fronts));
+    Frame echo = null;
+    if (!chosen.isEmpty()) {
+      int most = Echo.mostBytes(pending, chosen);
+      body = body.capacity() < most ? ByteBuffer.allocate(most + most / 2) : body;
+      echo = Echo.of(pending, chosen, body);
+    }
+    pending.removeDueAt(address);
+    if (echo != null) {
+      log.append(echo);
     }
   }
 
-  private boolean hasCommitted(Pending frame) {
-    return frame.op == Frame.Op.APPEND && frame.position <= committed.applyAsLong(frame.replica);
+  private boolean hasCommitted(Fronts pending, int front) {
+    int at = Fronts.frameOf(front);
+    return states.hasCommitted(
+        pending.slot(front),
+        FrameCodec.replica(pending.bytes(), at),
+        FrameCodec.position(pending.bytes(), at));
   }
 }

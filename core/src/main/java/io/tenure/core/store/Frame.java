@@ -13,7 +13,7 @@ import io.tenure.core.wire.ShardEntry;
  */
 record Frame(
     Op op, long replica, long previous, long committed, ShardEntry entry, boolean bodyLost) {
-  /** What a frame does. */
+  /** What a frame does. They are in the order of their codes. */
   enum Op {
     /** Adds the entry to the tail. */
     APPEND(1),
@@ -49,7 +49,9 @@ record Frame(
      */
     ROLL_CALL(14),
     /** The record at the position goes. Since 0.3.1. */
-    FORGO(15);
+    FORGO(15),
+    /** The head is lines of {@link Vouches}. Only in log format 2. */
+    VOUCHES(16);
 
     final int code;
 

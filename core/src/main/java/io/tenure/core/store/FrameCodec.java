@@ -98,6 +98,23 @@ final class FrameCodec {
         .put(at + FLAGS, (byte) flags);
   }
 
+  /** Its frame without the body. Nothing that depends on the place is right. */
+  static ByteBuffer frontOf(Logged logged) {
+    ShardEntry entry = logged.front();
+    var out = ByteBuffer.allocate(frontBytes(entry));
+    int flags = entry.getKindValue() | (logged.bodyLost() ? BODY_LOST : 0);
+    begin(
+        out,
+        Frame.Op.APPEND,
+        flags,
+        0,
+        entry.getPosition(),
+        entry.getKey(),
+        entry.getHead(),
+        ByteString.EMPTY);
+    return out.putInt(BODY_LENGTH, logged.bodyBytes());
+  }
+
   /** Fills in what is one log's own. */
   static void place(ByteBuffer out, int at, int tag, long previous, long committed) {
     out.putInt(at + TAG, tag).putLong(at + PREVIOUS, previous).putLong(at + COMMITTED, committed);
@@ -197,6 +214,11 @@ final class FrameCodec {
     return copy(in, at + (int) frontBytesAt(in, at), bodyBytes(in, at));
   }
 
+  /** Of the frame at the start of a buffer that will never change. */
+  static ByteString viewOfBody(ByteBuffer in) {
+    return UnsafeByteOperations.unsafeWrap(in.array(), (int) frontBytesAt(in, 0), bodyBytes(in, 0));
+  }
+
   /** The frame, given what {@link #body} made of its body. */
   static Frame decode(ByteBuffer in, int at, @Nullable ByteString body) {
     ShardEntry entry =
@@ -208,7 +230,7 @@ final class FrameCodec {
             .setBody(body == null ? ByteString.EMPTY : body)
             .build();
     return new Frame(
-        op(in.get(at + OP)),
+        op(in, at),
         replica(in, at),
         in.getLong(at + PREVIOUS),
         in.getLong(at + COMMITTED),
@@ -242,12 +264,11 @@ final class FrameCodec {
         + HEADER_BYTES;
   }
 
-  private static Frame.Op op(int code) {
-    for (Frame.Op op : OPS) {
-      if (op.code == code) {
-        return op;
-      }
+  static Frame.Op op(ByteBuffer in, int at) {
+    int code = in.get(at + OP);
+    if (code < 1 || code > OPS.size()) {
+      throw new IllegalStateException("The log has a frame of the unknown type " + code);
     }
-    throw new IllegalStateException("The log has a frame of the unknown type " + code);
+    return OPS.get(code - 1);
   }
 }

@@ -47,50 +47,70 @@ final class Index {
   }
 
   /** Makes an entry its record's latest change. A head for no record leaves the body lost. */
-  void apply(IndexUpdate change) {
-    var key = new Digest(change.high, change.low);
-    int number = rows.find(key);
-    long address = change.address;
+  void apply(EntryPool pool, int entry) {
+    int number = rows.find(pool.high(entry), pool.low(entry));
+    ShardEntry.Kind kind = pool.kind(entry);
+    long address = pool.address(entry);
     long bodyAt = Row.NONE;
     int bodyBytes = 0;
-    if (change.kind == ShardEntry.Kind.PUT) {
-      bodyAt = change.bodyLost ? Row.LOST : address;
-      bodyBytes = change.bytes;
-    } else if (change.kind == ShardEntry.Kind.HEAD && number == RowTable.ABSENT) {
+    if (kind == ShardEntry.Kind.PUT) {
+      bodyAt = pool.bodyLost(entry) ? Row.LOST : address;
+      bodyBytes = pool.bytes(entry);
+    } else if (kind == ShardEntry.Kind.HEAD && number == RowTable.ABSENT) {
       bodyAt = Row.LOST;
-    } else if (change.kind == ShardEntry.Kind.HEAD) {
-      Row old = rows.get(number);
-      bodyAt = old.isTombstone() ? Row.LOST : old.bodyAt();
-      bodyBytes = old.bodyBytes();
+    } else if (kind == ShardEntry.Kind.HEAD) {
+      bodyAt = rows.bodyAt(number) == Row.NONE ? Row.LOST : rows.bodyAt(number);
+      bodyBytes = rows.bodyBytes(number);
     }
-    put(number, new Row(key, change.position, address, bodyAt, change.frontBytes, bodyBytes));
+    put(
+        number == RowTable.ABSENT ? add(pool.high(entry), pool.low(entry)) : number,
+        pool.position(entry),
+        address,
+        bodyAt,
+        pool.frontBytes(entry),
+        bodyBytes);
   }
 
-  /** For {@link RowLookahead}. */
+  /** Only to be read. */
   RowTable table() {
     return rows;
   }
 
   void put(Row row) {
-    put(rows.find(row.key()), row);
+    int number = rows.find(row.key());
+    put(
+        number == RowTable.ABSENT ? add(row.key().high(), row.key().low()) : number,
+        row.position(),
+        row.headAt(),
+        row.bodyAt(),
+        row.headBytes(),
+        row.bodyBytes());
   }
 
-  private void put(int found, Row row) {
-    Row old = found == RowTable.ABSENT ? null : rows.get(found);
-    if (old == null) {
-      rows.add(row);
-      segments.chargeRows(1);
-    } else {
-      count(old, -1);
-      rows.set(found, row);
-    }
-    count(row, 1);
-    if (row.isTombstone()) {
-      tombstoneFloor = Math.min(tombstoneFloor, row.position());
-    }
+  /** As a tombstone that takes no room. */
+  private int add(long high, long low) {
+    int number = rows.add(high, low);
+    rows.set(number, 0, Row.NONE, Row.NONE, 0, 0);
+    tombstones++;
+    segments.chargeRows(1);
+    return number;
+  }
+
+  void put(int number, long position, long headAt, long bodyAt, int headBytes, int bodyBytes) {
     // Damage asks for a compaction, so a compaction that moves what is left of a record must not
     // report it.
-    if (row.isDamaged() && (old == null || !row.lacksTheSameAs(old))) {
+    boolean newlyDamaged =
+        (headAt == Row.LOST || bodyAt == Row.LOST)
+            && (position != rows.position(number)
+                || (headAt == Row.LOST) != (rows.headAt(number) == Row.LOST)
+                || (bodyAt == Row.LOST) != (rows.bodyAt(number) == Row.LOST));
+    count(number, -1);
+    rows.set(number, position, headAt, bodyAt, headBytes, bodyBytes);
+    count(number, 1);
+    if (bodyAt == Row.NONE) {
+      tombstoneFloor = Math.min(tombstoneFloor, position);
+    }
+    if (newlyDamaged) {
       onDamage.run();
     }
   }
@@ -164,23 +184,25 @@ final class Index {
   }
 
   private void remove(int number) {
-    count(rows.get(number), -1);
+    count(number, -1);
     rows.remove(number);
     segments.chargeRows(-1);
   }
 
-  private void count(Row row, int sign) {
-    if (row.isTombstone()) {
+  private void count(int number, int sign) {
+    long headAt = rows.headAt(number);
+    long bodyAt = rows.bodyAt(number);
+    if (bodyAt == Row.NONE) {
       tombstones += sign;
     } else {
-      charge(row.bodyAt(), sign * row.bodyBytes());
+      charge(bodyAt, sign * rows.bodyBytes(number));
     }
-    if (!row.isOneFrame()) {
-      charge(row.headAt(), sign * row.headBytes());
+    if (headAt != bodyAt) {
+      charge(headAt, sign * rows.headBytes(number));
     } else {
-      segments.chargeFutureHead(sign * row.headBytes());
+      segments.chargeFutureHead(sign * rows.headBytes(number));
     }
-    if (row.isDamaged()) {
+    if (headAt == Row.LOST || bodyAt == Row.LOST) {
       damaged += sign;
     }
   }

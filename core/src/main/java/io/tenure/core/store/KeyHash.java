@@ -14,6 +14,8 @@ final class KeyHash {
 
   private final long k0;
   private final long k1;
+  private long high;
+  private long low;
 
   KeyHash(long k0, long k1) {
     this.k0 = k0;
@@ -29,27 +31,41 @@ final class KeyHash {
     return new KeyHash(in.getLong(), in.getLong());
   }
 
-  /** For {@link RowLookahead}. */
-  long peek() {
-    return k0;
+  /** Of the key that was last {@linkplain #take taken}. */
+  long high() {
+    return high;
+  }
+
+  long low() {
+    return low;
+  }
+
+  /** In place of a key that is lost. */
+  void take(Digest known) {
+    high = known.high();
+    low = known.low();
   }
 
   ByteString secret() {
     return ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES).putLong(k0).putLong(k1).flip());
   }
 
-  /** A step takes in one word of the key; two more steps each give half of the digest. */
   Digest of(ByteString key) {
+    take(key.asReadOnlyByteBuffer().slice(), 0, key.size());
+    return new Digest(high, low);
+  }
+
+  /** A step takes in one word of the key; two more steps each give half of the digest. */
+  void take(ByteBuffer in, int at, int length) {
     long v0 = k0 ^ 0x736f6d6570736575L;
     long v1 = k1 ^ 0x646f72616e646f6dL ^ 0xee;
     long v2 = k0 ^ 0x6c7967656e657261L;
     long v3 = k1 ^ 0x7465646279746573L;
-    long low = 0;
-    int words = key.size() / Long.BYTES + 1;
+    int words = length / Long.BYTES + 1;
     for (int step = 0; step < words + 2; step++) {
       long word = 0;
       if (step < words) {
-        word = word(key, step * Long.BYTES);
+        word = word(in, at, length, step * Long.BYTES);
       } else if (step == words) {
         v2 ^= 0xee;
       } else {
@@ -71,15 +87,17 @@ final class KeyHash {
       }
       v0 ^= word;
     }
-    return new Digest(v0 ^ v1 ^ v2 ^ v3, low);
+    high = v0 ^ v1 ^ v2 ^ v3;
   }
 
   /** Little-endian. The last word is short, and ends with the key's length. */
-  private static long word(ByteString key, int from) {
-    int bytes = Math.min(Long.BYTES, key.size() - from);
-    long word = bytes < Long.BYTES ? (long) key.size() << 56 : 0;
-    for (int i = 0; i < bytes; i++) {
-      word |= (key.byteAt(from + i) & 0xffL) << (8 * i);
+  private static long word(ByteBuffer in, int at, int length, int from) {
+    if (length - from >= Long.BYTES) {
+      return Long.reverseBytes(in.getLong(at + from));
+    }
+    long word = (long) length << 56;
+    for (int i = from; i < length; i++) {
+      word |= (in.get(at + i) & 0xffL) << (8 * (i - from));
     }
     return word;
   }

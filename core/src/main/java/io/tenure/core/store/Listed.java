@@ -2,16 +2,15 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import io.tenure.core.store.KeyHash.Digest;
 import io.tenure.core.wire.ShardEntry;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A line of the {@link Ledger}: what replay needs of a frame in order to go on without it.
+ * A line of the {@link Ledger}, as it is read back: what replay needs of a frame in order to go on
+ * without it.
  *
  * @param previous as in the {@link Frame}, and so is {@code committed}
  */
@@ -36,11 +35,13 @@ record Listed(
      * Stored as a {@link #COMMIT} whose {@code previous} is not its address. That is true of the
      * frame, and release 0.3.1 would stop at a new code.
      */
-    ROWS(3);
+    ROWS(3),
+    /** Not a frame, but a line of {@link Vouches}. Only in log format 2. */
+    VOUCH(4);
 
-    private static final List<What> BY_CODE = List.of(values());
+    private static final List<What> BY_CODE = List.of(APPEND, MERGE, META, COMMIT, VOUCH);
 
-    private final int code;
+    final int code;
 
     What(int code) {
       this.code = code;
@@ -55,22 +56,6 @@ record Listed(
     return new Listed(what, replica, address, previous, committed, ShardEntry.Kind.PUT, 0, NO_KEY);
   }
 
-  static ByteString encode(List<Listed> lines) {
-    ByteString.Output bytes = ByteString.newOutput();
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes, 256);
-    try {
-      long before = 0;
-      for (Listed line : lines) {
-        line.writeTo(out, before);
-        before = line.address;
-      }
-      out.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteString();
-  }
-
   static List<Listed> decode(ByteString bytes) {
     var lines = new ArrayList<Listed>();
     try {
@@ -81,19 +66,6 @@ record Listed(
       throw new IllegalStateException("A ledger passed its checksum but does not parse", e);
     }
     return lines;
-  }
-
-  private void writeTo(CodedOutputStream out, long before) throws IOException {
-    out.writeUInt32NoTag(what.code << 2 | kind.getNumber());
-    out.writeUInt64NoTag(replica);
-    out.writeSInt64NoTag(address - before);
-    out.writeUInt64NoTag(address - previous);
-    out.writeUInt64NoTag(committed);
-    if (what.hasEntry()) {
-      out.writeSInt64NoTag(position - committed);
-      out.writeFixed64NoTag(key.high());
-      out.writeFixed64NoTag(key.low());
-    }
   }
 
   private static Listed read(CodedInputStream in, long before) throws IOException {

@@ -6,7 +6,6 @@ import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,6 +38,7 @@ final class Log {
   private @Nullable Segment active;
   private Batch.@Nullable Written lastWrite;
   private int segmentLimit;
+  private int format;
   private long replayFrom;
   private long end;
   private long writtenEnd;
@@ -51,6 +51,7 @@ final class Log {
     this.segments = segments;
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
+    format = newest == null ? SegmentHeader.FIRST : newest.header.format();
   }
 
   /**
@@ -97,6 +98,22 @@ final class Log {
     Batch batch = gathering(FrameCodec.bytes(frame.entry()));
     batch.add(frame);
     return appended(batch);
+  }
+
+  /** The same for a copy of the frame in a buffer, with the rest as in {@link Echoes#add}. */
+  long append(ByteBuffer in, int at, long previous, long committed, int slot) {
+    Batch batch = gathering(FrameCodec.bytesAt(in, at));
+    batch.add(in, at, previous, committed, slot);
+    return appended(batch);
+  }
+
+  /** From the next segment on, which release 0.3.1 will refuse to read. */
+  void raiseFormat() {
+    format = SegmentHeader.WITH_VOUCHES;
+  }
+
+  boolean takesVouches() {
+    return (active == null ? format : active.header.format()) >= SegmentHeader.WITH_VOUCHES;
   }
 
   /**
@@ -149,47 +166,46 @@ final class Log {
   }
 
   /**
-   * The entry at an address, or null if it is damaged.
-   *
-   * @param bytes of the whole frame, or of its front if the body is not wanted
+   * A buffer that begins with the front of the frame at an address; null if that is damaged. It is
+   * good until the next read.
    */
-  @Nullable ShardEntry read(long address, int bytes, boolean withBody) {
+  @Nullable ByteBuffer front(long address, int bytes) {
+    ByteBuffer in = scratch(bytes);
+    return read(address, in) ? in : null;
+  }
+
+  /** The same with its body, in a buffer that is the caller's. Null if any of it is damaged. */
+  @Nullable ByteBuffer whole(long address, int bytes) {
+    var in = ByteBuffer.allocate(bytes);
+    return readWhole(address, in) ? in : null;
+  }
+
+  /** The same, into all the room that a buffer has. */
+  boolean readWhole(long address, ByteBuffer into) {
+    return read(address, into) && FrameCodec.hasSoundBody(into, 0) && !FrameCodec.bodyLost(into, 0);
+  }
+
+  private boolean read(long address, ByteBuffer into) {
     Segment segment = segments.at(address);
     if (segment == null) {
-      return null;
+      return false;
     }
-    Batch unsynced = address < syncedEnd ? null : unsyncedAt(address);
-    Frame promised = unsynced == null ? null : unsynced.promisedAt(address);
-    if (promised != null) {
-      return withBody ? soundEntry(promised) : promised.entry().toBuilder().clearBody().build();
-    }
-    ByteBuffer in = scratch(bytes);
     int offset = Segment.offsetOf(address);
-    if (unsynced == null) {
-      segment.read(offset, in);
+    if (address < syncedEnd) {
+      segment.read(offset, into);
     } else {
-      unsynced.read(address, in);
+      unsyncedAt(address).read(address, into);
     }
-    if (!FlippedBit.soundOrCorrected(in.flip(), 0, segment.tag(offset))) {
-      return null;
-    }
-    return withBody
-        ? soundEntry(FrameCodec.decode(in, 0, FrameCodec.body(in, 0)))
-        : FrameCodec.decode(in, 0, ByteString.EMPTY).entry();
+    return FlippedBit.soundOrCorrected(into.flip(), 0, segment.tag(offset));
   }
 
   /** Null if it is damaged. */
   @Nullable ByteString body(Logged logged) {
-    if (logged.bodyLost()) {
-      return null;
+    if (logged.bodyLost() || logged.bodyBytes() == 0) {
+      return logged.bodyLost() ? null : ByteString.EMPTY;
     }
-    ShardEntry entry =
-        logged.bodyBytes() == 0 ? logged.front() : read(logged.address(), logged.bytes(), true);
-    return entry == null ? null : entry.getBody();
-  }
-
-  private static @Nullable ShardEntry soundEntry(Frame frame) {
-    return frame.bodyLost() ? null : frame.entry();
+    ByteBuffer in = whole(logged.address(), logged.bytes());
+    return in == null ? null : FrameCodec.viewOfBody(in);
   }
 
   boolean readsAreCold() {
@@ -259,12 +275,17 @@ final class Log {
 
   void releaseBuffers() {
     spareBuffers.clear();
+    echoes.shrink();
   }
 
   private Segment beginSegment() {
     var header =
         new SegmentHeader(
-            Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
+            format,
+            Segment.numberOf(end) + 1,
+            ports.random().nextInt(),
+            Segment.offsetOf(end),
+            replayFrom);
     Segment segment = segments.begin(header, unsyncedBytes());
     active = segment;
     segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);

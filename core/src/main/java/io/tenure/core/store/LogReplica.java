@@ -22,17 +22,19 @@ final class LogReplica implements Store.Replica {
   private final long id;
   private final Log log;
   private final RollCall rollCall;
+  private final Vouches vouches;
   private final Runnable onDrop;
   private boolean dropped;
 
   LogReplica(
-      long id,
       ReplicaState state,
       Log log,
       RollCall rollCall,
+      Vouches vouches,
       Scheduler scheduler,
       Runnable onDrop) {
-    this.id = id;
+    this.id = state.id;
+    this.vouches = vouches;
     this.state = state;
     this.log = log;
     this.rollCall = rollCall;
@@ -57,6 +59,18 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public void vouch(long unvouchedFrom) {
+    open();
+    state.vouch(unvouchedFrom);
+    if (log.takesVouches()) {
+      vouches.add(state);
+    } else {
+      write(Op.META, 0, state.meta());
+    }
+    observer.metaChanged(this);
+  }
+
+  @Override
   public long committed() {
     return state.committed();
   }
@@ -68,8 +82,23 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public void append(ShardEntry entry) {
-    require(entry.getPosition() == last() + 1, "append", entry.getPosition());
-    write(Op.APPEND, entry, List.of());
+    var frame = ByteBuffer.allocate(Frames.bytes(entry));
+    Frames.put(frame, id, entry);
+    append(frame, 0);
+  }
+
+  @Override
+  public void append(ByteBuffer frames, int at) {
+    long position = FrameCodec.position(frames, at);
+    require(position == last() + 1 && FrameCodec.replica(frames, at) == id, "append", position);
+    open();
+    long previous = state.lastFrame();
+    long address = log.append(frames, at, previous, state.committed(), state.slot);
+    state.append(frames, at, address);
+    rollCall.changed(state);
+    long frontEnd = address + FrameCodec.frontBytesAt(frames, at);
+    rollCall.ledger.add(
+        Listed.What.APPEND, state, previous, frontEnd, FrameCodec.kind(frames, at), position);
   }
 
   @Override
@@ -77,7 +106,7 @@ final class LogReplica implements Store.Replica {
     require(position <= last(), "commit", position);
     if (position > committed()) {
       state.commit(position);
-      rollCall.ledger.committed(id, state);
+      rollCall.ledger.committed(state);
     }
   }
 
@@ -105,7 +134,7 @@ final class LogReplica implements Store.Replica {
   public void merge(ShardEntry record) {
     long position = record.getPosition();
     require(position <= committed() && record.getKind() != ShardEntry.Kind.HEAD, "merge", position);
-    Row old = state.index.find(state.hash.of(record.getKey()));
+    Row old = state.index().find(state.hash.of(record.getKey()));
     if (old == null
         || old.position() < position
         || (old.position() == position && old.isDamaged())) {
@@ -121,7 +150,7 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public void forgetTombstones(long through) {
-    if (state.index.mayHaveTombstonesThrough(through)) {
+    if (state.index().mayHaveTombstonesThrough(through)) {
       write(Op.FORGET, through, ByteString.EMPTY);
     }
   }
@@ -150,14 +179,12 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public int bodyBytes(ByteString key) {
-    Row row = state.index.find(state.hash.of(key));
-    return row == null || row.isTombstone() ? 0 : Math.max(0, row.bodyBytes() - row.headBytes());
+    return records.bodyBytes(key);
   }
 
   @Override
   public long position(ByteString key) {
-    Row row = state.index.find(state.hash.of(key));
-    return row == null ? 0 : row.position();
+    return records.position(key);
   }
 
   @Override
@@ -198,17 +225,18 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public List<Long> damaged() {
-    return state.index.damagedPositions();
+    // Asked for each batch. Damage that a waiting commit brings is told when that is applied.
+    return state.indexAsItLies().hasDamage() ? state.index().damagedPositions() : List.of();
   }
 
   @Override
   public long bytes() {
-    return state.index.bytes();
+    return state.index().bytes();
   }
 
   @Override
   public long records() {
-    return state.index.records();
+    return state.index().records();
   }
 
   @Override
@@ -219,7 +247,8 @@ final class LogReplica implements Store.Replica {
     }
     if (!dropped) {
       dropped = true;
-      rollCall.dropped(id);
+      rollCall.dropped(state);
+      state.close();
       onDrop.run();
     }
   }
@@ -247,6 +276,7 @@ final class LogReplica implements Store.Replica {
   /** The staged frames must come right before the one that takes them. */
   private List<Logged> stage(Collection<Logged> entries) {
     open();
+    vouches.write();
     var staged = new ArrayList<Logged>();
     for (Logged old : entries) {
       long address = log.appendLater(old.bytes(), () -> staged(old));
@@ -269,6 +299,7 @@ final class LogReplica implements Store.Replica {
 
   private void write(Op op, ShardEntry entry, List<Logged> staged) {
     open();
+    vouches.write();
     chain(op, entry, staged);
   }
 
@@ -284,8 +315,8 @@ final class LogReplica implements Store.Replica {
   private void chain(Op op, ShardEntry entry, List<Logged> staged) {
     var frame = new Frame(op, id, state.lastFrame(), committed(), entry, entry.getBodyLost());
     state.apply(frame, log.append(frame), staged);
-    rollCall.changed(id, state.lastFrame());
-    rollCall.ledger.add(frame, state.lastFrame(), state);
+    rollCall.changed(state);
+    rollCall.ledger.add(frame, state);
   }
 
   private void require(boolean inOrder, String action, long position) {

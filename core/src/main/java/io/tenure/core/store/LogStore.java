@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.store.MarkFiles.Mark;
@@ -41,8 +42,8 @@ public final class LogStore implements Store {
   private final Segments segments;
   private final Log log;
   private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
-  private final RecentHeads recent = new RecentHeads();
-  private final RowLookahead lookahead = new RowLookahead();
+  private final Shared shared;
+  private final Vouches vouches;
   private final Compactor compactor;
   private final RollCall rollCall;
   private final MarkFiles markFiles;
@@ -68,8 +69,10 @@ public final class LogStore implements Store {
     markFiles = new MarkFiles(ports.disk(), "mark-");
     Mark mark = markFiles.recover(LogWriter.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
-    log = new Log(ports, segments, new Echoes(this::committed));
-    rollCall = new RollCall(log, markFiles);
+    shared = new Shared(ports.scheduler(), segments);
+    log = new Log(ports, segments, new Echoes(shared.states));
+    rollCall = new RollCall(log, markFiles, shared.states);
+    vouches = new Vouches(log, rollCall, shared.states);
     writer = new LogWriter(ports, log, markFiles, rollCall, mark == null ? 0 : mark.end());
     compactor = new Compactor(ports, work, log, rollCall, writer, segments, replicas.values());
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
@@ -99,17 +102,19 @@ public final class LogStore implements Store {
   @Override
   public Replica replica(long id) {
     LogReplica replica = replicas.get(id);
-    return replica != null ? replica : add(id, newState(id, KeyHash.random(ports.random())));
+    return replica != null ? replica : add(newState(id, KeyHash.random(ports.random())));
   }
 
   @Override
   public void sync(Runnable synced) {
+    vouches.write();
     writer.sync(synced);
   }
 
   @Override
   public void timedSync(LongConsumer synced) {
     var loggedAtNanos = new long[1];
+    vouches.write();
     writer.syncUnmarked(() -> loggedAtNanos[0] = ports.scheduler().nowNanos());
     sync(() -> synced.accept(ports.scheduler().nowNanos() - loggedAtNanos[0]));
   }
@@ -174,9 +179,11 @@ public final class LogStore implements Store {
     replicas.values().forEach(replica -> replica.observer = next);
   }
 
-  @Override
-  public void prefetchCommits(List<Replica> some) {
-    lookahead.forCommits(some);
+  /** No older release will run on this disk again, so the log may leave its formats behind. */
+  public void noteFloor(Release oldest) {
+    if (oldest.atLeast(Release.V0_4)) {
+      log.raiseFormat();
+    }
   }
 
   private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
@@ -185,10 +192,11 @@ public final class LogStore implements Store {
     Async<Done> noted = recovery.mayHaveLostReplicas() ? noteLoss.get() : Async.DONE;
     writer.startAfter(log.resumeAfter(end).then(_ -> noted));
     inDoubt = recovery.endsTorn() || segments.foundBadHeader();
-    recovery.replicas().forEach(this::add);
+    shared.commits.apply();
+    recovery.replicas().values().forEach(this::add);
     replicas.values().stream()
         .sorted(Comparator.comparingLong(replica -> replica.state.lastFrame()))
-        .forEach(replica -> rollCall.changed(replica.id(), replica.state.lastFrame()));
+        .forEach(replica -> rollCall.changed(replica.state));
     segments.releaseEmptyBefore(log.replayFrom());
     for (long id : recovery.givenUp()) {
       LOG.warn(
@@ -203,16 +211,11 @@ public final class LogStore implements Store {
     return recovery;
   }
 
-  private long committed(long id) {
-    LogReplica replica = replicas.get(id);
-    return replica == null ? 0 : replica.committed();
-  }
-
   private ReplicaState newState(long id, KeyHash hash) {
     return new ReplicaState(
+        id,
         hash,
-        segments,
-        recent,
+        shared,
         () -> {
           if (newlyDamaged.add(id)) {
             ports.scheduler().soon(() -> reportDamage(id));
@@ -220,9 +223,10 @@ public final class LogStore implements Store {
         });
   }
 
-  private LogReplica add(long id, ReplicaState state) {
+  private LogReplica add(ReplicaState state) {
+    long id = state.id;
     var replica =
-        new LogReplica(id, state, log, rollCall, ports.scheduler(), () -> replicas.remove(id));
+        new LogReplica(state, log, rollCall, vouches, ports.scheduler(), () -> replicas.remove(id));
     replica.observer = observer;
     replicas.put(id, replica);
     return replica;
@@ -231,7 +235,7 @@ public final class LogStore implements Store {
   private void reportDamage(long id) {
     newlyDamaged.remove(id);
     LogReplica replica = replicas.get(id);
-    if (replica != null && replica.state.index.hasDamage()) {
+    if (replica != null && replica.state.index().hasDamage()) {
       LOG.warn("Replica {} has {} damaged records, to be rebuilt", id, replica.damaged().size());
       ports.probe().count("store_record_damaged");
       compactor.want();
@@ -243,6 +247,7 @@ public final class LogStore implements Store {
     if (markFiles.hasMark()) {
       ports.disk().open(BEGUN_FILE);
     }
+    vouches.write();
     if (rollCall.isDue()) {
       rollCall.write();
       // So that either mark can be lost once the log has rested.
@@ -251,6 +256,8 @@ public final class LogStore implements Store {
     } else {
       log.releaseBuffers();
       markFiles.releaseBuffer();
+      shared.entries.shrinkIfEmpty();
+      rollCall.ledger.shrink();
       compactor.checkRoom();
     }
     if (++ticksInSegment == SPARE_TICKS) {

@@ -53,8 +53,8 @@ public final class Parity {
   private static final int XOR = 16;
   private static final int SECTOR_CHECKSUMS = XOR + SECTOR;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final int from;
   private final byte[] xor = new byte[SECTOR];
@@ -147,7 +147,7 @@ public final class Parity {
   }
 
   /** By words, as the compiler does not vectorise a loop over two arrays that may be one. */
-  private static void xor(byte[] in, int inAt, byte[] out, int outAt, int length) {
+  static void xor(byte[] in, int inAt, byte[] out, int outAt, int length) {
     int i = 0;
     for (; i < length - 7; i += Long.BYTES) {
       WORDS.set(out, outAt + i, (long) WORDS.get(out, outAt + i) ^ (long) WORDS.get(in, inAt + i));

@@ -1,7 +1,6 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.store.KeyHash.Digest;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,40 +27,43 @@ final class RecentHeads {
   private ByteBuffer slots = ByteBuffer.allocate(SLOT_BYTES);
   private int added;
 
-  @Nullable ByteString get(Row row) {
-    int at = slot(row.key());
-    return slots.getLong(at + ADDRESS) == row.headAt()
+  @Nullable ByteString get(KeyHash key, long address) {
+    int at = slot(key);
+    return slots.getLong(at + ADDRESS) == address
         ? ByteString.copyFrom(slots.array(), at + HEAD, slots.get(at + LENGTH))
         : null;
   }
 
-  void add(Row row, ByteString head) {
+  /** Takes the head of a frame in a buffer. Here and above, its key was just hashed. */
+  void add(KeyHash key, long address, ByteBuffer in, int frame) {
     if (slotCount < MOST_SLOTS && ++added > slotCount) {
       slotCount *= 2;
       slots = ByteBuffer.allocate(slotCount * SLOT_BYTES);
       added = 0;
     }
-    set(row.key(), row.headAt(), head);
+    set(key, address, in, frame);
   }
 
   /** Follows a change to a key that is here. Until that commits, the old head is read again. */
-  void update(Digest key, long address, ByteString head) {
+  void update(KeyHash key, long address, ByteBuffer in, int frame) {
     if (slots.getLong(slot(key) + HALF_DIGEST) == key.high()) {
-      set(key, address, head);
+      set(key, address, in, frame);
     }
   }
 
-  private void set(Digest key, long address, ByteString head) {
-    if (head.size() <= SLOT_BYTES - HEAD) {
+  private void set(KeyHash key, long address, ByteBuffer in, int frame) {
+    int length = in.getInt(frame + FrameCodec.HEAD_LENGTH);
+    if (length <= SLOT_BYTES - HEAD) {
       int at = slot(key);
       slots.putLong(at + HALF_DIGEST, key.high());
       slots.putLong(at + ADDRESS, address);
-      slots.put(at + LENGTH, (byte) head.size());
-      head.copyTo(slots.array(), at + HEAD);
+      slots.put(at + LENGTH, (byte) length);
+      slots.put(
+          at + HEAD, in, frame + FrameCodec.HEADER_BYTES + FrameCodec.keyBytes(in, frame), length);
     }
   }
 
-  private int slot(Digest key) {
+  private int slot(KeyHash key) {
     return ((int) key.low() & (slotCount - 1)) * SLOT_BYTES;
   }
 }

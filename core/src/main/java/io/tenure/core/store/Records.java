@@ -6,7 +6,9 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,25 +16,23 @@ import org.jspecify.annotations.Nullable;
 /** Reads one replica's committed records from the log, and marks in the index what is damaged. */
 final class Records {
   final Bookmark bookmark;
-  private final Index index;
   private final KeyHash hash;
   private final ReplicaState state;
   private final Log log;
   private final Scheduler scheduler;
 
   Records(ReplicaState state, Log log, Scheduler scheduler) {
-    this.index = state.index;
     this.hash = state.hash;
     this.state = state;
     this.log = log;
     this.scheduler = scheduler;
-    bookmark = new Bookmark(index, scheduler);
+    bookmark = new Bookmark(state, scheduler);
   }
 
   /** A record whose head is still remembered has most likely not gone cold since it was used. */
   Async<Done> fetch(ByteString key) {
-    Row row = index.find(hash.of(key));
-    if (row == null || row.isTombstone() || state.recentHeads().get(row) != null) {
+    Row row = state.index().find(hash.of(key));
+    if (row == null || row.isTombstone() || state.recentHeads().get(hash, row.headAt()) != null) {
       return Async.DONE;
     }
     Async<Done> body = log.fetch(row.bodyAt(), row.bodyBytes());
@@ -41,34 +41,73 @@ final class Records {
   }
 
   @Nullable ByteString head(ByteString key) {
-    Row row = index.find(hash.of(key));
-    if (row == null || row.isTombstone()) {
+    RowTable rows = state.index().table();
+    ByteBuffer flat = state.shared.flat(key);
+    int row = find(rows, flat, key.size());
+    if (row == RowTable.ABSENT || rows.bodyAt(row) == Row.NONE) {
       return null;
     }
-    if (row.isDamaged()) {
+    long address = rows.headAt(row);
+    if (address == Row.LOST || rows.bodyAt(row) == Row.LOST) {
       throw Store.damage();
     }
     RecentHeads recent = state.recentHeads();
-    ByteString head = recent.get(row);
-    if (head == null) {
-      head = require(front(row), key).getHead();
-      recent.add(row, head);
+    ByteString head = recent.get(hash, address);
+    if (head != null) {
+      return head;
     }
-    return head;
+    ByteBuffer in = log.front(address, rows.headBytes(row));
+    if (in == null) {
+      lose(rows.get(row), address, false);
+      throw Store.damage();
+    }
+    requireKey(in, flat, key.size());
+    recent.add(hash, address, in, 0);
+    return FrameCodec.head(in, 0);
   }
 
   /** Null if there is no record. */
   @Nullable ByteString body(ByteString key) {
-    Row row = index.find(hash.of(key));
-    if (row == null || row.isTombstone()) {
+    RowTable rows = state.index().table();
+    ByteBuffer flat = state.shared.flat(key);
+    int row = find(rows, flat, key.size());
+    if (row == RowTable.ABSENT || rows.bodyAt(row) == Row.NONE) {
       return null;
     }
-    return require(read(row, row.bodyAt(), row.bodyBytes(), true), key).getBody();
+    ByteBuffer in = log.whole(rows.bodyAt(row), rows.bodyBytes(row));
+    if (in == null) {
+      lose(rows.get(row), rows.bodyAt(row), true);
+      throw Store.damage();
+    }
+    requireKey(in, flat, key.size());
+    return FrameCodec.viewOfBody(in);
+  }
+
+  int bodyBytes(ByteString key) {
+    RowTable rows = state.index().table();
+    int row = find(rows, state.shared.flat(key), key.size());
+    return row == RowTable.ABSENT ? 0 : Math.max(0, rows.bodyBytes(row) - rows.headBytes(row));
+  }
+
+  long position(ByteString key) {
+    RowTable rows = state.index().table();
+    int row = find(rows, state.shared.flat(key), key.size());
+    return row == RowTable.ABSENT ? 0 : rows.position(row);
+  }
+
+  private int find(RowTable rows, ByteBuffer key, int length) {
+    hash.take(key, 0, length);
+    return rows.find(hash.high(), hash.low());
   }
 
   /** The latest change without its body; null if that is damaged. */
   @Nullable ShardEntry front(Row row) {
-    return read(row, row.headAt(), row.headBytes(), false);
+    ByteBuffer in = log.front(row.headAt(), row.headBytes());
+    if (in == null) {
+      lose(row, row.headAt(), false);
+      return null;
+    }
+    return FrameCodec.decode(in, 0, ByteString.EMPTY).entry();
   }
 
   /** A {@code PUT} or a {@code TOMBSTONE}; null if any of it is damaged. */
@@ -79,27 +118,32 @@ final class Records {
     if (row.isTombstone()) {
       return front(row);
     }
-    ShardEntry saved = read(row, row.bodyAt(), row.bodyBytes(), true);
-    if (saved == null || row.isOneFrame()) {
-      return saved;
+    ByteBuffer saved = log.whole(row.bodyAt(), row.bodyBytes());
+    if (saved == null) {
+      lose(row, row.bodyAt(), true);
+      return null;
+    }
+    ByteString body = FrameCodec.viewOfBody(saved);
+    if (row.isOneFrame()) {
+      return FrameCodec.decode(saved, 0, body).entry();
     }
     ShardEntry amended = front(row);
-    return amended == null ? null : withBody(amended, saved.getBody());
+    return amended == null ? null : withBody(amended, body);
   }
 
   List<ShardEntry> headsOfDamaged() {
-    return index.damagedRows().stream().map(this::front).filter(Objects::nonNull).toList();
+    return state.index().damagedRows().stream().map(this::front).filter(Objects::nonNull).toList();
   }
 
   List<Ruin> ruins() {
-    return index.damagedRows().stream()
+    return state.index().damagedRows().stream()
         .filter(row -> front(row) == null)
         .map(this::digest)
         .toList();
   }
 
   List<Ruin> digestsOfDamaged() {
-    return index.damagedRows().stream().map(this::digest).toList();
+    return state.index().damagedRows().stream().map(this::digest).toList();
   }
 
   private Ruin digest(Row row) {
@@ -113,8 +157,8 @@ final class Records {
 
   List<Long> replacedBy(List<Ruin> ruins) {
     var positions = new ArrayList<Long>();
-    for (int number = 0; number < (ruins.isEmpty() ? 0 : index.size()); number++) {
-      Row row = index.get(number);
+    for (int number = 0; number < (ruins.isEmpty() ? 0 : state.index().size()); number++) {
+      Row row = state.index().get(number);
       ShardEntry front = front(row);
       if (front != null
           && ruins.stream()
@@ -129,8 +173,8 @@ final class Records {
 
   List<Ruin> stillMissing(List<Ruin> ruins) {
     var missing = new ArrayList<>(ruins);
-    for (int number = 0; number < index.size() && !missing.isEmpty(); number++) {
-      Row row = index.get(number);
+    for (int number = 0; number < state.index().size() && !missing.isEmpty(); number++) {
+      Row row = state.index().get(number);
       ShardEntry front = front(row);
       if (front != null) {
         missing.removeIf(
@@ -163,14 +207,14 @@ final class Records {
 
   Store.Keys keys() {
     return new Store.Keys() {
-      private int left = index.size();
+      private int left = state.index().size();
 
       @Override
       public List<Store.Front> fronts(int limit) {
         var keys = new ArrayList<Store.Front>();
-        int number = Math.min(left, index.size());
+        int number = Math.min(left, state.index().size());
         while (number > 0 && keys.size() < Math.max(limit, 1)) {
-          Row row = index.get(--number);
+          Row row = state.index().get(--number);
           if (!row.isTombstone()) {
             ShardEntry front = front(row);
             if (front == null) {
@@ -186,27 +230,21 @@ final class Records {
     };
   }
 
-  private @Nullable ShardEntry read(Row row, long address, int bytes, boolean withBody) {
-    if (address == Row.LOST) {
-      return null;
-    }
-    ShardEntry entry = log.read(address, bytes, withBody);
-    if (entry == null) {
+  /** After a read at that address has failed. */
+  private void lose(Row row, long address, boolean withBody) {
+    if (address != Row.LOST) {
       // A head has its own checksum. With it, a state can be taken back from another cluster.
       boolean headSound =
-          withBody && row.isOneFrame() && log.read(address, row.headBytes(), false) != null;
-      index.put(headSound ? row.losingBody() : row.losing(address));
+          withBody && row.isOneFrame() && log.front(address, row.headBytes()) != null;
+      state.index().put(headSound ? row.losingBody() : row.losing(address));
     }
-    return entry;
   }
 
-  private static ShardEntry require(@Nullable ShardEntry entry, ByteString key) {
-    if (entry == null) {
-      throw Store.damage();
-    }
-    if (!entry.getKey().equals(key)) {
+  private static void requireKey(ByteBuffer frame, ByteBuffer key, int length) {
+    int from = FrameCodec.HEADER_BYTES;
+    int to = from + FrameCodec.keyBytes(frame, 0);
+    if (!Arrays.equals(frame.array(), from, to, key.array(), 0, length)) {
       throw new IllegalStateException("The index points at another key's record");
     }
-    return entry;
   }
 }

@@ -42,6 +42,9 @@ final class Recovery implements SegmentReader.Visitor {
   /** Replicas whose latest metadata was in a ruined frame. */
   private final LongLinkedOpenHashSet withoutMeta = new LongLinkedOpenHashSet();
 
+  /** Replicas whose latest vouch was. */
+  private final LongLinkedOpenHashSet withoutVouch = new LongLinkedOpenHashSet();
+
   /** Replicas with a ruined entry, which can stand only as a committed record. */
   private final LongLinkedOpenHashSet withRuins = new LongLinkedOpenHashSet();
 
@@ -114,6 +117,7 @@ final class Recovery implements SegmentReader.Visitor {
     List.copyOf(unseen).forEach(this::giveUp);
     List.copyOf(doubted.keySet()).forEach(this::giveUp);
     List.copyOf(withoutMeta).forEach(this::giveUp);
+    List.copyOf(withoutVouch).forEach(this::giveUp);
     List.copyOf(withRuins).stream()
         .filter(id -> states.get(id.longValue()).hasRuinInTail())
         .forEach(this::giveUp);
@@ -147,14 +151,18 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   @Override
-  public void frame(Frame frame, long address) {
+  public int frame(Frame frame, long address) {
     reach(address);
     switch (frame.op()) {
       case STAGE -> {
         staged.add(Logged.of(frame, address));
-        return;
+        return States.NO_SLOT;
       }
       case MOVED -> {}
+      case VOUCHES -> {
+        long frontEnd = address + FrameCodec.frontBytes(frame.entry());
+        Vouches.read(frame, address).forEach(line -> vouch(line, frontEnd));
+      }
       case ROLL_CALL -> {
         hadMarks |= RollCall.tellsOfMarks(frame);
         rollCall(frame.entry());
@@ -167,6 +175,8 @@ final class Recovery implements SegmentReader.Visitor {
       default -> chained(frame, address);
     }
     staged.clear();
+    ReplicaState state = frame.op() == Frame.Op.APPEND ? states.get(frame.replica()) : null;
+    return state == null ? States.NO_SLOT : state.slot;
   }
 
   @Override
@@ -185,6 +195,8 @@ final class Recovery implements SegmentReader.Visitor {
       doubted.remove(id);
       if (frame.what() == Listed.What.META) {
         withoutMeta.add(id);
+      } else if (frame.what() == Listed.What.VOUCH) {
+        withoutVouch.add(id);
       } else if (frame.what().hasEntry()) {
         withRuins.add(id);
       }
@@ -262,12 +274,30 @@ final class Recovery implements SegmentReader.Visitor {
     }
     doubted.remove(id);
     state.apply(frame, address, staged.subList(staged.size() - taken, staged.size()));
-    ledger.addAgain(frame, address, state);
+    ledger.forgetPagesBefore(address);
+    ledger.add(frame, state);
     switch (frame.op()) {
       case ROWS -> state.load(frame.entry().getHead());
       case SNAPSHOT_END -> partial.remove(id);
-      case META, RESET, SNAPSHOT, DISCARD -> withoutMeta.remove(id);
+      case META, RESET, SNAPSHOT, DISCARD -> {
+        withoutMeta.remove(id);
+        withoutVouch.remove(id);
+      }
       default -> {}
+    }
+  }
+
+  private void vouch(Vouches.Line line, long frontEnd) {
+    ReplicaState state = states.get(line.replica());
+    if (state != null && state.lastFrame() != line.previous()) {
+      giveUp(line.replica());
+    } else if (state != null) {
+      doubted.remove(line.replica());
+      withoutVouch.remove(line.replica());
+      state.chain(line.address(), line.committed());
+      state.vouch(line.unvouchedFrom());
+      ledger.forgetPagesBefore(line.address());
+      ledger.add(Listed.What.VOUCH, state, line.previous(), frontEnd, ShardEntry.Kind.PUT, 0);
     }
   }
 
@@ -307,12 +337,13 @@ final class Recovery implements SegmentReader.Visitor {
   private void remove(long id) {
     ReplicaState state = states.remove(id);
     if (state != null) {
-      state.clear();
+      state.close();
     }
     partial.remove(id);
     unseen.remove(id);
     doubted.remove(id);
     withoutMeta.remove(id);
+    withoutVouch.remove(id);
     withRuins.remove(id);
   }
 }

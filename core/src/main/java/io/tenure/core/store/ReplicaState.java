@@ -1,39 +1,47 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.wire.ReplicaMeta;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * What a replica's frames add up to. Live changes and recovery both come through {@link #apply}.
- */
+/** What a replica's frames add up to. Live changes and recovery come through the same methods. */
 final class ReplicaState {
-  final KeyHash hash;
-  final Index index;
+  private static final long AS_IN_META = -1;
 
-  private final RecentHeads recent;
-  private final Segments segments;
+  final long id;
+  final int slot;
+  final KeyHash hash;
+  final Shared shared;
+
+  /** For the {@link Ledger}: it has committed since its last frame or line. */
+  boolean commitIsUnnoted;
+
+  /** For {@link Vouches}: the log has yet to be given its latest. */
+  boolean vouchIsUnwritten;
+
+  private final Index index;
   private ByteString meta = ByteString.EMPTY;
+  private long unvouchedFrom = AS_IN_META;
   private long committed;
   private long lastFrame;
-  private KeyHash.Digest lastKey = new KeyHash.Digest(0, 0);
 
   /** Whether its heads have been asked for, as a backup's never are. */
   private boolean read;
 
-  // The tail is linked through its changes, as a collection would be two more places to wait for.
-  private @Nullable IndexUpdate first;
-  private @Nullable IndexUpdate last;
+  private int first = EntryPool.NONE;
+  private int last = EntryPool.NONE;
   private int tailSize;
 
-  ReplicaState(KeyHash hash, Segments segments, RecentHeads recent, Runnable onDamage) {
-    this.recent = recent;
+  ReplicaState(long id, KeyHash hash, Shared shared, Runnable onDamage) {
+    this.id = id;
     this.hash = hash;
-    this.segments = segments;
-    this.index = new Index(segments, onDamage);
+    this.shared = shared;
+    index = new Index(shared.segments, onDamage);
+    slot = shared.states.add(this);
   }
 
   /** How many staged entries a frame takes for its tail. */
@@ -45,8 +53,34 @@ final class ReplicaState {
     };
   }
 
+  Index index() {
+    shared.commits.apply();
+    return index;
+  }
+
+  /** It may lack this turn's {@link Commits}. */
+  Index indexAsItLies() {
+    return index;
+  }
+
   ByteString meta() {
-    return meta;
+    if (unvouchedFrom == AS_IN_META) {
+      return meta;
+    }
+    try {
+      var changed = ReplicaMeta.parseFrom(meta).toBuilder().setUnvouchedFrom(unvouchedFrom);
+      return changed.build().toByteString();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Replica " + id + " has metadata of another kind", e);
+    }
+  }
+
+  long unvouchedFrom() {
+    return unvouchedFrom;
+  }
+
+  void vouch(long from) {
+    unvouchedFrom = from;
   }
 
   long committed() {
@@ -58,19 +92,14 @@ final class ReplicaState {
     return lastFrame;
   }
 
-  /** Of the entry that was last appended or merged. */
-  KeyHash.Digest lastKey() {
-    return lastKey;
-  }
-
   int tailSize() {
     return tailSize;
   }
 
   List<Logged> tail() {
     var tail = new ArrayList<Logged>(tailSize);
-    for (IndexUpdate change = first; change != null; change = change.next) {
-      tail.add(change.logged());
+    for (int entry = first; entry != EntryPool.NONE; entry = shared.entries.next(entry)) {
+      tail.add(shared.entries.logged(entry));
     }
     return tail;
   }
@@ -78,56 +107,68 @@ final class ReplicaState {
   /** From now on it follows this replica's changes. */
   RecentHeads recentHeads() {
     read = true;
-    return recent;
+    return shared.recent;
   }
 
-  /** The change that commits next. */
-  @Nullable IndexUpdate oldest() {
+  /** The entry that commits next. */
+  int oldest() {
     return first;
   }
 
   void commit(long position) {
-    while (committed < position && first != null) {
-      index.apply(takeFromTail(first));
+    while (committed < position && first != EntryPool.NONE) {
       committed++;
+      shared.commits.add(this, takeFromTail());
     }
   }
 
-  void apply(Frame frame, long address, List<Logged> staged) {
-    commit(frame.committed());
+  /** Its chain goes on at the address, with a frame or a line that was written at that commit. */
+  void chain(long address, long committedThen) {
+    commit(committedThen);
     lastFrame = address;
+  }
+
+  /** Takes an {@code APPEND} whose front is in the buffer. Its key is then the last one hashed. */
+  void append(ByteBuffer in, int at, long address) {
+    lastFrame = address;
+    addToTail(entry(in, at, address));
+  }
+
+  /** The same for any frame. */
+  void apply(Frame frame, long address, List<Logged> staged) {
+    chain(address, frame.committed());
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
-      case APPEND -> addToTail(change(Logged.of(frame, address)));
-      case MERGE -> index.apply(change(Logged.of(frame, address)));
+      case APPEND -> addToTail(entry(Logged.of(frame, address)));
+      case MERGE -> merge(entry(Logged.of(frame, address)));
       case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
       case SNAPSHOT -> reset(entry.getHead(), frame.committed(), staged);
       case DISCARD -> {
         setMeta(entry.getHead());
-        index.removeThrough(entry.getPosition());
+        index().removeThrough(entry.getPosition());
       }
-      case FORGET -> index.removeTombstonesThrough(entry.getPosition());
-      case FORGO -> index.removeAt(entry.getPosition());
-      case DROP -> clear();
-      case CREATE, ROWS, SNAPSHOT_END -> {}
-      case STAGE, MOVED, ROLL_CALL -> throw new IllegalArgumentException(frame.op() + " is loose");
+      case FORGET -> index().removeTombstonesThrough(entry.getPosition());
+      case FORGO -> index().removeAt(entry.getPosition());
+      case CREATE, ROWS, SNAPSHOT_END, DROP -> {}
+      case STAGE, MOVED, ROLL_CALL, VOUCHES ->
+          throw new IllegalArgumentException(frame.op() + " is loose");
     }
   }
 
   /** In a replay, takes what is known of a frame that cannot be read. */
   void standIn(Listed frame) {
-    commit(frame.committed());
-    lastFrame = frame.address();
+    chain(frame.address(), frame.committed());
     if (frame.what().hasEntry()) {
       ShardEntry front =
           ShardEntry.newBuilder().setKind(frame.kind()).setPosition(frame.position()).build();
-      var change =
-          new IndexUpdate(new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true), frame.key());
+      var ruin = new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true);
+      hash.take(frame.key());
+      int entry = shared.entries.add(FrameCodec.frontOf(ruin), 0, Row.LOST, hash);
       if (frame.what() == Listed.What.APPEND) {
-        addToTail(change);
+        addToTail(entry);
       } else {
-        index.apply(change);
+        merge(entry);
       }
     }
   }
@@ -143,62 +184,70 @@ final class ReplicaState {
   void load(ByteString rows) {
     for (ByteBuffer in = rows.asReadOnlyByteBuffer(); in.hasRemaining(); ) {
       Row row = Row.read(in);
-      if (segments.at(row.headAt()) == null) {
+      if (shared.segments.at(row.headAt()) == null) {
         row = row.losing(row.headAt());
       }
-      if (!row.isTombstone() && segments.at(row.bodyAt()) == null) {
+      if (!row.isTombstone() && shared.segments.at(row.bodyAt()) == null) {
         row = row.losing(row.bodyAt());
       }
-      index.put(row);
+      index().put(row);
     }
   }
 
-  void clear() {
+  /** Gives back all that it has, its slot too. */
+  void close() {
     reset(ByteString.EMPTY, committed, List.of());
-    index.removeThrough(Long.MAX_VALUE);
+    index().removeThrough(Long.MAX_VALUE);
+    shared.states.remove(slot);
+  }
+
+  private void merge(int entry) {
+    index().apply(shared.entries, entry);
+    shared.entries.free(entry);
   }
 
   private void reset(ByteString newMeta, long newCommitted, List<Logged> newTail) {
     setMeta(newMeta);
     committed = newCommitted;
-    while (first != null) {
-      takeFromTail(first);
+    while (first != EntryPool.NONE) {
+      shared.entries.free(takeFromTail());
     }
-    newTail.forEach(logged -> addToTail(change(logged)));
+    newTail.forEach(logged -> addToTail(entry(logged)));
   }
 
   private void setMeta(ByteString newMeta) {
-    segments.chargeCheckpoint(newMeta.size() - meta.size());
+    shared.segments.chargeCheckpoint(newMeta.size() - meta.size());
     meta = newMeta;
+    unvouchedFrom = AS_IN_META;
   }
 
-  private void addToTail(IndexUpdate change) {
-    segments.chargeTail(change.bytes);
-    if (last == null) {
-      first = change;
+  private void addToTail(int entry) {
+    shared.segments.chargeTail(shared.entries.bytes(entry));
+    if (tailSize++ == 0) {
+      first = entry;
     } else {
-      last.next = change;
+      shared.entries.setNext(last, entry);
     }
-    last = change;
-    tailSize++;
+    last = entry;
   }
 
-  private IndexUpdate takeFromTail(IndexUpdate oldest) {
-    segments.chargeTail(-oldest.bytes);
-    first = oldest.next;
-    oldest.next = null;
-    if (--tailSize == 0) {
-      last = null;
-    }
+  private int takeFromTail() {
+    int oldest = first;
+    shared.segments.chargeTail(-shared.entries.bytes(oldest));
+    first = shared.entries.next(oldest);
+    tailSize--;
     return oldest;
   }
 
-  private IndexUpdate change(Logged logged) {
-    KeyHash.Digest key = hash.of(logged.front().getKey());
-    lastKey = key;
+  private int entry(Logged logged) {
+    return entry(FrameCodec.frontOf(logged), 0, logged.address());
+  }
+
+  private int entry(ByteBuffer in, int at, long address) {
+    hash.take(in, at + FrameCodec.HEADER_BYTES, FrameCodec.keyBytes(in, at));
     if (read) {
-      recent.update(key, logged.address(), logged.front().getHead());
+      shared.recent.update(hash, address, in, at);
     }
-    return new IndexUpdate(logged, key);
+    return shared.entries.add(in, at, address, hash);
   }
 }

@@ -2,8 +2,6 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,12 +27,11 @@ final class RollCall {
   /** In place of a replica: the log had a mark, so if it has none now, that is damage. */
   private static final long MARKED = 1;
 
-  final Ledger ledger = new Ledger();
+  final Ledger ledger;
   private final Log log;
   private final MarkFiles marks;
 
-  /** By replica, the one that changed longest ago first. */
-  private final Long2LongLinkedOpenHashMap lastFrames = new Long2LongLinkedOpenHashMap(4);
+  private final LastFrames lastFrames = new LastFrames();
 
   private long last;
 
@@ -45,7 +42,8 @@ final class RollCall {
   private long callsEnd;
   private int proofsOwed;
 
-  RollCall(Log log, MarkFiles marks) {
+  RollCall(Log log, MarkFiles marks, States states) {
+    ledger = new Ledger(states);
     this.log = log;
     this.marks = marks;
   }
@@ -69,14 +67,14 @@ final class RollCall {
   }
 
   /** Must be told in the order of the log. */
-  void changed(long replica, long address) {
-    if (lastFrames.putAndMoveToLast(replica, address) <= last) {
+  void changed(ReplicaState state) {
+    if (lastFrames.add(state.slot, state.id, state.lastFrame()) <= last) {
       changedSinceLast++;
     }
   }
 
-  void dropped(long replica) {
-    lastFrames.remove(replica);
+  void dropped(ReplicaState state) {
+    lastFrames.remove(state.slot);
   }
 
   /** Whether the log has frames that too few calls have followed in batches of their own. */
@@ -92,7 +90,7 @@ final class RollCall {
       proofsOwed--;
       log.echoes.writeAll(log);
     }
-    ShardEntry arguments = take(beforeLast, Integer.MAX_VALUE);
+    ShardEntry arguments = lastFrames.call(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
     last = append(arguments, true);
     writeSecondCopies();
@@ -128,26 +126,6 @@ final class RollCall {
 
   /** A call at the log's present end, which reaches back as far as a mark has room for. */
   ShardEntry forMark() {
-    return take(0, NAMES_IN_MARK);
-  }
-
-  private ShardEntry take(long from, int mostNames) {
-    var names = new LongArrayList();
-    long since = from;
-    var ids = lastFrames.keySet();
-    for (var each = ids.isEmpty() ? ids.iterator() : ids.iterator(ids.lastLong());
-        each.hasPrevious(); ) {
-      long id = each.previousLong();
-      long lastFrame = lastFrames.get(id);
-      if (lastFrame <= from || names.size() / 2 == mostNames) {
-        since = Math.max(from, lastFrame + 1);
-        break;
-      }
-      names.add(id);
-      names.add(lastFrame);
-    }
-    var bytes = ByteBuffer.allocate(names.size() * Long.BYTES);
-    bytes.asLongBuffer().put(names.elements(), 0, names.size());
-    return Frame.arguments(since, ByteString.EMPTY, ByteString.copyFrom(bytes));
+    return lastFrames.call(0, NAMES_IN_MARK);
   }
 }

@@ -37,13 +37,6 @@ record Row(Digest key, long position, long headAt, long bodyAt, int headBytes, i
     return headAt == LOST || bodyAt == LOST;
   }
 
-  /** Whether both are of one change, and have lost the same parts of it. */
-  boolean lacksTheSameAs(Row other) {
-    return position == other.position
-        && (headAt == LOST) == (other.headAt == LOST)
-        && (bodyAt == LOST) == (other.bodyAt == LOST);
-  }
-
   boolean isOneFrame() {
     return headAt == bodyAt;
   }

@@ -35,8 +35,12 @@ final class RowTable {
   }
 
   int find(Digest key) {
-    int row = firstFor(key.low());
-    while (row != ABSENT && (word(row, LOW) != key.low() || word(row, HIGH) != key.high())) {
+    return find(key.high(), key.low());
+  }
+
+  int find(long high, long low) {
+    int row = firstFor(low);
+    while (row != ABSENT && (word(row, LOW) != low || word(row, HIGH) != high)) {
       row = next(row);
     }
     return row;
@@ -77,28 +81,44 @@ final class RowTable {
     return word(row, POSITION);
   }
 
-  /** The key must be the one that the row has. */
-  void set(int row, Row value) {
-    long[] page = pages[row >>> PAGE_BITS];
-    int at = start(row);
-    page[at + HIGH] = value.key().high();
-    page[at + LOW] = value.key().low();
-    page[at + POSITION] = value.position();
-    page[at + HEAD_AT] = value.headAt();
-    page[at + BODY_AT] = value.bodyAt();
-    page[at + SIZES] = pair(value.headBytes(), value.bodyBytes());
+  long headAt(int row) {
+    return word(row, HEAD_AT);
   }
 
-  /** The key must be absent. */
-  void add(Row value) {
+  long bodyAt(int row) {
+    return word(row, BODY_AT);
+  }
+
+  int headBytes(int row) {
+    return (int) (word(row, SIZES) >> 32);
+  }
+
+  int bodyBytes(int row) {
+    return (int) word(row, SIZES);
+  }
+
+  /** All but its key, as in a {@link Row}. */
+  void set(int row, long position, long headAt, long bodyAt, int headBytes, int bodyBytes) {
+    long[] page = pages[row >>> PAGE_BITS];
+    int at = start(row);
+    page[at + POSITION] = position;
+    page[at + HEAD_AT] = headAt;
+    page[at + BODY_AT] = bodyAt;
+    page[at + SIZES] = pair(headBytes, bodyBytes);
+  }
+
+  /** The key must be absent. Returns its row, which has yet to be {@linkplain #set set}. */
+  int add(long high, long low) {
     int row = size++;
     makeRoom(row);
     setWord(row, LINKS, pair(ABSENT, ABSENT));
     if (row > 0) {
       redistribute(row - Integer.highestOneBit(row));
     }
-    set(row, value);
+    setWord(row, HIGH, high);
+    setWord(row, LOW, low);
     link(row);
+    return row;
   }
 
   void remove(int row) {
@@ -106,7 +126,8 @@ final class RowTable {
     unlink(row);
     if (row != last) {
       unlink(last);
-      set(row, get(last));
+      System.arraycopy(
+          pages[last >>> PAGE_BITS], start(last), pages[row >>> PAGE_BITS], start(row), LINKS);
       link(row);
     }
     size = last;

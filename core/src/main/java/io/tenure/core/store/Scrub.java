@@ -32,7 +32,7 @@ final class Scrub {
   /** Reads a little more, when the host has time. */
   void request() {
     if (round.isEmpty() && scheduler.nowNanos() - nextRound >= 0) {
-      replicas.stream().filter(replica -> replica.state.index.size() > 0).forEach(round::add);
+      replicas.stream().filter(replica -> replica.state.index().size() > 0).forEach(round::add);
       nextRound = scheduler.nowNanos() + LEAST_ROUND_NANOS;
     }
     if (!requested && !round.isEmpty()) {
@@ -46,12 +46,12 @@ final class Scrub {
     var budget = new Budget(scheduler, Budget.MOST_BYTES);
     while (!round.isEmpty() && budget.isLeft()) {
       LogReplica replica = round.getFirst();
-      rowsLeft = Math.min(rowsLeft, replica.state.index.size());
+      rowsLeft = Math.min(rowsLeft, replica.state.index().size());
       if (rowsLeft == 0) {
         round.removeFirst();
         rowsLeft = Integer.MAX_VALUE;
       } else {
-        Row row = replica.state.index.get(--rowsLeft);
+        Row row = replica.state.index().get(--rowsLeft);
         replica.records.whole(row);
         budget.spendOnRead(row.bodyBytes());
       }

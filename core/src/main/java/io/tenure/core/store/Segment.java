@@ -116,7 +116,8 @@ final class Segment {
   /** Into a buffer that is at its start. */
   void read(int offset, ByteBuffer into) {
     file.read(offset, into);
-    for (Parity.Patch patch : patches) {
+    for (int i = 0; i < patches.size(); i++) {
+      Parity.Patch patch = patches.get(i);
       int from = Math.max(offset, patch.offset());
       int to = Math.min(offset + into.limit(), patch.end());
       if (from < to) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentReader {
   /** Told of a segment's contents in order. */
   interface Visitor {
-    void frame(Frame frame, long address);
+    /** Returns the slot of the replica that took it as an entry of its tail, if one did. */
+    int frame(Frame frame, long address);
 
     /** A frame cannot be read, and this is what the {@link Ledger} has of it. A gap follows. */
     void ruined(Listed frame);
@@ -148,8 +149,7 @@ final class SegmentReader {
       }
       if (sound) {
         Frame frame = FrameCodec.decode(in, at, body);
-        visitor.frame(frame, address);
-        echoes.addAgain(frame, address, in, at);
+        echoes.addAgain(frame, address, visitor.frame(frame, address), in, at);
         at += FrameCodec.bytesAt(in, at);
       } else if (search == null) {
         search = new LedgerSearch(segments, segment, in);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * replicas, and each is all or nothing: a crash leaves the store as it was after some call, no
  * earlier than the last finished {@link #sync}. Only {@link Replica#commit} may be forgotten out of
  * turn, which puts entries back in the tail, and only if no call on that replica but {@link
- * Replica#append} followed it.
+ * Replica#append} followed it. And a {@link Replica#vouch} takes its turn only at the next sync.
  *
  * <p>Bytes that fail their checksum are never returned. If the store can tell whose they were, that
  * record is {@link Replica#damaged}. If not, each replica that may be affected must come back as it

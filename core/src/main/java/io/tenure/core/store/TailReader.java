@@ -3,95 +3,99 @@ package io.tenure.core.store;
 import com.google.protobuf.ByteString;
 import io.tenure.core.store.KeyHash.Digest;
 import io.tenure.core.wire.ShardEntry;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a replica's tail, which takes each body from the log as it is asked for. */
 final class TailReader implements Store.Tail {
-  private final Index index;
+  private final ReplicaState state;
+  private final EntryPool pool;
   private final Records records;
   private final Log log;
 
   /** Of the entries passed, the last that gave each record a body or removed it. */
-  private final Map<Digest, IndexUpdate> bodies = new HashMap<>();
+  private final Object2IntMap<Digest> bodies = new Object2IntOpenHashMap<>(2);
 
-  private @Nullable IndexUpdate next;
+  private int next;
 
   TailReader(ReplicaState state, Records records, Log log) {
-    index = state.index;
-    next = state.oldest();
+    this.state = state;
     this.records = records;
     this.log = log;
+    pool = state.shared.entries;
+    next = state.oldest();
   }
 
   @Override
   public ShardEntry entry(long position) {
-    IndexUpdate change = moveTo(position);
-    return change.kind == ShardEntry.Kind.PUT ? whole(change) : change.front;
+    int entry = moveTo(position);
+    return pool.kind(entry) == ShardEntry.Kind.PUT ? wholeOf(entry) : pool.front(entry);
   }
 
   @Override
   public ShardEntry whole(long position) {
-    IndexUpdate change = moveTo(position);
-    return change.kind == ShardEntry.Kind.TOMBSTONE ? change.front : whole(change);
+    int entry = moveTo(position);
+    return pool.kind(entry) == ShardEntry.Kind.TOMBSTONE ? pool.front(entry) : wholeOf(entry);
   }
 
   @Override
   public ShardEntry front(long position) {
-    return moveTo(position).front;
+    return pool.front(moveTo(position));
   }
 
   @Override
   public int wholeBytes(long position) {
-    IndexUpdate change = moveTo(position);
-    if (change.kind == ShardEntry.Kind.TOMBSTONE) {
-      return change.bytes;
+    int entry = moveTo(position);
+    if (pool.kind(entry) == ShardEntry.Kind.TOMBSTONE) {
+      return pool.bytes(entry);
     }
-    IndexUpdate saved = saved(change);
-    return saved != null ? saved.bytes : committed(change).bodyBytes();
+    int saved = saved(entry);
+    return saved != EntryPool.NONE ? pool.bytes(saved) : committed(entry).bodyBytes();
   }
 
-  private ShardEntry whole(IndexUpdate change) {
-    IndexUpdate saved = saved(change);
-    ByteString body = saved != null ? read(saved) : records.body(change.front.getKey());
+  private ShardEntry wholeOf(int entry) {
+    ShardEntry front = pool.front(entry);
+    int saved = saved(entry);
+    ByteString body = saved != EntryPool.NONE ? read(saved) : records.body(front.getKey());
     if (body == null) {
       throw Store.damage();
     }
-    return Records.withBody(change.front, body);
+    return Records.withBody(front, body);
   }
 
-  private @Nullable ByteString read(IndexUpdate saved) {
-    ByteString body = log.body(saved.logged());
-    saved.bodyLost = body == null;
+  private @Nullable ByteString read(int saved) {
+    ByteString body = log.body(pool.logged(saved));
+    pool.setBodyLost(saved, body == null);
     return body;
   }
 
-  /** The entry that has a change's body; null if that is the committed record's. */
-  private @Nullable IndexUpdate saved(IndexUpdate change) {
-    IndexUpdate saved = bodies.get(change.key());
-    if (saved != null && (saved.bodyLost || saved.kind == ShardEntry.Kind.TOMBSTONE)) {
+  /** The entry that has another's body; none if that is the committed record's. */
+  private int saved(int entry) {
+    int saved = bodies.getOrDefault(pool.key(entry), EntryPool.NONE);
+    if (saved != EntryPool.NONE
+        && (pool.bodyLost(saved) || pool.kind(saved) == ShardEntry.Kind.TOMBSTONE)) {
       throw Store.damage();
     }
     return saved;
   }
 
-  private Row committed(IndexUpdate change) {
-    Row row = index.find(change.key());
+  private Row committed(int entry) {
+    Row row = state.index().find(pool.key(entry));
     if (row == null || row.isTombstone() || row.bodyAt() == Row.LOST) {
       throw Store.damage();
     }
     return row;
   }
 
-  private IndexUpdate moveTo(long position) {
-    for (IndexUpdate change = next; change != null; change = change.next) {
-      if (change.kind != ShardEntry.Kind.HEAD) {
-        bodies.put(change.key(), change);
+  private int moveTo(long position) {
+    for (int entry = next; entry != EntryPool.NONE; entry = pool.next(entry)) {
+      if (pool.kind(entry) != ShardEntry.Kind.HEAD) {
+        bodies.put(pool.key(entry), entry);
       }
-      if (change.position == position) {
-        next = change;
-        return change;
+      if (pool.position(entry) == position) {
+        next = entry;
+        return entry;
       }
     }
     throw new IllegalArgumentException(position + " is not in the rest of the tail");

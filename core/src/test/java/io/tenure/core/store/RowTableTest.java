@@ -26,9 +26,9 @@ class RowTableTest {
           model.remove(table.get(number).key());
           table.remove(number);
         } else if (model.put(row.key(), row) == null) {
-          table.add(row);
+          add(row);
         } else {
-          table.set(number, row);
+          set(number, row);
         }
       }
       assertThat(table.size()).isEqualTo(model.size());
@@ -39,7 +39,7 @@ class RowTableTest {
   void aPassFromTheTopMeetsEveryRowThatStays() {
     var unmet = new HashSet<Digest>();
     for (int key = 0; key < 3000; key++) {
-      table.add(row(key));
+      add(row(key));
       unmet.add(row(key).key());
     }
     for (int left = table.size(); left > 0; left = Math.min(left, table.size())) {
@@ -48,10 +48,18 @@ class RowTableTest {
       unmet.remove(table.get(victim).key());
       table.remove(victim);
       if (random.nextBoolean()) {
-        table.add(row(10_000 + left));
+        add(row(10_000 + left));
       }
     }
     assertThat(unmet).isEmpty();
+  }
+
+  private void add(Row row) {
+    set(table.add(row.key().high(), row.key().low()), row);
+  }
+
+  private void set(int number, Row row) {
+    table.set(number, row.position(), row.headAt(), row.bodyAt(), row.headBytes(), row.bodyBytes());
   }
 
   private Row row(int key) {
