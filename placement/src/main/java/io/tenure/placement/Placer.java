@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ public final class Placer {
   private final boolean impossible;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
+  private boolean expectsReturns;
 
   /**
    * Starts with no hosts.
@@ -160,18 +162,53 @@ public final class Placer {
    * and it leaves the two hosts more even; otherwise null.
    */
   @Nullable List<String> relieve(List<String> layout, String from) {
+    return relieve(layout, from, List.of());
+  }
+
+  /** The layout with a host that has an older copy in place of a fuller one, on the same terms. */
+  public @Nullable List<String> handBack(List<String> layout, String host) {
+    return fullestFirst(layout).stream()
+        .map(from -> relieve(layout, from, List.of(new Copy(host, Copy.State.STALE))))
+        .filter(moved -> moved != null && moved.contains(host))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Counts a {@link #handBack} that is yet to come, so that no move is made that it would undo. */
+  public void expectBack(List<String> layout, String host) {
+    fullestFirst(layout).stream().findFirst().ifPresent(standIn -> weighDown(standIn, -1));
+    weighDown(host, 1);
+    expectsReturns = true;
+  }
+
+  /** Of equals, the first host of the layout is last, as it leads. */
+  private List<String> fullestFirst(List<String> layout) {
+    return layout.reversed().stream().sorted(Comparator.comparingInt(name -> -load(name))).toList();
+  }
+
+  private @Nullable List<String> relieve(List<String> layout, String from, List<Copy> older) {
     List<Copy> copies = Copy.complete(layout);
     Search.Found now = layout.size() == policy.replicas() ? price(copies) : null;
-    Search.Found moved = now == null ? null : search(copies, layout.size(), from, solver::cheapest);
+    Search.Found moved =
+        now == null
+            ? null
+            : search(
+                Stream.concat(copies.stream(), older.stream()).toList(),
+                layout.size(),
+                from,
+                solver::cheapest);
     if (moved == null || now == null) {
       return null;
     }
     Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
     long lighter = now.cost().load() - moved.cost().load();
     // Each class rounds its loads, and all would round the same way.
+    boolean evensTotals = lighter >= 0 && held(now) - held(moved) >= slack(site(from).shards());
+    // Loads that count on returns are a guess, and may each be out by one.
     boolean evens =
-        lighter >= slack(load(from))
-            || (lighter >= 0 && held(now) - held(moved) >= slack(site(from).shards()));
+        expectsReturns
+            ? lighter >= slack(load(from)) + 2
+            : lighter >= slack(load(from)) || evensTotals;
     boolean asGood =
         moved.cost().withoutLoad().compareTo(now.cost().plus(oneCopy).withoutLoad()) <= 0;
     // Two unwilling hosts cost the same, but evenness is no reason to give either a replica.

@@ -13,7 +13,6 @@ import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Has a voter plan for the loss of its own rack a few times, and throws the plans away. Calls wait
@@ -82,7 +81,7 @@ final class Drill {
         new Turn(
             tables.all().stream().limit(3).map(table -> new Turn.Part(table, 0)).toList(),
             controller.shardCount(),
-            Set.of(),
+            Absences.Outlook.NOBODY,
             Ramp.Ages.ALL_WARM,
             true,
             new Successor(controller, roster, health));

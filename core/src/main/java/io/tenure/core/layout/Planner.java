@@ -2,7 +2,6 @@ package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
@@ -68,7 +67,8 @@ final class Planner {
   private final Surveyor surveyor;
   private final HostHealth health;
   private final ShardRoom room;
-  private final Map<String, Long> lostAtNanos = new HashMap<>();
+  // The absent hosts that have been planned for.
+  private final Set<String> lost = new HashSet<>();
   // By table: those that need a pass over their shards, and where a sliced pass goes on.
   private final Set<Integer> due = new HashSet<>();
   private final Map<Integer, Integer> resumeAt = new HashMap<>();
@@ -84,6 +84,7 @@ final class Planner {
   private List<Object> diskVerdicts = List.of();
   private Map<Integer, String> withheld = Map.of();
   private Scheduler.@Nullable Timer glance;
+  private Scheduler.@Nullable Timer waitOver;
   // Counts changes of leader. A plan from before one may have been overtaken.
   private long offices;
   private long plannedEdition;
@@ -115,7 +116,7 @@ final class Planner {
     this.surveyor = surveyor;
     this.health = health;
     this.room = room;
-    absences = new Absences(ports.scheduler(), controller, this::unwell);
+    absences = new Absences(ports.scheduler(), controller, roster, health);
     rampStep = new Coalesced(ports.scheduler(), Ramp.STEP_NANOS, this::planSoon);
     stoppingStep = new Coalesced(ports.scheduler(), Ramp.STOPPING_STEP_NANOS, this::planSoon);
   }
@@ -146,7 +147,7 @@ final class Planner {
       glance = ports.scheduler().after(GLANCE_NANOS, this::glance);
       planSoon();
     } else {
-      lostAtNanos.clear();
+      lost.clear();
     }
   }
 
@@ -157,7 +158,7 @@ final class Planner {
       ramp.forget();
     }
     ramp.noteWell(well(), ports.scheduler().nowNanos());
-    absences.note();
+    noteAbsences();
     if (next != null && hasUnplannedLoss()) {
       // A further host is lost, so the planner's rest is over.
       next.cancel();
@@ -166,15 +167,15 @@ final class Planner {
     planSoon();
   }
 
-  private List<Peer> well() {
-    return roster.hosts().stream().filter(this::isWell).map(Roster.Host::peer).toList();
+  /** A host that was down before there were shards has kept none waiting. */
+  private void noteAbsences() {
+    if (!map.states().isEmpty()) {
+      absences.note();
+    }
   }
 
-  private List<String> unwell() {
-    return roster.hosts().stream()
-        .filter(host -> !isWell(host))
-        .map(host -> host.peer().name())
-        .toList();
+  private List<Peer> well() {
+    return roster.hosts().stream().filter(this::isWell).map(Roster.Host::peer).toList();
   }
 
   private boolean isWell(Roster.Host host) {
@@ -273,7 +274,7 @@ final class Planner {
 
   private boolean hasUnplannedLoss() {
     return roster.hosts().stream()
-        .anyMatch(host -> !isWell(host) && !lostAtNanos.containsKey(host.peer().name()));
+        .anyMatch(host -> !isWell(host) && !lost.contains(host.peer().name()));
   }
 
   private void failed() {
@@ -345,7 +346,7 @@ final class Planner {
     return new Turn(
         rescue ? partsToRescue() : partsInTurn(),
         controller.shardCount(),
-        lostAtNanos.keySet().stream().filter(this::mayReturn).collect(toSet()),
+        absences.outlook(),
         ages(),
         rescue,
         new Successor(controller, roster, health));
@@ -465,22 +466,19 @@ final class Planner {
   }
 
   private void noteLosses(HostSurvey survey) {
-    long now = ports.scheduler().nowNanos();
+    noteAbsences();
     for (SurveyedHost host : survey.getHostsList()) {
       if (host.getWhyUnusable().isEmpty() && host.getWhySick().isEmpty()) {
-        lostAtNanos.remove(host.getName());
-      } else if (!lostAtNanos.containsKey(host.getName())) {
-        long away = absences.awayNanos(host.getName());
-        lostAtNanos.put(host.getName(), now - away);
-        ports.scheduler().after(Math.max(0, Absences.GRACE_NANOS - away), this::planSoon);
+        lost.remove(host.getName());
+      } else if (lost.add(host.getName())) {
         tables.all().reversed().forEach(table -> rescues.add(table.number()));
       }
     }
-  }
-
-  private boolean mayReturn(String host) {
-    Long lostAt = lostAtNanos.get(host);
-    return lostAt != null && ports.scheduler().nowNanos() - lostAt < Absences.GRACE_NANOS;
+    if (waitOver != null) {
+      waitOver.cancel();
+    }
+    long steady = absences.steadyNanos();
+    waitOver = steady == Long.MAX_VALUE ? null : ports.scheduler().after(steady, this::planSoon);
   }
 
   /** All that the readings decide. Free space changes all the time; this seldom does. */

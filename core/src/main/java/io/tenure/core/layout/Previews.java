@@ -240,7 +240,7 @@ final class Previews {
             controller.shardCount(),
             now,
             MoveBudget.Grant.ALWAYS,
-            _ -> false,
+            Absences.Outlook.NOBODY,
             Ramp.Ages.ALL_WARM);
     int stoppedAt = plan.conform(0, EFFORT_LIMIT);
     List<ShardPlacement> outcome = plan.outcome();

@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Copy;
@@ -57,6 +58,13 @@ final class Progress {
         .toList();
   }
 
+  /** The hosts that have left the shard for a while, and have its older copies. */
+  static List<String> absent(ShardState shard) {
+    ShardPlacement placement = shard.getPlacement();
+    return Stream.concat(placement.getAwaitedList().stream(), placement.getKeepingList().stream())
+        .toList();
+  }
+
   /** What each of these placed hosts has of the shard. */
   static List<Copy> copies(ShardState shard, List<String> placed) {
     var copies = new ArrayList<Copy>();
@@ -74,6 +82,9 @@ final class Progress {
   static boolean waiting(ShardState shard) {
     return shard.getPlacement().getAwaitedCount() > 0
         && shard.getPlacement().getSparedCount() == 0
-        && shard.getCompleteCount() > 1;
+        && shard.getCompleteList().stream()
+                .filter(shard.getPlacement().getHostsList()::contains)
+                .count()
+            > 1;
   }
 }

@@ -58,7 +58,7 @@ final class ShardExplainer {
   private String whyNot(Site site) {
     String unusable = terrain.whyUnusable(site.name());
     if (unusable != null) {
-      boolean awaited = shard.getPlacement().getAwaitedList().contains(site.name());
+      boolean awaited = Progress.absent(shard).contains(site.name());
       return unusable + (awaited ? "; it gets its replica back if it returns soon" : "");
     }
     String byRules = Explainer.whyNot(table.policy(), layout, site.withShards(site.shards() + 1));

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which placements of one table should change now. It sends and stores nothing. */
@@ -41,7 +42,7 @@ final class TablePlan {
   private final Terrain terrain;
   private final MoveBudget.Grant affordable;
   private final Ramp.Ages ages;
-  private final Predicate<String> mayReturn;
+  private final Absences.Outlook absent;
   private final Placer placer;
   private final TwoRacks racks;
   private final PrimaryChooser primaries;
@@ -55,21 +56,20 @@ final class TablePlan {
    * Starts from the table as it is; shards that do not exist yet count as placed nowhere.
    *
    * @param affordable asked before each move that could wait
-   * @param mayReturn whether a lost host is still worth waiting for
    */
   TablePlan(
       Table table,
       int shardCount,
       Terrain terrain,
       MoveBudget.Grant affordable,
-      Predicate<String> mayReturn,
+      Absences.Outlook absent,
       Ramp.Ages ages) {
     this.ages = ages;
     this.table = table;
     this.policy = table.policy();
     this.terrain = terrain;
     this.affordable = affordable;
-    this.mayReturn = mayReturn;
+    this.absent = absent;
     placer = terrain.placer(table);
     racks = new TwoRacks(terrain, table);
     List<ShardState> known = terrain.shards(table.number());
@@ -180,19 +180,38 @@ final class TablePlan {
     }
   }
 
+  /** Gives a host that is back the shards whose copies it has kept, so that it fetches little. */
+  void handBack() {
+    for (ShardState shard : shards) {
+      for (String host : shard.getPlacement().getKeepingList()) {
+        if (terrain.well(host) && isIdle(shard) && warmEnough(host)) {
+          List<String> hosts = placer.handBack(placed(shard), host);
+          if (hosts != null && !racks.refuses(hosts)) {
+            placer.move(placed(shard), hosts);
+            recordMet(shard, primaries.order(shard, hosts));
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isIdle(ShardState shard) {
+    return Progress.settled(shard)
+        && !changes.containsKey(shard.getPlacement().getIndex())
+        && shard.getPlacement().getUnmet().isEmpty()
+        && terrain.usable(placed(shard).getFirst());
+  }
+
   /** Evens out replicas, and once those are even, primaries. */
   void balance() {
-    // Loads mean little while moves are queued, or a lost host may yet come back for its share.
+    // Loads mean little while moves are queued, or copying waits for a lost host.
     if (putOff || outcome().stream().anyMatch(placed -> placed.getAwaitedCount() > 0)) {
       return;
     }
-    List<ShardState> idle =
-        shards.stream()
-            .filter(Progress::settled)
-            .filter(shard -> !changes.containsKey(shard.getPlacement().getIndex()))
-            .filter(shard -> shard.getPlacement().getUnmet().isEmpty())
-            .filter(shard -> terrain.usable(placed(shard).getFirst()))
-            .toList();
+    for (ShardPlacement placed : outcome()) {
+      placed.getKeepingList().forEach(host -> placer.expectBack(placed.getHostsList(), host));
+    }
+    List<ShardState> idle = shards.stream().filter(this::isIdle).toList();
     List<List<String>> layouts = idle.stream().map(TablePlan::placed).toList();
     var offered = new ArrayList<Integer>();
     Balancer.sweep(
@@ -237,7 +256,8 @@ final class TablePlan {
   /** The hosts stay, but what is said of others may not. */
   private void review(ShardState shard) {
     ShardPlacement now = shard.getPlacement();
-    if (now.getAwaitedCount() + now.getSparedCount() > 0 || Progress.underWay(shard)) {
+    if (now.getAwaitedCount() + now.getKeepingCount() + now.getSparedCount() > 0
+        || Progress.underWay(shard)) {
       change(now, withOthers(now.toBuilder(), shard));
     }
   }
@@ -314,7 +334,7 @@ final class TablePlan {
     if (!warmEnough(placed(shard), best)) {
       return false;
     }
-    if (best.stream().anyMatch(shard.getPlacement().getAwaitedList()::contains)) {
+    if (best.stream().anyMatch(Progress.absent(shard)::contains)) {
       return true;
     }
     Purpose purpose = placer.sound(copies) ? Purpose.BALANCE : Purpose.MENDING;
@@ -325,17 +345,21 @@ final class TablePlan {
 
   /** Whether each host that would gain a replica, or the lead, is ready for one more. */
   private boolean warmEnough(List<String> from, List<String> to) {
-    double each = (double) shards.size() / terrain.hostCount();
-    for (String host : to) {
-      if (!from.contains(host)
-          && placer.load(host) >= ages.replicas(host, each * policy.replicas())) {
-        return false;
-      }
+    if (!to.stream().allMatch(host -> from.contains(host) || warmEnough(host))) {
+      return false;
     }
     String first = to.getFirst();
     return first.equals(from.getFirst())
         || !from.containsAll(to)
-        || primaries.count(first) < ages.primaries(first, each);
+        || primaries.count(first) < ages.primaries(first, shardsPerHost());
+  }
+
+  private boolean warmEnough(String host) {
+    return placer.load(host) < ages.replicas(host, shardsPerHost() * policy.replicas());
+  }
+
+  private double shardsPerHost() {
+    return (double) shards.size() / terrain.hostCount();
   }
 
   private boolean unwilling(ShardState shard, String host) {
@@ -353,7 +377,7 @@ final class TablePlan {
     List<String> missing = placed(shard).stream().filter(host -> !terrain.usable(host)).toList();
     return !missing.isEmpty()
         && placed(shard).size() == policy.replicas()
-        && missing.stream().allMatch(host -> terrain.up(host) && mayReturn.test(host));
+        && missing.stream().allMatch(host -> terrain.up(host) && absent.mayReturn(host));
   }
 
   /** With no full layout to be had: the hosts that are left, or more if the rules allow more. */
@@ -403,8 +427,8 @@ final class TablePlan {
 
   private List<Copy> copies(ShardState shard, List<String> usable) {
     var copies = new ArrayList<>(Progress.copies(shard, usable));
-    var earlier = new ArrayList<>(shard.getPlacement().getAwaitedList());
-    if (usable.size() < policy.replicas()) {
+    var earlier = new ArrayList<>(Progress.absent(shard));
+    if (usable.stream().filter(terrain::well).count() < policy.replicas()) {
       // Only now: at other times, a host that a replica is leaving would draw it back.
       earlier.addAll(shard.getCompleteList());
     }
@@ -459,34 +483,52 @@ final class TablePlan {
   /** Adds what is to be said of the hosts that the shard is not placed on. */
   private ShardPlacement withOthers(ShardPlacement.Builder next, ShardState shard) {
     List<String> hosts = next.getHostsList();
-    next.clearAwaited().addAllAwaited(awaited(shard, hosts)).clearSpared();
+    next.clearAwaited().clearKeeping().clearSpared();
+    boolean whole = hosts.size() == policy.replicas() && shard.getCompleteList().containsAll(hosts);
+    for (String host : withOldCopies(shard, hosts)) {
+      if (!whole && isAwaited(shard, host)) {
+        next.addAwaited(host);
+      } else if (keepsItsCopy(shard, host)) {
+        next.addKeeping(host);
+      }
+    }
     for (String host : shard.getCompleteList()) {
-      if (!hosts.contains(host)
-          && (terrain.brimming(host, table) || terrain.exclusion(host, table) != null)) {
+      if (!hosts.contains(host) && (mustShed(host) || absent.overdue().contains(host))) {
         next.addSpared(host);
       }
     }
     return next.build();
   }
 
-  /** The lost hosts whose return would save a copy. */
-  private List<String> awaited(ShardState shard, List<String> hosts) {
-    if (hosts.size() == policy.replicas() && shard.getCompleteList().containsAll(hosts)) {
-      return List.of();
-    }
-    var lost = new ArrayList<>(shard.getPlacement().getAwaitedList());
-    if (shard.getOpen().getNumber() != 0) {
-      placed(shard).stream().filter(host -> !Progress.isFilling(shard, host)).forEach(lost::add);
-    }
-    List<String> awaited = shard.getPlacement().getAwaitedList();
-    lost.removeIf(
-        host ->
-            (terrain.well(host) && !(ages.filling(host) && awaited.contains(host)))
-                || (terrain.usable(host) && hosts.contains(host))
-                || terrain.gone(host)
-                || terrain.draining(host)
-                || !(mayReturn.test(host) || ages.filling(host)));
-    return lost;
+  /** The hosts that the shard has lost, or is losing now, and whose return would save a copy. */
+  private List<String> withOldCopies(ShardState shard, List<String> hosts) {
+    return Stream.concat(
+            Progress.absent(shard).stream(),
+            placed(shard).stream()
+                .filter(host -> shard.hasOpen() && !terrain.well(host))
+                .filter(host -> !Progress.isFilling(shard, host)))
+        .distinct()
+        .filter(host -> !(terrain.usable(host) && hosts.contains(host)))
+        .filter(host -> !terrain.gone(host) && !terrain.draining(host))
+        .toList();
+  }
+
+  /** Once copying has begun it goes on, and a host that is back in time overtakes it. */
+  private boolean isAwaited(ShardState shard, String host) {
+    return !shard.getPlacement().getKeepingList().contains(host)
+        && (terrain.well(host) ? ages.filling(host) : absent.awaited().contains(host));
+  }
+
+  private boolean keepsItsCopy(ShardState shard, String host) {
+    boolean expected =
+        terrain.well(host)
+            ? ages.warming(host) && shard.getPlacement().getKeepingList().contains(host)
+            : absent.keeping().contains(host);
+    return expected && !mustShed(host) && !terrain.wary(host);
+  }
+
+  private boolean mustShed(String host) {
+    return terrain.brimming(host, table) || terrain.exclusion(host, table) != null;
   }
 
   /** The words quote readings, which drift; they are kept until they name other rules. */

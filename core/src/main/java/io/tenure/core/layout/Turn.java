@@ -6,19 +6,17 @@ import io.tenure.core.shard.terms.Successor;
 import io.tenure.placement.Reshuffle;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 
 /**
  * One turn of the {@link Planner}: a pass, or part of one, over some tables. It reads only what it
  * was given, which nothing else changes, so it can run off the leader's thread.
  *
- * @param mayReturn the lost hosts that are still worth waiting for
  * @param rescue whether it only replaces lost and sick hosts, since calls wait for that
  */
 record Turn(
     List<Part> parts,
     int shardCount,
-    Set<String> mayReturn,
+    Absences.Outlook absent,
     Ramp.Ages ages,
     boolean rescue,
     Successor successor) {
@@ -59,8 +57,7 @@ record Turn(
   }
 
   private Outcome plan(Part part, Terrain terrain, MoveBudget budget) {
-    var plan =
-        new TablePlan(part.table(), shardCount, terrain, budget::take, mayReturn::contains, ages);
+    var plan = new TablePlan(part.table(), shardCount, terrain, budget::take, absent, ages);
     if (rescue) {
       plan.rescue(EFFORT_LIMIT);
       return new Outcome(part.table(), moves(plan), true, false, false, 0);
@@ -68,6 +65,7 @@ record Turn(
     int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);
     if (stoppedAt == 0) {
       plan.makeRoom();
+      plan.handBack();
     }
     boolean conforming = !plan.changes().isEmpty();
     if (stoppedAt == 0 && !conforming) {

@@ -22,6 +22,12 @@ public interface HostHealth {
    */
   @Nullable Verdict verdict(String host);
 
+  /** Whether it is set aside only for answering late, so that it still keeps up with its shards. */
+  default boolean isSlow(String host) {
+    Verdict verdict = verdict(host);
+    return verdict != null && verdict.getKind() == Verdict.Kind.SLOW && usable(host);
+  }
+
   /** Whether a new leader is still trying the hosts, and so may know only part of a loss. */
   boolean callingRoll();
 

@@ -101,7 +101,7 @@ class DrainTest {
         .anyMatch(reason -> reason.startsWith("inventory: writes would be refused"));
 
     rig.host("h6").kill();
-    rig.world.runFor(ofSeconds(10));
+    rig.world.runFor(ofSeconds(5));
     StopCheck duringRepair = rig.ask(layout -> layout.safeToStop("h2"));
 
     assertThat(duringRepair.safe()).isFalse();

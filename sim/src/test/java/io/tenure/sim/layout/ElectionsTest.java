@@ -11,7 +11,19 @@ import org.junit.jupiter.api.Test;
 /** What the leader waits for, while the leader keeps changing. */
 class ElectionsTest {
   @Test
-  void aDeadHostIsRebuiltAfterAMinuteThoughNoLeaderLastsThatLong() {
+  void aDeadHostIsRebuiltAfterTenSecondsThoughNoLeaderLastsThatLong() {
+    Rig rig = Rig.of(5, 5, 8, BY_RACK).populate(32, 100).settle();
+    rig.host(leader(rig).equals("h5") ? "h4" : "h5").kill();
+
+    unseatLeader(rig, 6);
+    assertThat(rig.status().replicasWaiting()).isPositive();
+    rig.world.runFor(ofSeconds(5));
+
+    assertThat(rig.status().replicasToCopy()).isZero();
+  }
+
+  @Test
+  void itsCopiesAreGivenUpAfterAMinuteThoughNoLeaderLastsThatLong() {
     Rig rig = Rig.of(5, 5, 8, BY_RACK).populate(32, 100).settle();
     String dead = leader(rig).equals("h5") ? "h4" : "h5";
     rig.host(dead).kill();
@@ -25,7 +37,7 @@ class ElectionsTest {
   }
 
   @Test
-  void soItIsThoughEveryVoterRestartsMeanwhile() {
+  void soTheyAreThoughEveryVoterRestartsMeanwhile() {
     Rig rig = Rig.of(9, 9, 8, BY_RACK).populate(32, 100);
     List<String> voters = rig.group.node("use").roster().voters();
     rig.changeRules(BY_RACK, "host not in (" + String.join(", ", voters) + ")");
@@ -96,7 +108,10 @@ class ElectionsTest {
 
   private static long awaiting(Rig rig, String host) {
     return rig.shards().stream()
-        .filter(shard -> shard.getPlacement().getAwaitedList().contains(host))
+        .filter(
+            shard ->
+                shard.getPlacement().getAwaitedList().contains(host)
+                    || shard.getPlacement().getKeepingList().contains(host))
         .count();
   }
 }

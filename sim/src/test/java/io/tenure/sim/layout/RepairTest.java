@@ -5,25 +5,33 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.wire.ShardState;
+import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairTest {
-  @Test
-  void aHostThatIsBackWithinAMinuteGetsItsReplicasBackAndNothingIsCopied() {
+  @ParameterizedTest
+  @CsvSource({"true, 40", "false, 8"})
+  void aHostThatIsBackInTimeGetsItsReplicasBackAndNothingIsCopied(boolean planned, int seconds) {
     Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 20_000).settle();
     List<List<String>> before = rig.layouts();
     var written = new StringBuilder();
     rig.group.watchDisks((_, synced) -> written.append(ISO_8859_1.decode(synced.duplicate())));
 
+    if (planned) {
+      rig.world.await(rig.host("h8").get().shards().handOver());
+    }
     rig.host("h8").kill();
-    rig.world.runFor(ofSeconds(40));
+    rig.world.runFor(ofSeconds(seconds));
     assertThat(rig.loads()).doesNotContainKey("h8");
     assertThat(rig.status().replicasWaiting()).isPositive();
     rig.host("h8").start();
@@ -37,14 +45,59 @@ class RepairTest {
     rig.assertNothingLost();
   }
 
+  /** The deletes would take the horizon past its copies, if that did not wait for it. */
   @Test
-  void aHostThatStaysAwayIsRebuiltAfterAMinuteAndLittleElseMoves() {
+  void oneThatIsBackWithinAMinuteFetchesOnlyWhatItMissedThoughItsShardsWereMadeWhole() {
+    Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 20_000).settle();
+    int share = rig.loads().get("h8");
+    rig.host("h8").kill();
+    rig.world.runFor(ofSeconds(12));
+    assertThat(rig.status().replicasToCopy()).isZero();
+    SimClient game = rig.group.client("use");
+    for (int object = 0; object < 64; object++) {
+      rig.world.await(
+          game.mint(Rig.CLASS, ByteString.copyFromUtf8("soon gone")).then(game::delete));
+    }
+    rig.world.runFor(ofSeconds(45));
+    var written = new StringBuilder();
+    rig.group.watchDisks((_, synced) -> written.append(ISO_8859_1.decode(synced.duplicate())));
+
+    rig.host("h8").start();
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.settle().loads()).containsEntry("h8", share);
+    assertThat(IntStream.range(0, 64))
+        .as("objects whose state was written again")
+        .noneMatch(object -> written.indexOf(rig.state(object).toString(ISO_8859_1)) >= 0);
+    assertThat(rig.shards()).allMatch(shard -> shard.getPlacement().getKeepingCount() == 0);
+    rig.assertNothingLost();
+  }
+
+  @Test
+  void aHostThatKeepsCrashingIsWaitedForOnlyOnce() {
+    Rig rig = Rig.of(8, 8, 64, BY_RACK).populate(64, 100).settle();
+
+    for (int life = 0; life < 5; life++) {
+      rig.host("h8").kill();
+      rig.world.runFor(ofSeconds(5));
+      assertThat(rig.status().replicasToCopy() == 0).isEqualTo(life > 0);
+      rig.host("h8").start();
+      rig.world.runFor(ofSeconds(3));
+    }
+
+    rig.assertNothingLost();
+  }
+
+  @Test
+  void aHostThatStaysAwayIsRebuiltAndLittleElseMoves() {
     Rig rig = Rig.of(8, 4, 256, BY_RACK).populate(64, 2_000).settle();
     List<List<String>> before = rig.layouts();
     int lost = rig.loads().get("h8");
 
     rig.host("h8").powerOff();
-    rig.world.runFor(ofSeconds(75));
+    rig.world.runFor(ofSeconds(15));
+    assertThat(rig.status().replicasToCopy()).isZero();
+    rig.world.runFor(ofSeconds(60));
 
     assertThat(rig.status().replicasToCopy()).isZero();
     assertThat(rig.movedSince(before)).isBetween((long) lost, lost * 105L / 100);
@@ -57,7 +110,7 @@ class RepairTest {
     Rig rig = Rig.of(8, 4, 64, BY_RACK).populate(64, 2_000).settle();
     List<List<String>> before = rig.layouts();
     rig.host("h8").powerOff();
-    rig.world.runFor(ofSeconds(55));
+    rig.world.runFor(ofSeconds(5));
     List<List<String>> meanwhile = rig.layouts();
     List<Integer> stoodIn =
         IntStream.range(0, before.size())
@@ -83,7 +136,7 @@ class RepairTest {
 
     rig.host("h5").kill();
     rig.host("h6").kill();
-    rig.world.runFor(ofSeconds(10));
+    rig.world.runFor(ofSeconds(5));
 
     assertThat(rig.status().shardsAtOneCopy()).isZero();
     assertThat(rig.status().replicasWaiting()).isPositive();
@@ -95,7 +148,7 @@ class RepairTest {
     Rig rig = Rig.of(6, 6, 64, BY_RACK).populate(256, 20_000).settle();
     rig.ask(layout -> layout.throttle(16 << 10));
     rig.host("h6").kill();
-    rig.world.runFor(ofSeconds(62));
+    rig.world.runFor(ofSeconds(12));
     rig.host("h5").kill();
     rig.world.runFor(ofSeconds(3));
     assertThat(rig.status().shardsAtOneCopy()).isPositive();

@@ -86,14 +86,17 @@ class SickHostsTest {
       Sickness sickness, boolean leads, long withinMillis) {
     start(12, 4);
     Machine<Node> sick = leads ? leader() : follower();
-    long copies = world.probe("shard_copy_finished");
+    long copies = world.probe("shard_copy_finished") + shardsOn(sick);
     Runnable cure = sickness.afflict(sick);
     assertThat(playUntil(() -> shardsOn(sick) == 0)).isLessThan(Duration.ofMillis(withinMillis));
 
     play(8);
     assertThat(verdicts()).containsExactly(Map.entry(sick.name(), sickness.kind));
     assertThat(world.probe("shard_host_set_aside")).isOne();
-    assertThat(world.probe("shard_copy_finished")).as("nothing is copied").isEqualTo(copies);
+    assertThat(world.probe("shard_copy_finished"))
+        .as("only its replicas are copied")
+        .isLessThanOrEqualTo(copies);
+    assertThat(witness().shards().map().states()).allMatch(shard -> shard.getCompleteCount() == 3);
     assertThat(leader()).isNotEqualTo(sick);
     longestCallNanos = 0;
     play(1);
@@ -115,6 +118,28 @@ class SickHostsTest {
     assertThat(playUntil(() -> lost.stream().allMatch(host -> shardsOn(host) == 0)))
         .isLessThan(Duration.ofMillis(450));
     assertThat(world.probe("shard_host_set_aside")).isEqualTo(lost.size());
+  }
+
+  /** With repair paused, each verdict leaves shards short for as long as it stands. */
+  @Test
+  void onceShardsHaveLongBeenShortOnlyALastingSlownessMovesMore() {
+    start(12, 4);
+    world.await(witness().layout().pause(true));
+    Sickness.LATE.afflict(group.hosts().get(5));
+    play(2);
+    Machine<Node> brief = group.hosts().get(6);
+    Machine<Node> lasting = group.hosts().get(7);
+
+    Runnable cure = Sickness.LATE.afflict(brief);
+    play(1);
+    cure.run();
+    Sickness.LATE.afflict(lasting);
+    play(3);
+
+    assertThat(verdicts()).hasSize(2).containsKey(lasting.name());
+    assertThat(fewestCopies()).as("it stays where it is a second copy").isEqualTo(2);
+    play(5);
+    assertThat(shardsOn(lasting)).as("but not for long").isZero();
   }
 
   @Test
@@ -300,6 +325,13 @@ class SickHostsTest {
       world.runFor(BETWEEN_CALLS);
     }
     return Duration.ofNanos(world.nowNanos() - began);
+  }
+
+  private int fewestCopies() {
+    return witness().shards().map().states().stream()
+        .mapToInt(ShardState::getCompleteCount)
+        .min()
+        .orElseThrow();
   }
 
   private long shardsOn(Machine<Node> host) {

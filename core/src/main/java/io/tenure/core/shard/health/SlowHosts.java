@@ -31,6 +31,11 @@ final class SlowHosts {
   /** Slowness is seen only in answers, which are few at a light load. */
   static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
 
+  /** Once the budget is spent, a host must be found slow twice, with this much time between. */
+  private static final long LASTING_NANOS = SECONDS.toNanos(2);
+
+  private static final long FORGIVEN_NANOS = SECONDS.toNanos(30);
+
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
   final Testimony testimony = new Testimony();
@@ -39,6 +44,8 @@ final class SlowHosts {
   private final ShardMap map;
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
+  private final Map<String, Long> sparedAtNanos = new HashMap<>();
+  private final CopyBudget budget;
   private long countedNanos;
   private long busyUntilNanos;
 
@@ -46,6 +53,7 @@ final class SlowHosts {
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
+    budget = new CopyBudget(ports.scheduler(), map);
     countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
     busyUntilNanos = countedNanos;
     map.onChange(_ -> busyUntilNanos = ports.scheduler().nowNanos() + BUSY_NANOS);
@@ -65,7 +73,7 @@ final class SlowHosts {
   void weigh(String host) {
     Set<String> witnesses = testimony.witnesses(host);
     Peer process = quarantine.running(host);
-    if (process == null || witnesses.size() < quorum(host)) {
+    if (process == null || witnesses.size() < quorum(host) || isSpared(host)) {
       return;
     }
     PeerComplaint middle =
@@ -88,6 +96,19 @@ final class SlowHosts {
                           Lateness.text(middle.getSlowNanos()),
                           Lateness.text(middle.getUsualNanos()))));
     }
+  }
+
+  /** Most spells pass sooner than the copies that a verdict begins. */
+  private boolean isSpared(String host) {
+    if (!budget.isSpent()) {
+      return false;
+    }
+    long now = ports.scheduler().nowNanos();
+    sparedAtNanos.values().removeIf(then -> now - then >= FORGIVEN_NANOS);
+    if (sparedAtNanos.putIfAbsent(host, now) == null) {
+      ports.probe().count("shard_slow_host_spared");
+    }
+    return now - sparedAtNanos.getOrDefault(host, now) < LASTING_NANOS;
   }
 
   /** A quarter of the hosts that are placed to see it: those that it is a backup for. */

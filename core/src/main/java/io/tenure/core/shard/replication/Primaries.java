@@ -225,7 +225,7 @@ public final class Primaries {
 
   boolean hasFormerMembers(ShardId shard) {
     ShardState state = views.current().shard(shard.packed());
-    return state == null || state.getFormerCount() > 0;
+    return state == null || state.getFormerCount() + state.getPlacement().getKeepingCount() > 0;
   }
 
   /** Until the controller hears that the gaps are filled, it may let the shard be given up. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * repair would cost the controller one commit for each shard.
  */
 public final class Reports {
-  private static final long GATHER_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long GATHER_NANOS = Duration.ofMillis(50).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Scheduler scheduler;

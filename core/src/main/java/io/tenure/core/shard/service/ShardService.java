@@ -5,6 +5,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -38,6 +39,7 @@ import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
 import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
+import io.tenure.core.wire.CopyFinished;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.Memory;
@@ -58,6 +60,7 @@ public final class ShardService implements Shards {
   private static final int SHARDS_AT_A_TIME = 128;
 
   private final Ports ports;
+  private final Messenger messenger;
   private final Controller controller;
   private final Views views;
   private final ShardMapMachine map;
@@ -80,6 +83,7 @@ public final class ShardService implements Shards {
       ViewPublisher publisher,
       Store store) {
     this.ports = ports;
+    this.messenger = messenger;
     this.controller = controller;
     map = new ShardMapMachine(controller);
     map.onChange(
@@ -129,6 +133,10 @@ public final class ShardService implements Shards {
           }
         });
     store.onDamage(disk -> damaged(disk.id()));
+    messenger.on(
+        CopyFinished.class,
+        Messenger.Scope.CLUSTER,
+        (_, news) -> primaries.pollBackups(news.getShard()));
   }
 
   /** Must be called before {@link #start}. */
@@ -278,6 +286,10 @@ public final class ShardService implements Shards {
     ShardState state = views.current().shard(replica.id.packed());
     if (state != null && replica.equals(replicas.find(replica.id.packed()))) {
       replica.damage().forgo(state.getForgoneList());
+      Address primary = primaryAddress(replica.id);
+      if (replica.complete() && primary != null && views.current().clusterRuns(Release.V0_4)) {
+        messenger.send(primary, CopyFinished.newBuilder().setShard(replica.id.packed()).build());
+      }
     }
     primaries.coverageChanged(replica);
   }
@@ -290,6 +302,7 @@ public final class ShardService implements Shards {
   private boolean isSpare(Replica replica, ShardState state) {
     ShardTerm open = state.getOpen();
     return replica.promised() < state.getSettledTerm()
+        && !state.getPlacement().getKeepingList().contains(ports.self().name())
         && !state.getRecovering()
         && !state.hasNext()
         && !Terms.hosts(open).contains(ports.self().name())

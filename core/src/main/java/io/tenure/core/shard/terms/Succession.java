@@ -30,6 +30,9 @@ final class Succession {
     /** Whether there is a verdict against the host. */
     boolean sick(String host);
 
+    /** Whether that verdict is only that it answers late. */
+    boolean slow(String host);
+
     /** Whether the cluster has no other host, not even one that is down. */
     default boolean isAlone(String host) {
       return false;
@@ -57,13 +60,19 @@ final class Succession {
     public boolean sick(String host) {
       return all.sick(host);
     }
+
+    @Override
+    public boolean slow(String host) {
+      return all.slow(host);
+    }
   }
 
   private Succession() {}
 
   /**
    * A sick host that has a substitute goes at once, where a healthy one would stay until that is
-   * complete. But it stays while the shard would have no complete member without it.
+   * complete. But it stays while the shard would have no complete member without it, or if it is
+   * merely slow, only one.
    */
   static Hosts withoutSick(ShardState state, Hosts hosts) {
     var replaced = new ArrayList<String>(0);
@@ -73,6 +82,14 @@ final class Succession {
         if (hosts.sick(host) && !state.getPlacement().getHostsList().contains(host)) {
           replaced.add(host);
         }
+      }
+    }
+    for (String host : state.getCompleteList()) {
+      if (replaced.contains(host)
+          && hosts.slow(host)
+          && !state.getPlacement().getSparedList().contains(host)
+          && stillComplete(state, new Without(hosts, replaced)).size() < 2) {
+        replaced.removeAll(List.of(host));
       }
     }
     if (replaced.isEmpty()) {

@@ -23,6 +23,7 @@ public final class Successor implements Succession.Hosts {
   private final Map<String, Peer> usable = new HashMap<>();
   private final Set<String> listed = new HashSet<>();
   private final Set<String> sick = new HashSet<>();
+  private final Set<String> slow = new HashSet<>();
   private final long position;
   private final boolean marksOneRack;
 
@@ -38,6 +39,9 @@ public final class Successor implements Succession.Hosts {
       }
       if (health.verdict(name) != null) {
         sick.add(name);
+      }
+      if (health.isSlow(name)) {
+        slow.add(name);
       }
     }
   }
@@ -68,5 +72,10 @@ public final class Successor implements Succession.Hosts {
   @Override
   public boolean sick(String host) {
     return sick.contains(host);
+  }
+
+  @Override
+  public boolean slow(String host) {
+    return slow.contains(host);
   }
 }

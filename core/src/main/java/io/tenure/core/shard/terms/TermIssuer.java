@@ -315,6 +315,11 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   @Override
+  public boolean slow(String name) {
+    return health.isSlow(name);
+  }
+
+  @Override
   public boolean isAlone(String name) {
     return roster.hosts().stream().allMatch(host -> host.peer().name().equals(name));
   }

@@ -208,6 +208,11 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Override
+  public boolean slow(String host) {
+    return false;
+  }
+
+  @Override
   public boolean sick(String host) {
     return sick.contains(host);
   }
