@@ -3,9 +3,9 @@ package io.tenure.core.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.Ruin;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * The records that came to a replica with no key, because their source could read none. Each stands
@@ -15,14 +15,15 @@ final class Ruins {
   /** They are written with the metadata. Any more stay gaps. */
   private static final int MOST = 1024;
 
-  private final List<Ruin> ruins;
+  /** Immutable, so that nearly all replicas share the empty one, which is then in the cache. */
+  private List<Ruin> ruins;
 
   Ruins(List<Ruin> stored) {
-    ruins = new ArrayList<>(stored);
+    ruins = List.copyOf(stored);
   }
 
   List<Ruin> list() {
-    return List.copyOf(ruins);
+    return ruins;
   }
 
   boolean isEmpty() {
@@ -42,14 +43,14 @@ final class Ruins {
     if (ruins.size() + more.size() > MOST) {
       return false;
     }
-    ruins.addAll(more);
+    ruins = List.copyOf(Stream.concat(ruins.stream(), more.stream()).toList());
     return true;
   }
 
   /** Returns those that were at such positions. */
   List<Ruin> remove(LongPredicate positions) {
     List<Ruin> removed = ruins.stream().filter(each -> positions.test(each.getPosition())).toList();
-    ruins.removeAll(removed);
+    ruins = List.copyOf(ruins.stream().filter(each -> !removed.contains(each)).toList());
     return removed;
   }
 
@@ -63,11 +64,8 @@ final class Ruins {
 
   /** Whether the disk's record under the key, or its lack of one, was replaced by one of these. */
   boolean hide(Store.Replica disk, ByteString key) {
-    for (Ruin ruin : ruins) {
-      if (Store.isKeyOf(ruin, key) && disk.position(key) < ruin.getPosition()) {
-        return true;
-      }
-    }
-    return false;
+    return !ruins.isEmpty()
+        && ruins.stream()
+            .anyMatch(ruin -> Store.isKeyOf(ruin, key) && disk.position(key) < ruin.getPosition());
   }
 }

@@ -6,6 +6,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShortKeys;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,17 +15,23 @@ import java.util.zip.CRC32C;
  * the shard has had a full set of complete members.
  */
 public final class ShortRecords {
-  private final IntSet digests;
+  /** Nearly all replicas share the empty set, which is then in the cache. */
+  private IntSet digests;
+
   private long term;
 
   ShortRecords(ShortKeys stored) {
-    digests = new IntRBTreeSet(stored.getDigestsList());
+    digests =
+        stored.getDigestsCount() == 0
+            ? IntSets.emptySet()
+            : new IntRBTreeSet(stored.getDigestsList());
     term = stored.getTerm();
   }
 
   /** Takes in the tail with which a short-handed term is about to start. */
   public void addTail(long shortHandedTerm, Store.Replica disk) {
     term = shortHandedTerm;
+    digests = new IntRBTreeSet(digests);
     Store.Tail tail = disk.tail();
     for (long position = disk.committed() + 1; position <= disk.last(); position++) {
       ShardEntry entry = tail.front(position);
@@ -36,7 +43,7 @@ public final class ShortRecords {
 
   /** The entry has committed on the full number of replicas. */
   public void supersede(ShardEntry entry) {
-    if (entry.getKind() == ShardEntry.Kind.PUT) {
+    if (entry.getKind() == ShardEntry.Kind.PUT && !digests.isEmpty()) {
       digests.remove(digest(entry.getKey()));
     }
   }
@@ -44,7 +51,7 @@ public final class ShortRecords {
   /** That term has had a full set of complete members. */
   public void settle(long settledTerm) {
     if (settledTerm > term) {
-      digests.clear();
+      digests = IntSets.emptySet();
     }
   }
 

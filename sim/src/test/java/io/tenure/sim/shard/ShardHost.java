@@ -39,6 +39,7 @@ final class ShardHost implements HostPolicy {
         new ClusterController(ports, Settings.DEFAULTS, messenger, Map.of("rack", rack), seeds);
     work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
     store = new LogStore(ports, work, controller::noteLostReplicas);
+    controller.onUpgrade(() -> store.noteFloor(controller.leastRelease()));
     publisher = new ViewPublisher(ports.scheduler(), controller, controller.roster());
     shards =
         new ShardService(ports, messenger, work, controller, controller.roster(), publisher, store);

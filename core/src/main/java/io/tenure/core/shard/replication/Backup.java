@@ -33,7 +33,7 @@ public final class Backup {
   private final Store store;
   private final Views views;
   private final Replicas replicas;
-  private final ShardLookahead lookahead;
+  private final ShardLookahead lookahead = new ShardLookahead();
   private final Primaries primaries;
 
   private final Consumer<Replica> onJoined;
@@ -51,7 +51,7 @@ public final class Backup {
     this.ports = ports;
 
     this.store = store;
-    lookahead = new ShardLookahead(store);
+
     this.views = views;
     this.replicas = replicas;
     this.primaries = primaries;

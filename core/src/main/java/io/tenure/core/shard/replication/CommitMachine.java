@@ -182,14 +182,9 @@ final class CommitMachine {
     return result;
   }
 
-  /** Whether every member has the first entry, though it may have yet to be vouched for. */
-  boolean mayCommit() {
-    return open && tail.committed() < durable();
-  }
-
   /** Takes every step that the members' words allow. */
   void advance() {
-    while (mayCommit() && !waitsForVouch(tail.committed() + 1)) {
+    while (open && tail.committed() < durable() && !waitsForVouch(tail.committed() + 1)) {
       commitFirst();
     }
     if (open && hasNewlySyncedWhole()) {

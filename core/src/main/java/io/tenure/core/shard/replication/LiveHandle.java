@@ -5,8 +5,10 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
+import io.tenure.core.shard.Damage;
 import io.tenure.core.shard.Need;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
@@ -31,6 +33,9 @@ final class LiveHandle implements PrimaryHandle {
   private static final int ENTRY_BYTES = 12;
 
   private final Primary primary;
+  private final Replica replica;
+  private final Damage damage;
+  private final Store.Replica disk;
   private final long number;
   private final List<Runnable> endListeners = new ArrayList<>();
   private final List<Runnable> damageListeners = new ArrayList<>(1);
@@ -39,6 +44,9 @@ final class LiveHandle implements PrimaryHandle {
 
   LiveHandle(Primary primary, long number) {
     this.primary = primary;
+    replica = primary.replica;
+    disk = primary.disk;
+    damage = replica.damage();
     this.number = number;
   }
 
@@ -50,7 +58,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public ShardId shard() {
-    return primary.replica.id;
+    return replica.id;
   }
 
   @Override
@@ -222,7 +230,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean isShort(ByteString key) {
-    return primary.replica.shortRecords().contains(key);
+    return replica.shortRecords().contains(key);
   }
 
   @Override
@@ -237,7 +245,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean hasUnreadable() {
-    return headsOfDamaged().size() < primary.replica.damage().positions().size();
+    return headsOfDamaged().size() < damage.positions().size();
   }
 
   @Override
@@ -261,15 +269,15 @@ final class LiveHandle implements PrimaryHandle {
       if (!serving) {
         throw ended();
       }
-      primary.replica.damage().requireAllKnown();
+      damage.requireAllKnown();
       return keys.fronts(limit);
     };
   }
 
   private Store.Replica diskFor(ByteString key) {
-    Store.Replica disk = disk();
-    primary.replica.damage().requireKnown(key);
-    return disk;
+    Store.Replica served = disk();
+    damage.requireKnown(key);
+    return served;
   }
 
   /** After the handle the disk may belong to another term, or be gone. */
@@ -277,7 +285,7 @@ final class LiveHandle implements PrimaryHandle {
     if (!serving) {
       throw ended();
     }
-    return primary.replica.disk();
+    return disk;
   }
 
   private Refusal ended() {

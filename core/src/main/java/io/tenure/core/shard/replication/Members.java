@@ -9,20 +9,26 @@ import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A term's members as its primary last heard from them, and which changes they can take. */
 final class Members {
   final ShardTerm term;
-  final List<BackupProgress> backups = new ArrayList<>(2);
+
+  /** Immutable: such a list holds two without an array, and each call visits them. */
+  List<BackupProgress> backups = List.of();
+
   private final ShardId shard;
+  private final int table;
+  private final boolean unmet;
   private final PlacementCheck placementCheck;
   private final boolean shortHanded;
 
   Members(ShardId shard, ShardTerm term, PlacementCheck placementCheck) {
     this.shard = shard;
+    table = shard.table();
+    unmet = !term.getUnmet().isEmpty();
     this.term = term;
     this.placementCheck = placementCheck;
     shortHanded = !Terms.canSave(term);
@@ -49,7 +55,7 @@ final class Members {
 
   /** Why a write would not have its full number of copies within the rules; null if it would. */
   @Nullable Refusal whyCannotSave() {
-    if (!term.getUnmet().isEmpty()) {
+    if (unmet) {
       return new Refusal(ErrorCode.RULES_UNMET, term.getUnmet(), 1000);
     }
     if (shortHanded) {
@@ -64,13 +70,13 @@ final class Members {
   }
 
   @Nullable Refusal whyMisplaced() {
-    String breach = placementCheck.breach(shard.table(), term);
+    String breach = placementCheck.breach(table, term);
     return breach == null ? null : new Refusal(ErrorCode.RULES_UNMET, breach, 200);
   }
 
   /** As a rule, because its disk is nearly full. */
   @Nullable Refusal whyOneObjects() {
-    String own = placementCheck.objection(shard.table());
+    String own = placementCheck.objection(table);
     if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
       return objected(term.getMembers(0), own);
     }

@@ -31,7 +31,7 @@ public final class Outbox {
   private final Messenger messenger;
   private final Views views;
   private final Store store;
-  private final ShardLookahead lookahead;
+  private final ShardLookahead lookahead = new ShardLookahead();
   private final Lookout lookout;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
@@ -47,7 +47,7 @@ public final class Outbox {
     this.messenger = messenger;
     this.views = views;
     this.store = store;
-    lookahead = new ShardLookahead(store);
+
     ownArrears = new Arrears(ports.scheduler());
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);

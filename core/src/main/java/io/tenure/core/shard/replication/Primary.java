@@ -15,6 +15,8 @@ import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermStart;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,10 @@ final class Primary implements CommitMachine.Effects {
 
   final long shard;
   final Replica replica;
+
+  /** A replica is given another only once its primary has resigned. */
+  final Store.Replica disk;
+
   final Tail tail;
   final CommitMachine machine;
   final ShardLoans loans;
@@ -66,12 +72,13 @@ final class Primary implements CommitMachine.Effects {
     this.host = host;
     this.replica = replica;
     shard = replica.id.packed();
-    tail = new Tail(budget, replica.disk().committed());
+    disk = replica.disk();
+    tail = new Tail(budget, disk.committed());
     machine = new CommitMachine(tail, this);
     loans = new ShardLoans(host.loans(), replica.id.table(), tail);
     horizon = new Horizon(replica);
     members = new Members(replica.id, ShardTerm.getDefaultInstance(), host.placementCheck());
-    serveAfter = replica.disk().last();
+    serveAfter = disk.last();
   }
 
   Members members() {
@@ -99,19 +106,21 @@ final class Primary implements CommitMachine.Effects {
         next.getMembersCount() > 1
             && (host.declines().mustDoWithoutStates(replica.id, false)
                 || checkTail() > SMALL_TAIL_BYTES);
-    tail.extendTo(replica.disk().last());
+    tail.extendTo(disk.last());
     retireBackups();
     members = new Members(replica.id, next, host.placementCheck());
     termNumber = next.getNumber();
     if (members.areShortHanded()) {
-      replica.shortRecords().addTail(next.getNumber(), replica.disk());
+      replica.shortRecords().addTail(next.getNumber(), disk);
     }
     TermStart start = replica.lead(next.getNumber(), members.areShortHanded(), mustVouch());
     machine.beginTerm(next.getMembersCount(), start.getUnvouchedFrom());
+    var backups = new ArrayList<BackupProgress>();
     for (int member = 1; member < next.getMembersCount(); member++) {
       Link link = host.outbox().link(next.getMembers(member));
-      members.backups.add(new BackupProgress(this, link, member, start, asksFirst));
+      backups.add(new BackupProgress(this, link, member, start, asksFirst));
     }
+    members.backups = List.copyOf(backups);
     loans.enter(next);
     syncSoon();
   }
@@ -123,7 +132,7 @@ final class Primary implements CommitMachine.Effects {
 
   /** Returns its size with every body. Of a large one, only damage that is known is refused. */
   private long checkTail() {
-    Store.Replica disk = replica.disk();
+
     Store.Tail entries = disk.tail();
     long bytes = 0;
     for (long position = disk.committed() + 1; position <= disk.last(); position++) {
@@ -170,7 +179,7 @@ final class Primary implements CommitMachine.Effects {
    * every member has that.
    */
   boolean needsBody(ByteString key) {
-    return !members.backupsComplete() && replica.disk().position(key) <= machine.startsAfter();
+    return !members.backupsComplete() && disk.position(key) <= machine.startsAfter();
   }
 
   boolean savesFromACompleteCopy() {
@@ -180,7 +189,7 @@ final class Primary implements CommitMachine.Effects {
   /** Adds an entry, which is sent and synced once a caller {@linkplain #await waits} for it. */
   void append(Change.Single change, boolean needsBody) {
     var entry = Pending.of(shard, tail.last() + 1, change, needsBody);
-    entry.appendTo(replica.disk());
+    entry.appendTo(disk);
     tail.add(entry);
   }
 
@@ -269,7 +278,7 @@ final class Primary implements CommitMachine.Effects {
       // Until a backup hears of the commit, each of its compactions writes the entry again.
       wakeBackups();
     }
-    replica.disk().commit(position);
+    disk.commit(position);
   }
 
   @Override
@@ -366,7 +375,7 @@ final class Primary implements CommitMachine.Effects {
 
   private void retireBackups() {
     members.backups.forEach(BackupProgress::retire);
-    members.backups.clear();
+    members.backups = List.of();
     loans.giveBack();
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.port.Prefetcher;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
-import io.tenure.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,24 +12,6 @@ final class ShardLookahead {
 
   private final long[] shards = new long[64];
   private final Prefetcher fetch = new Prefetcher();
-  private final Store store;
-
-  ShardLookahead(Store store) {
-    this.store = store;
-  }
-
-  void forAdvancing(List<Primary> primaries) {
-    for (Primary primary : primaries) {
-      fetch.read(primary.machine.questions() + primary.tail.committed());
-    }
-    var due = new ArrayList<Store.Replica>(primaries.size());
-    for (Primary primary : primaries) {
-      if (primary.machine.mayCommit()) {
-        due.add(primary.replica.disk());
-      }
-    }
-    store.prefetchCommits(due);
-  }
 
   void forAnswers(List<BackupProgress.Sent> runs) {
     for (BackupProgress.Sent run : runs) {
@@ -41,6 +22,15 @@ final class ShardLookahead {
   void forMarks(List<Primary.SyncMark> marks) {
     for (Primary.SyncMark mark : marks) {
       fetch.read(mark.primary().shard + mark.machine().synced(CommitMachine.PRIMARY));
+    }
+  }
+
+  void forAdvancing(List<Primary> primaries) {
+    for (Primary primary : primaries) {
+      fetch.read(primary.tail.committed() + primary.members().backups.size());
+    }
+    for (Primary primary : primaries) {
+      fetch.read(primary.tail.peek() + primary.disk.committed());
     }
   }
 
@@ -57,11 +47,11 @@ final class ShardLookahead {
         replicas.add(replica);
       }
     }
-    var disks = new ArrayList<Store.Replica>(count);
     for (Replica replica : replicas) {
-      fetch.read(replica.term());
-      disks.add(replica.disk());
+      fetch.read(replica.disk().id() + replica.coverage().horizon());
     }
-    store.prefetchCommits(disks);
+    for (Replica replica : replicas) {
+      fetch.read(replica.disk().last() + (replica.complete() ? 1 : 0));
+    }
   }
 }

@@ -10,48 +10,38 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's uncommitted entries, in a ring by position. */
 final class Tail {
-  /** Counts the changes that callers wait for. The limits keep a full queue to a short wait. */
+  /** Counts the changes that callers wait for in all of a host's tails. */
   static final class Budget {
-    private final int maxEntries;
-    private final long maxBytes;
     private int entries;
     private long bytes;
 
-    private Budget(int maxEntries, long maxBytes) {
-      this.maxEntries = maxEntries;
-      this.maxBytes = maxBytes;
-    }
-
-    /** For all of a host's tails together. */
     static Budget forHost() {
-      return new Budget(32_768, 48 << 20);
+      return new Budget();
     }
 
     int entries() {
       return entries;
     }
-
-    private boolean spent() {
-      return entries >= maxEntries || bytes >= maxBytes;
-    }
-
-    private void add(int sign, Pending change) {
-      entries += sign;
-      bytes += (long) sign * change.bytes;
-    }
   }
+
+  // The limits keep a full queue to a short wait.
+  private static final int MOST_ENTRIES = 4096;
+  private static final long MOST_BYTES = 16 << 20;
+  private static final int MOST_ENTRIES_ON_HOST = 32_768;
+  private static final long MOST_BYTES_ON_HOST = 48 << 20;
 
   private static final int SMALL_RING = 8;
 
   /** A ring that has grown past this is given back once it is empty. */
   private static final int LARGE_RING = 256;
 
-  private final Budget own = new Budget(4096, 16 << 20);
   private final Budget shared;
   private @Nullable Pending[] ring = new Pending[SMALL_RING];
   private long committed;
   private long last;
   private long bytes;
+  private int awaited;
+  private long awaitedBytes;
 
   Tail(Budget shared, long committed) {
     this.shared = shared;
@@ -73,7 +63,10 @@ final class Tail {
   }
 
   boolean full() {
-    return own.spent() || shared.spent();
+    return awaited >= MOST_ENTRIES
+        || awaitedBytes >= MOST_BYTES
+        || shared.entries >= MOST_ENTRIES_ON_HOST
+        || shared.bytes >= MOST_BYTES_ON_HOST;
   }
 
   Pending at(long position) {
@@ -105,6 +98,12 @@ final class Tail {
     while (last < position) {
       add(Pending.onDisk());
     }
+  }
+
+  /** For {@link ShardLookahead}. */
+  int peek() {
+    Pending first = ring[slot(committed + 1, ring)];
+    return first == null ? 0 : first.bytes;
   }
 
   void removeFirst() {
@@ -139,8 +138,10 @@ final class Tail {
   }
 
   private void charge(int sign, Pending change) {
-    own.add(sign, change);
-    shared.add(sign, change);
+    awaited += sign;
+    awaitedBytes += (long) sign * change.bytes;
+    shared.entries += sign;
+    shared.bytes += (long) sign * change.bytes;
   }
 
   private static int slot(long position, @Nullable Pending[] ring) {
