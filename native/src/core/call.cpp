@@ -25,7 +25,9 @@ class Call::Attempt final : public Recipient {
 
   void answered(Response response) override {
     if (call_->concluded_) return;
-    if (response.misrouted()) call_->context().router.refresh();
+    // One that went by another host on purpose says nothing of the routes.
+    if (response.misrouted() && (primary == nullptr || primary == &link_))
+      call_->context().router.refresh();
     if (response.has_failure()) {
       call_->attempt_failed(sent_at, link_.health().heard_at());
     } else {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kRefreshGap = 200ms;
 constexpr Duration kRefreshTimeout = 2s;
 constexpr Duration kScouting = 2s;
+constexpr Duration kHangUp = 2s;
 constexpr size_t kScouts = 8;
 /// Hosts that push routes, in different racks, so that a silent rack leaves some.
 constexpr size_t kWatched = 3;
@@ -29,12 +30,15 @@ Router::Router(Ports& ports, const Options& options, Reply on_notice)
   for (Link* seed : known_) seed->ping();
 }
 
-Link& Router::any() { return trusted(*current_) ? *current_ : another(); }
+Link& Router::any() { return circle_.has(*current_) && trusted(*current_) ? *current_ : another(); }
 
 Link& Router::another() {
   const size_t start = random_index();
-  Link* choice = other(start, [this](Link& link) { return trusted(link); });
-  if (choice == nullptr) choice = trusted(*current_) ? current_ : other(start, &Link::healthy);
+  Link* choice = other(start, [this](Link& link) { return circle_.has(link) && trusted(link); });
+  if (choice == nullptr)
+    choice =
+        trusted(*current_) ? current_ : other(start, [this](Link& link) { return trusted(link); });
+  if (choice == nullptr) choice = other(start, &Link::healthy);
   if (choice == nullptr) choice = current_->healthy() ? current_ : known_[start];
   current_ = choice;
   return *choice;
@@ -42,7 +46,7 @@ Link& Router::another() {
 
 Link& Router::primary(const ObjectName& name) {
   Link* link = routed(name);
-  return link != nullptr && link->healthy() ? *link : any();
+  return link != nullptr && circle_.has(*link) && link->healthy() ? *link : any();
 }
 
 Link* Router::routed(const ObjectName& name) const {
@@ -162,6 +166,8 @@ void Router::adopt(const Routes& routes) {
   }
   routed_.clear();
   for (const std::string& host : routes.hosts()) routed_.push_back(link_to(host));
+  circle_.follow(routes, routed_);
+  hang_up_soon();
   known_ = routed_;
   std::set<Link*> listed(routed_.begin(), routed_.end());
   for (const std::string& seed : seeds_) {
@@ -179,27 +185,33 @@ void Router::adopt(const Routes& routes) {
   }
 }
 
+// On all but the circle, the seeds too, for as long as there is one.
+void Router::hang_up_soon() {
+  if (closed_ || !circle_.is_limited() || std::exchange(hanging_up_, true)) return;
+  ports_.after(kHangUp, [this] {
+    hanging_up_ = false;
+    for (const auto& [address, link] : links_) {
+      if (!circle_.has(*link) && link->idle()) link->close("its cluster has too many connections");
+    }
+    hang_up_soon();
+  });
+}
+
 void Router::keep_watching(const Routes& routes) {
-  const auto rack_of = [&](size_t host) {
-    return static_cast<int>(host) < routes.racks_size() ? routes.racks(static_cast<int>(host)) : 0;
-  };
   std::multiset<uint32_t> watched_racks;
   for (size_t host = 0; host < routed_.size(); host++) {
-    if (routed_[host]->watching()) watched_racks.insert(rack_of(host));
+    if (routed_[host]->watching() && circle_.has(*routed_[host]))
+      watched_racks.insert(rack_of(routes, host));
   }
   if (watched_racks.size() >= kWatched) return;
 
-  std::vector<size_t> shuffled;
-  for (size_t host = 0; host < routed_.size(); host++) {
-    shuffled.push_back(host);
-    std::swap(shuffled[host], shuffled[static_cast<size_t>(ports_.random_below(host + 1))]);
-  }
+  const std::vector<size_t> order = shuffled(ports_, routed_.size());
   for (const bool rack_mates_too : {false, true}) {
-    for (const size_t host : shuffled) {
+    for (const size_t host : order) {
       Link& link = *routed_[host];
-      if (watched_racks.size() < kWatched && !link.watching() &&
-          (rack_mates_too || watched_racks.count(rack_of(host)) == 0) && link.healthy()) {
-        watched_racks.insert(rack_of(host));
+      if (watched_racks.size() < kWatched && !link.watching() && circle_.has(link) &&
+          (rack_mates_too || watched_racks.count(rack_of(routes, host)) == 0) && link.healthy()) {
+        watched_racks.insert(rack_of(routes, host));
         link.watch_routes();
       }
     }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/circle.h"
 #include "core/home.h"
 #include "core/link.h"
 #include "core/object_name.h"
@@ -57,12 +58,14 @@ class Router {
   void offer(const Routes& routes);
   void adopt(const Routes& routes);
   void end_pause_if_moved(uint64_t number);
+  void hang_up_soon();
   void keep_watching(const Routes& routes);
 
   Ports& ports_;
   const std::vector<std::string> seeds_;
   const Reply on_notice_;
   Home home_;
+  Circle circle_{ports_};
   std::map<std::string, std::shared_ptr<Link>> links_;
   /// The hosts in the routes, in their order.
   std::vector<Link*> routed_;
@@ -77,6 +80,7 @@ class Router {
   Time scouted_at_;
   bool refreshing_ = false;
   bool scouting_ = false;
+  bool hanging_up_ = false;
   bool closed_ = false;
 };
 

@@ -56,6 +56,34 @@ TEST(Hosts, ThreeInDifferentRacksAreWatched) {
   }
 }
 
+TEST(Hosts, InACrowdItKeepsToAFew) {
+  for (uint64_t seed = 0; seed < 20; seed++) {
+    Rig rig(seed);
+    route_to(rig, 3);
+    rig.cluster.routes.set_most_hosts(2);
+    const Result& bag = rig.activate("ada");
+    rig.run(5s);
+    const size_t earlier = rig.sent(Request::kRenew).size();
+    std::set<std::string> used;
+    for (int save = 0; save < 10; save++) {
+      EXPECT_EQ(rig.write(bag, "sword").code(), "OK");
+      used.insert(rig.sent(Request::kWrite).back().host);
+      rig.run(3s);
+    }
+    const std::vector<Rig::Sent> renewals = rig.sent(Request::kRenew);
+    for (size_t at = earlier; at < renewals.size(); at++) used.insert(renewals[at].host);
+    for (const Rig::Sent& each : rig.sent(Request::kRoutes)) {
+      if (each.request.watch_routes()) used.insert(each.host);
+    }
+    EXPECT_EQ(used.size(), 2) << seed;
+
+    rig.silent = used;
+    const Result& write = rig.write(bag, "shield");
+    rig.run(5s);
+    EXPECT_EQ(write.code(), "OK") << seed;
+  }
+}
+
 TEST(Hosts, OneThatAnswersIsEnoughToKeepASessionAndSave) {
   for (uint64_t seed = 0; seed < 20; seed++) {
     Rig rig(seed);

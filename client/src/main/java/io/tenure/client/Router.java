@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.RouteChanges;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -32,6 +33,8 @@ final class Router {
   /** An older table is taken only after this, for a cluster that was recovered from an old disk. */
   private static final long STALE_ROUTES_NANOS = 2_000_000_000L;
 
+  private static final long HANG_UP_NANOS = 2_000_000_000L;
+
   private record Pause(ObjectName name, @Nullable Link primary, Runnable moved) {}
 
   private final ClientPorts ports;
@@ -42,7 +45,12 @@ final class Router {
   private final Map<String, Routes.ClassRoutes> primaries = new HashMap<>();
   private List<Link> routed = List.of();
   private final List<Link> watched = new ArrayList<>();
-  private final Map<Link, Integer> racks = new HashMap<>();
+  private final Map<Link, Integer> racks = new LinkedHashMap<>();
+  private final Circle circle;
+
+  /** By address, the last table that a watched host sent, to which its changes apply. */
+  private final Map<String, Routes> lastTold = new HashMap<>();
+
   private final Set<Pause> pauses = new LinkedHashSet<>();
   private long position;
   private long adoptedAt;
@@ -51,10 +59,12 @@ final class Router {
   private boolean refreshing;
   private boolean closed;
   private boolean scouting;
+  private boolean hangingUp;
   private long scoutedAt;
 
   Router(ClientPorts ports, Options options, Consumer<Response> notices) {
     this.ports = ports;
+    circle = new Circle(ports);
     seeds = options.hosts();
     this.notices = notices;
     home = new Home(options, ports.usesTls());
@@ -66,15 +76,18 @@ final class Router {
 
   /** The same host for as long as it serves. */
   Link any() {
-    return trusted(current) ? current : another();
+    return circle.has(current) && trusted(current) ? current : another();
   }
 
   /** Moves on to another host, the likeliest to answer. */
   Link another() {
     int start = ports.random().nextInt(known.size());
-    Link choice = other(start, this::trusted);
+    Link choice = other(start, link -> circle.has(link) && trusted(link));
     if (choice == null) {
-      choice = trusted(current) ? current : other(start, Link::healthy);
+      choice = trusted(current) ? current : other(start, this::trusted);
+    }
+    if (choice == null) {
+      choice = other(start, Link::healthy);
     }
     if (choice == null) {
       choice = current.healthy() ? current : known.get(start);
@@ -92,7 +105,7 @@ final class Router {
 
   Link primary(ObjectName name) {
     Link primary = routed(name);
-    return primary != null && primary.healthy() ? primary : any();
+    return primary != null && circle.has(primary) && primary.healthy() ? primary : any();
   }
 
   /** The object's primary as the routes have it, whether or not it answers. */
@@ -186,11 +199,21 @@ final class Router {
     return null;
   }
 
-  private void notice(Response notice) {
-    if (notice.hasRoutes()) {
-      offer(notice.getRoutes());
-    } else {
+  private void notice(String address, Response notice) {
+    if (!notice.hasRoutes()) {
       notices.accept(notice);
+      return;
+    }
+    Routes routes = notice.getRoutes();
+    if (routes.hasChanges()) {
+      Routes last = lastTold.remove(address);
+      routes = last == null ? null : RouteChanges.apply(last, routes);
+    }
+    if (routes == null) {
+      link(address).watchRoutes();
+    } else {
+      lastTold.put(address, routes);
+      offer(routes);
     }
   }
 
@@ -216,10 +239,13 @@ final class Router {
     }
     List.copyOf(pauses).forEach(this::endIfMoved);
     keepWatching();
+    lastTold
+        .keySet()
+        .removeIf(address -> !links.containsKey(address) || !links.get(address).watching());
   }
 
   private void keepWatching() {
-    watched.removeIf(link -> !link.watching() || !routed.contains(link));
+    watched.removeIf(link -> !link.watching() || !routed.contains(link) || !circle.has(link));
     if (watched.size() == WATCHED) {
       return;
     }
@@ -227,7 +253,7 @@ final class Router {
     var rackMates = new ArrayList<Link>();
     while (watched.size() < WATCHED && !shuffled.isEmpty()) {
       Link link = shuffled.remove(ports.random().nextInt(shuffled.size()));
-      if (watched.contains(link) || !link.healthy()) {
+      if (watched.contains(link) || !circle.has(link) || !link.healthy()) {
         continue;
       }
       if (watched.stream().anyMatch(other -> Objects.equals(racks.get(other), racks.get(link)))) {
@@ -250,6 +276,8 @@ final class Router {
     for (int at = 0; at < Math.min(routed.size(), routes.getRacksCount()); at++) {
       racks.put(routed.get(at), routes.getRacks(at));
     }
+    circle.follow(routes.getMostHosts(), racks);
+    hangUpSoon();
     primaries.clear();
     routes.getClassesList().forEach(shards -> primaries.put(shards.getClassName(), shards));
     var listed = new LinkedHashSet<>(routed);
@@ -267,8 +295,28 @@ final class Router {
     }
   }
 
+  /** On all but the circle, the seeds too, for as long as there is one. */
+  private void hangUpSoon() {
+    if (hangingUp || closed || !circle.isLimited()) {
+      return;
+    }
+    hangingUp = true;
+    ports.after(
+        HANG_UP_NANOS,
+        () -> {
+          hangingUp = false;
+          links.values().stream()
+              .filter(link -> !circle.has(link) && link.idle())
+              .toList()
+              .forEach(link -> link.close("its cluster has too many connections"));
+          keepWatching();
+          hangUpSoon();
+        });
+  }
+
   private Link link(String address) {
     return links.computeIfAbsent(
-        address, unused -> new Link(ports, home, address, this::notice, this::scout));
+        address,
+        unused -> new Link(ports, home, address, notice -> notice(address, notice), this::scout));
   }
 }

@@ -85,8 +85,7 @@ final class Dispatcher implements Gateway {
         origins.requireOwn(session);
         yield sessions.close(session, principal).map(_ -> done());
       }
-      case ROUTES ->
-          Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request.getWatchRoutes())));
+      case ROUTES -> Async.of(Response.newBuilder().setRoutes(routes.ask(caller, request)));
       default -> Async.of(done().setOrigin(origins.own()));
     };
   }

@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
+import io.tenure.protocol.RouteChanges;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Routes;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Sends new routes to the clients that asked for them. The cluster learns of a lost host long
@@ -18,9 +21,22 @@ final class RouteWatchers {
   private static final long GAP_NANOS_PER_BYTE_BUILT = 4_000;
   private static final long GAP_NANOS_PER_BYTE_SENT = 100;
 
+  private static final long GAP_NANOS_PER_WATCHER = 20_000;
+
+  /** What one client has asked for, and was last sent. */
+  private static final class Watch {
+    final boolean takesChanges;
+    Routes last;
+
+    Watch(boolean takesChanges, Routes last) {
+      this.takesChanges = takesChanges;
+      this.last = last;
+    }
+  }
+
   private final Scheduler scheduler;
   private final RouteTable table;
-  private final Set<Caller> watchers = new LinkedHashSet<>();
+  private final Map<Caller, Watch> watchers = new LinkedHashMap<>();
   private final Coalesced push;
   private int pruneAt = 1;
   private boolean outdated;
@@ -37,13 +53,17 @@ final class RouteWatchers {
         });
   }
 
-  /** The present routes. With {@code watch} the caller is also sent each later table. */
-  Routes ask(Caller caller, boolean watch) {
-    if (watch && caller.connected() && watchers.add(caller) && watchers.size() > pruneAt) {
-      watchers.removeIf(watcher -> !watcher.connected());
+  /** The present routes. A caller that asks to watch them is also sent each later table. */
+  Routes ask(Caller caller, Request request) {
+    Routes routes = table.current();
+    if (request.getWatchRoutes() && caller.connected()) {
+      watchers.put(caller, new Watch(request.getRouteChanges(), routes));
+    }
+    if (watchers.size() > pruneAt) {
+      watchers.keySet().removeIf(watcher -> !watcher.connected());
       pruneAt = 2 * watchers.size();
     }
-    return table.current();
+    return routes;
   }
 
   private void push() {
@@ -51,16 +71,27 @@ final class RouteWatchers {
       return;
     }
     outdated = false;
-    watchers.removeIf(watcher -> !watcher.connected());
+    watchers.keySet().removeIf(watcher -> !watcher.connected());
     if (watchers.isEmpty()) {
       return;
     }
     Routes routes = table.current();
-    watchers.forEach(watcher -> watcher.tellRoutes(routes));
-    long perByte = GAP_NANOS_PER_BYTE_BUILT + GAP_NANOS_PER_BYTE_SENT * watchers.size();
+    var changesSince = new IdentityHashMap<Routes, Routes>();
+    long gapNanos = GAP_NANOS_PER_BYTE_BUILT * routes.getSerializedSize();
+    for (Map.Entry<Caller, Watch> watcher : watchers.entrySet()) {
+      Watch watch = watcher.getValue();
+      Routes notice = routes;
+      if (watch.takesChanges) {
+        notice =
+            changesSince.computeIfAbsent(watch.last, last -> RouteChanges.between(last, routes));
+      }
+      watch.last = routes;
+      watcher.getKey().tellRoutes(notice);
+      gapNanos += GAP_NANOS_PER_WATCHER + GAP_NANOS_PER_BYTE_SENT * notice.getSerializedSize();
+    }
     resting = true;
     scheduler.after(
-        Math.max(LEAST_GAP_NANOS, perByte * routes.getSerializedSize()),
+        Math.max(LEAST_GAP_NANOS, gapNanos),
         () -> {
           resting = false;
           push();

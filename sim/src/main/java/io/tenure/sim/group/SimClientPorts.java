@@ -54,6 +54,7 @@ final class SimClientPorts implements ClientPorts, Network.Receiver {
     var socket = new ClientSocket(group.world(), machine, host, likeHttp, listener);
     sockets.removeIf(earlier -> !earlier.open());
     sockets.add(socket);
+    group.dialled(socket);
     return socket;
   }
 

@@ -59,6 +59,7 @@ public final class SimGroup {
   private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
   private final ControllerWatch controllers = new ControllerWatch();
   private final DropWatch drops = new DropWatch(this);
+  private final List<ClientSocket> sockets = new ArrayList<>();
   private boolean comparesMaps = true;
   private boolean checksDrops;
   private boolean seedsWidely;
@@ -279,6 +280,19 @@ public final class SimGroup {
   /** While it runs, game servers that dial its address reach this host of another group. */
   public void addStranger(Machine<Node> host) {
     strangers.add(host);
+  }
+
+  /** Game servers' open connections, to all hosts together. */
+  public int connections() {
+    sockets.removeIf(socket -> !socket.open());
+    return sockets.size();
+  }
+
+  void dialled(ClientSocket socket) {
+    if (sockets.size() % 256 == 255) {
+      connections();
+    }
+    sockets.add(socket);
   }
 
   /** Whom a game server reaches at an address. */

@@ -1,0 +1,59 @@
+package io.tenure.sim.session;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.session.ClusterSessions;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One game server among so many that they cannot all be connected to every host. */
+class CrowdTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  @Test
+  void itKeepsToAFewHostsAndLosesNothingWithThem() {
+    group.skipComparingMaps();
+    group.addCluster("a", 10, 5);
+    group.init(32);
+    group.found(List.of("a"), List.of(SimGroup.INVENTORY));
+    SimClient game = group.client("a");
+    List<Holding> held =
+        IntStream.range(0, 64)
+            .mapToObj(
+                at -> world.await(game.activate("inventory", "p" + at, Claim.FAIL.orCreate())))
+            .toList();
+    Runnable saveAll =
+        () -> world.await(Async.all(held.stream().map(each -> game.write(each, "x")).toList()));
+    assertThat(group.connections()).isEqualTo(10);
+
+    ClusterSessions sessions = group.node("a").sessions();
+    world.await(
+        Async.all(IntStream.range(0, 30_000).mapToObj(_ -> sessions.open("", "")).toList()));
+    world.runFor(ofSeconds(3));
+    saveAll.run();
+    assertThat(group.connections()).isEqualTo(3);
+
+    // The crowd has lapsed by the end of this, but may come back.
+    for (Machine<Node> host : group.hosts()) {
+      host.kill();
+      saveAll.run();
+      host.start();
+      world.runFor(ofSeconds(5));
+      assertThat(group.connections()).isEqualTo(3);
+    }
+    assertThat(held).allMatch(Holding::isOwned);
+    group.check();
+  }
+}
