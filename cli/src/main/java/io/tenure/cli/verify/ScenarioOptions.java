@@ -5,6 +5,7 @@ import io.tenure.cli.Output;
 import io.tenure.cli.lab.RoundTrips;
 import io.tenure.core.Settings;
 import io.tenure.sim.scale.AddCluster;
+import io.tenure.sim.scale.BusyCluster;
 import io.tenure.sim.world.World;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,15 +13,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The form of {@code tenure simulate} that times one change in a large group. */
+/** The form of {@code tenure simulate} that times a large group or cluster. */
 final class ScenarioOptions {
   private static final int MAX_HOSTS = 10_000;
   private static final int MAX_CLUSTER_HOSTS = 1000;
 
+  /** A second, as in the standard workload. */
+  private static final int WRITES_PER_HOST = 266;
+
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "add-cluster: time how the joining of the last cluster spreads.")
+      description = {"add-cluster: time how the joining of the last cluster spreads.", "busy-cluster: time writes and renewals in one cluster of --hosts."})
   @Nullable String name;
 
   @Option(names = "--clusters", description = "For a scenario, with the one added. Default: 14.")
@@ -35,8 +39,11 @@ final class ScenarioOptions {
       description = "For a scenario, a table of round trips in ms. Default: 15 Azure regions.")
   @Nullable Path rtt;
 
-  @Option(names = "--shards", description = "For a scenario, in each class. Default: 16.")
+  @Option(names = "--shards", description = "For a scenario, in each class. Default: 16, or 4 a host.")
   @Nullable Integer shards;
+
+  @Option(names = "--sessions", description = "For busy-cluster. Default: 50 for each host.")
+  @Nullable Integer sessions;
 
   @Option(names = "--loss", description = "For a scenario, the percentage of packets lost.")
   double lossPercent;
@@ -48,16 +55,36 @@ final class ScenarioOptions {
     return name != null
         || clusters != null
         || hosts != null
-        || shards != null
+        || shards != null || sessions != null
         || rtt != null
         || lossPercent != 0
         || timerOnly;
   }
 
   void run(World world, Output out) {
-    if (!"add-cluster".equals(name)) {
-      throw CommandFailure.badInput("these options need --scenario add-cluster, the one scenario");
+    if ("busy-cluster".equals(name) && clusters == null && rtt == null && lossPercent == 0 && !timerOnly) {
+      runBusyCluster(world, out);
+    } else if ("add-cluster".equals(name) && sessions == null) {
+      runAddCluster(world, out);
+    } else {
+      throw CommandFailure.badInput("these options need --scenario add-cluster, which takes all but --sessions, or busy-cluster, which takes --hosts, --shards and --sessions");
     }
+  }
+
+  private void runBusyCluster(World world, Output out) {
+    int size = hosts == null ? 15 : hosts;
+    require("--hosts", size, 3, MAX_CLUSTER_HOSTS, "those of one cluster");
+    int shardCount = shards == null ? 4 * size : shards;
+    require("--shards", shardCount, 1, 65_536, "as for `cluster init`");
+    int sessionCount = sessions == null ? 50 * size : sessions;
+    require("--sessions", sessionCount, 1, 50_000, "a cluster's limit");
+    world.limitEvents(Long.MAX_VALUE);
+    out.progress("forming a cluster of " + size + " hosts");
+    BusyCluster.Cost cost = new BusyCluster(world).run(size, shardCount, sessionCount, WRITES_PER_HOST);
+    out.print(cost, () -> "a write's p99 was %.1f ms and a renewal's %.1f; the busiest host sent and got %d packets a second".formatted(cost.write().p99Ms(), cost.renewal().p99Ms(), cost.busiestHost()));
+  }
+
+  private void runAddCluster(World world, Output out) {
     RoundTrips table = rtt == null ? RoundTrips.azure() : RoundTrips.read(rtt);
     int count = clusters == null ? 14 : clusters;
     require(
