@@ -219,7 +219,7 @@ public final class Host implements AutoCloseable {
     }
 
     Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
-    new SessionRoutes().addTo(router, gateway, new Origins(node.group()));
+    new SessionRoutes().addTo(router, gateway, new Origins(node.group()::view));
     new ObjectRoutes().addTo(router, gateway);
     new TransferRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));

@@ -21,7 +21,6 @@ import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.LongMap;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gateway.ObjectService;
-import io.tenure.core.gateway.Origins;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.record.ConfigView;
@@ -133,7 +132,6 @@ class ArchitectureTest {
                             BackupService.class,
                             HandoverTally.class,
                             Restores.class,
-                            Origins.class,
                             ConfigView.class))))
         .should()
         .dependOnClassesThat(control.and(not(IN_THE_VIEW)))

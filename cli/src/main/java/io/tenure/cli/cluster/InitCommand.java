@@ -2,9 +2,9 @@ package io.tenure.cli.cluster;
 
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
-import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.ClusterController.Formed;
 import io.tenure.host.api.ClusterRoutes;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,8 +21,9 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards in each class; it cannot be changed. Default: ${DEFAULT-VALUE}.")
-  int shards = ClusterController.DEFAULT_SHARDS;
+      description =
+          "Shards in each class; it cannot be changed. Default: ten for each host, rounded up to a multiple of 1024.")
+  @Nullable Integer shards;
 
   @Override
   public void run() {

@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 
 /** One host's controller: puts the parts together, and takes the operator's commands. */
 public final class ClusterController implements Controller {
-  public static final int DEFAULT_SHARDS = 1_024;
 
   /** A cluster that {@link #init} has made. */
   public record Formed(
@@ -365,18 +364,13 @@ public final class ClusterController implements Controller {
     return upgrade.isUnfinished() ? upgrade.obstacle() : null;
   }
 
-  /** Forms a cluster from the running hosts, unless any of them belongs to one. */
-  public Async<Formed> init(int shards) {
-    return formation
-        .init(shards)
-        .map(
-            reply ->
-                new Formed(
-                    ports.self().cluster(),
-                    "%016x".formatted(reply.getClusterId()),
-                    shards,
-                    List.copyOf(reply.getHostsList()),
-                    List.copyOf(reply.getVotersList())));
+  /**
+   * Forms a cluster from the running hosts, unless any of them belongs to one.
+   *
+   * @param shards in each class; null to go by the number of hosts
+   */
+  public Async<Formed> init(@Nullable Integer shards) {
+    return formation.init(shards);
   }
 
   /** Changes nothing. */

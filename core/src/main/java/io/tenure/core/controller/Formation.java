@@ -19,6 +19,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,13 @@ import org.slf4j.LoggerFactory;
 final class Formation {
   private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
   private static final int MAX_SHARDS = 65_536;
+
+  /** Unless the operator chooses, shards come in such steps. Fewer would save little. */
+  private static final int SHARDS_STEP = 1_024;
+
+  /** So that each host still leads a shard of every class when the cluster has grown tenfold. */
+  private static final int SHARDS_PER_HOST = 10;
+
   private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Ports ports;
@@ -61,26 +69,40 @@ final class Formation {
         (from, request) -> once.run(request.getId(), () -> found(from.address(), request)));
   }
 
-  Async<ClusterInitReply> init(int shardCount) {
-    if (shardCount < 1 || shardCount > MAX_SHARDS) {
+  Async<ClusterController.Formed> init(@Nullable Integer shardCount) {
+    if (shardCount != null && (shardCount < 1 || shardCount > MAX_SHARDS)) {
       return Async.refused(
           new Refusal(
               ErrorCode.INVALID,
               "the shard count must be from 1 to " + MAX_SHARDS + ", not " + shardCount));
     }
-    var request =
-        ClusterInitRequest.newBuilder()
-            .setShardCount(shardCount)
-            .setId(ports.random().nextLong())
-            .build();
+    var request = ClusterInitRequest.newBuilder().setId(ports.random().nextLong());
     return census
         .take(HostQuery.newBuilder(), List.of())
         .then(
             found -> {
               requireUnformed(found);
               var first = new Address(found.hosts().getFirst().getAddress());
-              return messenger.call(first, request, ClusterInitReply.class, CALL_NANOS);
+              int shards = shardCount != null ? shardCount : shardsFor(found.hosts().size());
+              return messenger
+                  .call(
+                      first,
+                      request.setShardCount(shards).build(),
+                      ClusterInitReply.class,
+                      CALL_NANOS)
+                  .map(
+                      reply ->
+                          new ClusterController.Formed(
+                              ports.self().cluster(),
+                              "%016x".formatted(reply.getClusterId()),
+                              shards,
+                              List.copyOf(reply.getHostsList()),
+                              List.copyOf(reply.getVotersList())));
             });
+  }
+
+  private static int shardsFor(int hosts) {
+    return Math.min(MAX_SHARDS, Math.ceilDiv(hosts * SHARDS_PER_HOST, SHARDS_STEP) * SHARDS_STEP);
   }
 
   private Async<ClusterInitReply> found(Address asker, ClusterInitRequest request) {

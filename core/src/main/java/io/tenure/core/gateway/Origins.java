@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.wire.Configuration;
@@ -10,9 +9,6 @@ import java.util.function.Supplier;
 
 /** Helps a client that has come to the wrong cluster, as when an address has changed hands. */
 public record Origins(Supplier<GroupView> group) {
-  public Origins(GroupMember member) {
-    this(member::view);
-  }
 
   /** What a client checks before it sends anything else. */
   Origin own() {

@@ -14,7 +14,6 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +78,7 @@ public final class ClusterRoutes implements RouteSet {
             "/v1/cluster/init",
             Role.OPERATOR,
             Init.class,
-            (call, body) ->
-                controller.init(
-                    Objects.requireNonNullElse(body.shards(), ClusterController.DEFAULT_SHARDS)))
+            (call, body) -> controller.init(body.shards()))
         .describe(
             "initCluster", ClusterController.Formed.class, "Forms a cluster from running hosts");
     router

@@ -38,7 +38,7 @@ public final class SessionListRoutes implements RouteSet {
             Role.OPERATOR,
             call -> {
               long session = GameCalls.unsigned("session", call.path("session"));
-              new Origins(node.group()).requireOwn(session);
+              new Origins(node.group()::view).requireOwn(session);
               return node.sessions().dismiss(session).map(Ended::new);
             })
         .describe("endSession", Ended.class, "Ends a hung game server's session");

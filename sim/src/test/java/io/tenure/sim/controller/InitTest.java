@@ -3,6 +3,7 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.ClusterController.Formed;
 import io.tenure.core.rpc.Async;
 import io.tenure.sim.controller.Rig.Host;
@@ -10,6 +11,8 @@ import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InitTest {
   @Test
@@ -115,5 +118,16 @@ class InitTest {
 
     assertThatThrownBy(() -> rig.world.await(rig.hosts.getFirst().get().controller().init(0)))
         .hasMessageContaining("from 1 to 65536");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1024", "103, 2048"})
+  void theShardsGoByTheHostsUnlessTheyAreChosen(int hosts, int shards) {
+    Rig large = Rig.unformed(1, hosts, 3);
+    large.world.runFor(Duration.ofSeconds(2));
+    ClusterController controller = large.hosts.getFirst().get().controller();
+
+    assertThat(large.world.await(controller.init(null)).shards()).isEqualTo(shards);
+    assertThat(controller.shardCount()).isEqualTo(shards);
   }
 }
