@@ -150,6 +150,12 @@ void Link::close(const std::string& reason) {
   if (bypass_) bypass_->close(reason);
 }
 
+void Link::rest() {
+  const HostHealth before = health_;
+  close("it is not needed");
+  health_ = before;
+}
+
 void Link::closed(const std::string& reason, bool reached) {
   connection_.reset();
   watching_ = false;

@@ -37,6 +37,8 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   /// Hangs up if no call is lost by that, and the next connection would go to another address.
   void try_next_address();
   void close(const std::string& reason);
+  /// Closes an idle link, and holds that against nobody.
+  void rest();
 
  private:
   friend class Uploads;

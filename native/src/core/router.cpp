@@ -191,7 +191,7 @@ void Router::hang_up_soon() {
   ports_.after(kHangUp, [this] {
     hanging_up_ = false;
     for (const auto& [address, link] : links_) {
-      if (!circle_.has(*link) && link->idle()) link->close("its cluster has too many connections");
+      if (!circle_.has(*link) && link.get() != current_ && link->idle()) link->rest();
     }
     hang_up_soon();
   });

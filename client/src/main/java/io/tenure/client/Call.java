@@ -152,7 +152,9 @@ abstract class Call {
   }
 
   private void answered(Response response, Attempt attempt) {
-    if (response.getMisrouted()) {
+    // One that went by another host on purpose says nothing of the routes.
+    if (response.getMisrouted()
+        && (attempt.primary == null || attempt.primary.equals(attempt.link))) {
       context.router().refresh();
     }
     Response answer = response.hasFailure() ? response : vet(response);

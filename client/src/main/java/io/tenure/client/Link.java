@@ -249,6 +249,13 @@ final class Link implements Connection.Listener {
     }
   }
 
+  /** Closes an idle link, and holds that against nobody. */
+  void rest() {
+    int before = strikes;
+    close("it is not needed");
+    strikes = before;
+  }
+
   void close(String reason) {
     if (connection != null) {
       connection.closed(reason, true);
@@ -352,7 +359,10 @@ final class Link implements Connection.Listener {
   void watchRoutes() {
     watching = true;
     send(
-        Request.newBuilder().setRoutes(Empty.getDefaultInstance()).setWatchRoutes(true),
+        Request.newBuilder()
+            .setRoutes(Empty.getDefaultInstance())
+            .setWatchRoutes(true)
+            .setRouteChanges(true),
         PING_TIMEOUT_NANOS,
         notices);
   }

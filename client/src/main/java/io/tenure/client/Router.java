@@ -306,9 +306,9 @@ final class Router {
         () -> {
           hangingUp = false;
           links.values().stream()
-              .filter(link -> !circle.has(link) && link.idle())
+              .filter(link -> !circle.has(link) && !link.equals(current) && link.idle())
               .toList()
-              .forEach(link -> link.close("its cluster has too many connections"));
+              .forEach(Link::rest);
           keepWatching();
           hangUpSoon();
         });

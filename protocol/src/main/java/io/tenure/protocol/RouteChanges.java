@@ -59,7 +59,7 @@ public final class RouteChanges {
       var racks = new ArrayList<>(last.getRacksList());
       for (int at = changes.getChanges().getGoneCount() - 1; at >= 0; at--) {
         hosts.remove(changes.getChanges().getGone(at));
-        racks.remove(changes.getChanges().getGone(at));
+        racks.remove(/* index */ changes.getChanges().getGone(at));
       }
       for (int at = 0; at < changes.getChanges().getAddedCount(); at++) {
         hosts.add(changes.getChanges().getAdded(at), changes.getHosts(at));
