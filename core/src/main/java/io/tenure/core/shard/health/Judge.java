@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one judge of hosts' health. On the controller's leader it weighs what each host's {@link
@@ -144,11 +145,12 @@ public final class Judge {
   /** If the leader's probes bear a suspicion out, it and all who voiced that are witnesses. */
   private void hearOfSuspected(Peer witness, Peer accused, PeerComplaint complaint) {
     suspected.add(witness.name(), accused.name(), now());
-    if (accused.equals(ports.self()) || crowded()) {
+    Peer control = witness.equals(ports.self()) ? anotherThan(accused) : witness;
+    if (accused.equals(ports.self()) || control == null || crowded()) {
       return;
     }
     secondOpinion.seek(
-        witness,
+        control,
         accused,
         complaint,
         () -> {
@@ -156,6 +158,17 @@ public final class Judge {
           suspected.witnesses(accused.name()).forEach(each -> hearOfSlow(each, accused, complaint));
           reviewSoon();
         });
+  }
+
+  /**
+   * The leader's probe of itself crosses no network, so beside it a slow one makes any host slow.
+   */
+  private @Nullable Peer anotherThan(Peer accused) {
+    List<Peer> others =
+        quarantine.wellHosts().stream()
+            .filter(host -> !host.equals(accused) && !host.equals(ports.self()))
+            .toList();
+    return others.isEmpty() ? null : others.get(ports.random().nextInt(others.size()));
   }
 
   /** Shards are waiting for it: they have found no substitute, or it is their primary. */

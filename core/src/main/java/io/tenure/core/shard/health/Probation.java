@@ -141,11 +141,7 @@ final class Probation {
       return;
     }
     healthyProbedAtNanos = now();
-    List<Peer> well =
-        quarantine.up().stream()
-            .map(Roster.Host::peer)
-            .filter(h -> quarantine.well(h.name()))
-            .toList();
+    List<Peer> well = quarantine.wellHosts();
     if (!well.isEmpty()) {
       probe(well.get(ports.random().nextInt(well.size())))
           .whenDone(answer -> healthy.add(answer.tookNanos()), _ -> {});

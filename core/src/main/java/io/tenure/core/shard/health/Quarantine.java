@@ -103,6 +103,10 @@ final class Quarantine implements HostHealth {
     return host != null && host.up() ? host.peer() : null;
   }
 
+  List<Peer> wellHosts() {
+    return up().stream().map(Roster.Host::peer).filter(host -> well(host.name())).toList();
+  }
+
   List<Roster.Host> up() {
     return roster.hosts().stream().filter(Roster.Host::up).toList();
   }
