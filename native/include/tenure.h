@@ -91,6 +91,9 @@ enum {
   TENURE_CHANGE_PENDING = 16,
   TENURE_MIXED_CHANGE = 17,
   TENURE_CONFLICT = 18,
+  TENURE_FULL = 19,      /**< An inbox or outbox has no room. */
+  TENURE_TOO_OLD = 20,   /**< The receiver can no longer tell whether it has had this post. */
+  TENURE_NOT_EMPTY = 21, /**< The object has letters, which a delete would destroy. */
 
   /* The library's own. */
   TENURE_BAD_HANDLE = 1001, /**< It never was a handle of that kind, or it has ended. */
@@ -224,8 +227,11 @@ enum {
 
 /** The flags of an object. */
 enum {
-  TENURE_CREATED = 1, /**< This activation created it. */
-  TENURE_WANTED = 2   /**< Someone has waited for it since it was granted. */
+  TENURE_CREATED = 1,    /**< This activation created it. */
+  TENURE_WANTED = 2,     /**< Someone has waited for it since it was granted. */
+  TENURE_ROAMED = 4,     /**< It came from another cluster for this activation. */
+  TENURE_CONTENDED = 8,  /**< An owner or an earlier claimant was in the way. */
+  TENURE_TAKEN_OVER = 16 /**< The last owner did not release it. */
 };
 
 typedef struct tenure_object_info {
@@ -274,8 +280,11 @@ TENURE_API tenure_code tenure_write_and_release(tenure_object object, tenure_byt
  */
 TENURE_API tenure_code tenure_release(tenure_object object, uint64_t tag);
 
-/** Deletes the object. Ownership ends at once, however it fails. */
+/** Deletes the object, unless it has letters. Ownership ends at once, however it fails. */
 TENURE_API tenure_code tenure_delete(tenure_object object, uint64_t tag);
+
+/** The same, and destroys the letters in its inbox or on their way there. */
+TENURE_API tenure_code tenure_delete_with_letters(tenure_object object, uint64_t tag);
 
 /**
  * Ends the handle, which every granted object needs, even one that is released or lost. If the
@@ -283,13 +292,81 @@ TENURE_API tenure_code tenure_delete(tenure_object object, uint64_t tag);
  */
 TENURE_API tenure_code tenure_free(tenure_object object);
 
+/* ---- Moving value between objects. The structs of this part never grow. ---- */
+
+/** A letter to send. It arrives exactly once, or returns to the sender's inbox. */
+typedef struct tenure_outgoing {
+  tenure_bytes class_name;
+  tenure_bytes id;
+  /** 16 KiB at most. */
+  tenure_bytes body;
+  /** How long it waits for a receiver that is full or out of reach. 0 means a day. */
+  uint64_t return_after_ms;
+} tenure_outgoing;
+
+/** A letter in an inbox. */
+typedef struct tenure_letter {
+  uint64_t id;
+  /** The sender; empty for a post. Of a returned letter, the object that it was meant for. */
+  tenure_bytes from_class;
+  tenure_bytes from_id;
+  tenure_bytes body;
+  /** Unless TENURE_OK, this object sent it, and it could not be delivered for this reason. */
+  tenure_code returned;
+  uint32_t reserved;
+} tenure_letter;
+
+/** One object's next write, with the letters that leave with it, and the ids of those it consumes.
+ */
+typedef struct tenure_part {
+  tenure_object object;
+  tenure_bytes state;
+  const tenure_outgoing* send;
+  size_t send_count;
+  const uint64_t* consume;
+  size_t consume_count;
+} tenure_part;
+
+/** The flag of tenure_save. */
+enum { TENURE_THEN_RELEASE = 1 };
+
+/**
+ * Saves the parts, all or none, whoever dies.
+ *
+ * With one part it is tenure_write, or with TENURE_THEN_RELEASE tenure_write_and_release, and a
+ * repeat needs the same letters as well as the same bytes.
+ *
+ * Two to eight are an atomic write, of different objects of one client, which sends no letter and
+ * releases nothing. Its event names no object. After TENURE_UNKNOWN all the objects are given up,
+ * and activating them again shows whether they were saved.
+ */
+TENURE_API tenure_code tenure_save(const tenure_part* parts, size_t count, uint32_t flags,
+                                   uint64_t tag);
+
+/** Asks for the letters that no saved write has consumed. They keep no order. */
+TENURE_API tenure_code tenure_inbox(tenure_object object, uint64_t tag);
+
+/**
+ * Puts a letter in the inbox of an object that this client need not own. It is safe to repeat with
+ * the same key and time, from any process; the event then has TENURE_REPEAT. The time is when the
+ * key was made, in milliseconds since 1970.
+ */
+TENURE_API tenure_code tenure_post(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                                   tenure_bytes key, uint64_t issued_at_ms, tenure_bytes body,
+                                   uint64_t tag);
+
+/** Asks for an object's last saved state and version. It is neither owned, moved nor disturbed. */
+TENURE_API tenure_code tenure_look(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                                   uint64_t tag);
+
 /* ---- Events ---- */
 
 enum {
   TENURE_EVENT_NONE = 0,   /**< There is none just now. */
   TENURE_EVENT_DONE = 1,   /**< A call has ended. */
   TENURE_EVENT_WANTED = 2, /**< Someone waits for `object`. Save and release, within 2 s. */
-  TENURE_EVENT_LOST = 3    /**< Ownership of `object` ended unasked. Stop acting on it. */
+  TENURE_EVENT_LOST = 3,   /**< Ownership of `object` ended unasked. Stop acting on it. */
+  TENURE_EVENT_MAIL = 4    /**< The inbox of `object` may have a new letter. */
 };
 
 /** Which function started a call. */
@@ -303,16 +380,22 @@ enum {
   TENURE_CALL_READ = 7,
   TENURE_CALL_WRITE_AND_RELEASE = 8,
   TENURE_CALL_RELEASE = 9,
-  TENURE_CALL_DELETE = 10
+  TENURE_CALL_DELETE = 10,
+  TENURE_CALL_DELETE_WITH_LETTERS = 11,
+  TENURE_CALL_ATOMIC_WRITE = 12,
+  TENURE_CALL_INBOX = 13,
+  TENURE_CALL_POST = 14,
+  TENURE_CALL_LOOK = 15
 };
 
 /** The flags of an event. */
 enum {
   TENURE_ACCEPTED = 1, /**< The cluster took the prefetch on. */
-  TENURE_RELAXED = 2   /**< The write's replicas bend a `prefer` rule. */
+  TENURE_RELAXED = 2,  /**< The write's replicas bend a `prefer` rule. */
+  TENURE_REPEAT = 4    /**< The post had been delivered before. */
 };
 
-/** A field that does not apply is 0 or empty. No pointer is NULL. */
+/** A field that does not apply is 0 or empty. No `data` is NULL. */
 typedef struct tenure_event {
   uint32_t struct_size;
   int32_t kind;
@@ -322,9 +405,9 @@ typedef struct tenure_event {
   uint64_t tag;
   /** The object concerned. A successful activation or mint gives a new handle, for tenure_free. */
   tenure_object object;
-  /** The version that was granted, written or read. */
+  /** The version that was granted, written, read or seen. */
   uint64_t version;
-  /** The state that was granted or read. */
+  /** The state that was granted, read or seen. */
   tenure_bytes state;
   /** What went wrong, and what to do about it. */
   tenure_bytes message;
@@ -337,12 +420,15 @@ typedef struct tenure_event {
   /** With a failure, if the host said when to try again. */
   uint32_t retry_after_ms;
   uint32_t reserved;
+  /** With tenure_inbox. NULL if there are none. */
+  const tenure_letter* letters;
+  size_t letter_count;
 } tenure_event;
 
 /**
  * Takes the client's next event, waiting up to `wait_ms` for one; a game loop passes 0. The bytes
  * are good until this thread next polls, or ends. WANTED and LOST each come at most once for an
- * object, after the event that granted it, and not once it is freed.
+ * object, and MAIL any number of times: after the event that granted it, and not once it is freed.
  *
  * Returns TENURE_CLOSED once the client is closed and every event has been taken. At most 200,000
  * calls may be under way or waiting to be polled. Past that, only those that let go are started.

@@ -17,6 +17,18 @@ using namespace tenure;
 using test::await;
 using Words = std::vector<std::string>;
 
+using Letters = std::vector<ReceivedLetter>;
+
+std::string shown(const Snapshot& saved) {
+  return std::to_string(saved.version) + (saved.state.empty() ? "" : " " + saved.state);
+}
+
+std::string bodies(const Letters& letters) {
+  std::string all;
+  for (const ReceivedLetter& letter : letters) all += (all.empty() ? "" : " ") + letter.body;
+  return all;
+}
+
 class Adapter {
  public:
   explicit Adapter(Client& client) : client_(client) {}
@@ -26,6 +38,11 @@ class Adapter {
     if (verb == "activate") return activate(words);
     if (verb == "mint") return mint(words);
     if (verb == "prefetch") return prefetch(words);
+    if (verb == "post") return post(words);
+    if (verb == "look") {
+      return call<Snapshot>([&](auto done) { client_.look(words.at(1), words.at(2), done); },
+                            shown);
+    }
 
     Owned& object = held_.at(words.at(1));
     const auto version = [](Saved saved) { return std::to_string(saved.version); };
@@ -43,6 +60,28 @@ class Adapter {
     if (verb == "release") return call([&](auto done) { object.release(done); }, nothing);
     if (verb == "delete") return call([&](auto done) { object.erase(done); }, nothing);
     if (verb == "status") return status(object);
+    if (verb == "mail") {
+      client_.poll();
+      return mailed_.count(object.id()) != 0 ? "ok true" : "ok false";
+    }
+    if (verb == "inbox") return call<Letters>([&](auto done) { object.inbox(done); }, bodies);
+    if (verb == "send" || verb == "consume") {
+      Save save(words.at(2));
+      if (verb == "send") {
+        save.send(words.at(3), words.at(4), words.at(5));
+      } else {
+        const Letters inbox = *await<Letters>(client_, [&](auto done) { object.inbox(done); });
+        for (const ReceivedLetter& letter : inbox) save.consume(letter);
+      }
+      return call<Saved>([&](auto done) { object.write(save, done); }, version);
+    }
+    if (verb == "write-all") {
+      const auto start = [&](auto done) {
+        client_.write_all({{object, Save(words.at(2))}, {held_.at(words.at(3)), Save(words.at(4))}},
+                          done);
+      };
+      return call(start, nothing);
+    }
     throw std::invalid_argument("no such command: " + verb);
   }
 
@@ -51,8 +90,8 @@ class Adapter {
   std::string call(Start start, Show show) {
     Result<Value> result = await<Value>(client_, start);
     if (!result) return std::string("error ") + result.error().name();
-    const std::string shown = show(std::move(*result));
-    return shown.empty() ? "ok" : "ok " + shown;
+    const std::string value = show(std::move(*result));
+    return value.empty() ? "ok" : "ok " + value;
   }
 
   std::string activate(const Words& words) {
@@ -61,10 +100,8 @@ class Adapter {
     Claim claim = claims.at(words.at(3));
     if (words.size() > 4) claim = claim.or_create();
     const auto start = [&](auto done) { client_.activate(words[1], words[2], claim, done); };
-    return call<Owned>(start, [&](Owned granted) {
-      const auto [version, state] = keep(std::move(granted)).snapshot();
-      return std::to_string(version) + (state.empty() ? "" : " " + state);
-    });
+    return call<Owned>(start,
+                       [&](Owned granted) { return shown(keep(std::move(granted)).snapshot()); });
   }
 
   std::string mint(const Words& words) {
@@ -86,6 +123,15 @@ class Adapter {
                             [](Prefetched hint) { return hint.accepted ? "true" : "false"; });
   }
 
+  std::string post(const Words& words) {
+    const std::chrono::system_clock::time_point issued(
+        std::chrono::milliseconds(std::stoll(words.at(4))));
+    const auto start = [&](auto done) {
+      client_.post(words[1], words[2], words[3], issued, words.at(5), done);
+    };
+    return call<Delivered>(start, [](Delivered post) { return post.repeat ? "repeat" : "new"; });
+  }
+
   std::string status(const Owned& object) {
     client_.poll();
     if (!object.is_owned()) return "ok gone";
@@ -96,12 +142,15 @@ class Adapter {
     const std::string id = granted.id();
     wanted_.erase(id);
     granted.on_wanted([this, id] { wanted_.insert(id); });
+    mailed_.erase(id);
+    granted.on_mail([this, id] { mailed_.insert(id); });
     return held_.insert_or_assign(id, std::move(granted)).first->second;
   }
 
   Client& client_;
   std::map<std::string, Owned> held_;
   std::set<std::string> wanted_;
+  std::set<std::string> mailed_;
 };
 
 int give_up(const Error& why) {

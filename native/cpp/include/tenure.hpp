@@ -14,4 +14,5 @@
 
 #include "tenure/client.hpp"
 #include "tenure/owned.hpp"
+#include "tenure/save.hpp"
 #include "tenure/values.hpp"

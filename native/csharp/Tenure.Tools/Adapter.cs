@@ -54,6 +54,18 @@ internal sealed class Adapter(Client client)
         ["release", var id] => await Nothing(held[id].ReleaseAsync()),
         ["delete", var id] => await Nothing(held[id].DeleteAsync()),
         ["status", var id] => !held[id].IsOwned ? "gone" : held[id].Wanted.IsCompleted ? "wanted" : "owned",
+        ["send", var id, var state, var type, var to, var body] =>
+            (await held[id].Saving(Bytes(state)).Send(type, to, Bytes(body)).WriteAsync()).Version,
+        ["mail", var id] => held[id].Mail.IsCompleted ? "true" : "false",
+        ["inbox", var id] => string.Join(' ', (await held[id].InboxAsync()).Select(letter => Encoding.UTF8.GetString(letter.Body))),
+        ["consume", var id, var state] =>
+            (await (await held[id].InboxAsync()).Aggregate(held[id].Saving(Bytes(state)), (save, letter) => save.Consume(letter)).WriteAsync()).Version,
+        ["write-all", var id, var state, var other, var its] =>
+            await Nothing(client.WriteAllAsync(held[id].Saving(Bytes(state)), held[other].Saving(Bytes(its)))),
+        ["post", var type, var id, var key, var ms, var body] =>
+            await client.PostAsync(type, id, key, DateTimeOffset.FromUnixTimeMilliseconds(long.Parse(ms, CultureInfo.InvariantCulture)), Bytes(body))
+                ? "new" : "repeat",
+        ["look", var type, var id] => Shown(await client.LookAsync(type, id)),
         _ => throw new ArgumentException("no such command: " + string.Join(' ', words)),
     };
 

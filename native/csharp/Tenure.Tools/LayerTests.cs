@@ -19,6 +19,8 @@ internal sealed class LayerTests(string hosts)
         await tests.DisposingOfAClientEndsItsWritesFirst();
         await tests.ACollectionReleasesNothing();
         await tests.WhatWasDisposedOfGivesErrors();
+        await tests.EachLetterIsHeardOfAndOneForNobodyReturns();
+        await tests.BadSavesGiveErrors();
         await tests.BadArgumentsGiveErrors();
     }
 
@@ -137,6 +139,49 @@ internal sealed class LayerTests(string hosts)
         await client.DisposeAsync();
         client.Dispose();
         Check(await Refusal(() => client.MintAsync(Class)) == ErrorCode.BadHandle);
+    }
+
+    private async Task EachLetterIsHeardOfAndOneForNobodyReturns()
+    {
+        await using var client = Connect();
+        using Owned ann = await client.MintAsync(Class, []), bob = await client.MintAsync(Class, []);
+        for (int turn = 0; turn < 2; turn++)
+        {
+            await ann.Saving([]).Send(Class, bob.Id, Sword).WriteAsync();
+            var letter = await NextLetter(bob);
+            Check(letter.FromId == ann.Id && letter.Returned == null && letter.Body.SequenceEqual(Sword));
+            await bob.Saving(Sword).Consume(letter).WriteAsync();
+        }
+        await ann.Saving([]).Send(Class, "nobody", Sword).WriteAsync();
+        Check(await NextLetter(ann) is { Returned: ErrorCode.NotFound, FromId: "nobody" });
+        Check(await Refusal(ann.DeleteAsync) == ErrorCode.NotEmpty);
+        using var again = await client.ActivateAsync(Class, ann.Id, Claim.Wait);
+        await again.Mail;
+        await again.DeleteWithLettersAsync();
+    }
+
+    private static async Task<Letter> NextLetter(Owned owned)
+    {
+        while (true)
+        {
+            await owned.Mail;
+            if (await owned.InboxAsync() is [var letter])
+            {
+                return letter;
+            }
+        }
+    }
+
+    private async Task BadSavesGiveErrors()
+    {
+        await using Client one = Connect(), other = Connect();
+        using Owned ann = await one.MintAsync(Class), bob = await one.MintAsync(Class);
+        Check(await Refusal(() => one.WriteAllAsync()) == ErrorCode.Invalid);
+        Check(await Refusal(() => one.WriteAllAsync(ann.Saving(Sword), ann.Saving(Sword))) == ErrorCode.Invalid);
+        Check(await Refusal(() => one.WriteAllAsync(ann.Saving(new byte[3 << 20]), bob.Saving(new byte[3 << 20]))) == ErrorCode.TooLarge);
+        Check(await Refusal(() => ann.Saving(Sword).Send(Class, bob.Id, new byte[17 << 10]).WriteAsync()) == ErrorCode.TooLarge);
+        await Thrown<ArgumentException>(() => other.WriteAllAsync(ann.Saving(Sword), bob.Saving(Sword)));
+        Check(ann.IsOwned && (await other.LookAsync(Class, ann.Id)).Version == 0);
     }
 
     private async Task BadArgumentsGiveErrors()

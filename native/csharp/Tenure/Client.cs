@@ -106,6 +106,43 @@ namespace Tenure
         }
 
         /// <summary>
+        /// Saves up to eight of this client's objects, all or none. They may consume letters, but send none. After
+        /// <see cref="ErrorCode.Unknown"/> all are given up, and activating them again shows what was saved.
+        /// </summary>
+        public Task WriteAllAsync(params Save[] saves)
+        {
+            if (!Array.TrueForAll(saves, save => save.Owned.IsOf(dispatcher)))
+            {
+                throw new ArgumentException("One client must own all objects of an atomic write; send a letter to any other.");
+            }
+            using var pins = new Pins();
+            var parts = pins.Of(Array.ConvertAll(saves, save => save.Pinned(pins)));
+            var call = dispatcher.Expect();
+            return dispatcher.Started(call, Native.Save(parts, (UIntPtr)saves.Length, 0, call.Tag));
+        }
+
+        /// <summary>
+        /// Puts a letter in the inbox of an object that this client need not own. It is safe to repeat with the same key
+        /// and time, from any process, and then gives false. The time is when the key was made.
+        /// </summary>
+        public Task<bool> PostAsync(string className, string id, string key, DateTimeOffset issuedAt, byte[] body)
+        {
+            using var pins = new Pins();
+            var (type, name, once, letter) = (pins.Text(className), pins.Text(id), pins.Text(key), pins.Bytes(body));
+            var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => (done.Flags & Native.Repeat) == 0);
+            return dispatcher.Started(call, Native.Post(handle, type, name, once, (ulong)issuedAt.ToUnixTimeMilliseconds(), letter, call.Tag));
+        }
+
+        /// <summary>An object's last saved state. It is neither owned, moved nor disturbed.</summary>
+        public Task<Snapshot> LookAsync(string className, string id)
+        {
+            using var pins = new Pins();
+            var (type, name) = (pins.Text(className), pins.Text(id));
+            var call = dispatcher.Expect<Snapshot>(Snapshot.Of);
+            return dispatcher.Started(call, Native.Look(handle, type, name, call.Tag));
+        }
+
+        /// <summary>
         /// With <see cref="Options.Polled"/>: ends the tasks that are due, waiting up to <paramref name="wait"/> for the
         /// first. A game loop does not wait. False once the client is closed and all have ended.
         /// </summary>

@@ -12,10 +12,11 @@ namespace Tenure
         private const CallingConvention C = CallingConvention.Cdecl;
 
         internal const uint Create = 1, AcceptLoss = 2;
-        internal const uint Created = 1, Wanted = 2;
-        internal const uint Accepted = 1, Relaxed = 2;
+        internal const uint Created = 1, Roamed = 4, Contended = 8, TakenOver = 16;
+        internal const uint Accepted = 1, Relaxed = 2, Repeat = 4;
+        internal const uint ThenRelease = 1;
 
-        internal enum EventKind { None, Done, Wanted, Lost }
+        internal enum EventKind { None, Done, Wanted, Lost, Mail }
 
         [StructLayout(LayoutKind.Sequential)]
         internal readonly struct Bytes
@@ -72,6 +73,35 @@ namespace Tenure
             internal uint Flags;
             internal Loss Loss;
             internal uint RetryAfterMs, Reserved;
+            internal Letter* Letters;
+            internal UIntPtr LetterCount;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        internal struct Outgoing
+        {
+            internal Bytes ClassName, Id, Body;
+            internal ulong ReturnAfterMs;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        internal struct Letter
+        {
+            internal ulong Id;
+            internal Bytes FromClass, FromId, Body;
+            internal ErrorCode Returned;
+            internal uint Reserved;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        internal struct Part
+        {
+            internal ulong Object;
+            internal Bytes State;
+            internal Outgoing* Send;
+            internal UIntPtr SendCount;
+            internal ulong* Consume;
+            internal UIntPtr ConsumeCount;
         }
 
         [DllImport(Library, EntryPoint = "tenure_last_error", CallingConvention = C)]
@@ -104,11 +134,20 @@ namespace Tenure
         [DllImport(Library, EntryPoint = "tenure_describe", CallingConvention = C)]
         internal static extern ErrorCode Describe(ulong handle, ref ObjectInfo info);
 
-        [DllImport(Library, EntryPoint = "tenure_write", CallingConvention = C)]
-        internal static extern ErrorCode Write(ulong handle, Bytes state, ulong tag);
+        [DllImport(Library, EntryPoint = "tenure_save", CallingConvention = C)]
+        internal static extern ErrorCode Save(Part* parts, UIntPtr count, uint flags, ulong tag);
 
-        [DllImport(Library, EntryPoint = "tenure_write_and_release", CallingConvention = C)]
-        internal static extern ErrorCode WriteAndRelease(ulong handle, Bytes state, ulong tag);
+        [DllImport(Library, EntryPoint = "tenure_inbox", CallingConvention = C)]
+        internal static extern ErrorCode Inbox(ulong handle, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_post", CallingConvention = C)]
+        internal static extern ErrorCode Post(ulong client, Bytes className, Bytes id, Bytes key, ulong issuedAtMs, Bytes body, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_look", CallingConvention = C)]
+        internal static extern ErrorCode Look(ulong client, Bytes className, Bytes id, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_delete_with_letters", CallingConvention = C)]
+        internal static extern ErrorCode DeleteWithLetters(ulong handle, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_read", CallingConvention = C)]
         internal static extern ErrorCode Read(ulong handle, ulong tag);

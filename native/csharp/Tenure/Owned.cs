@@ -1,5 +1,6 @@
 #nullable enable
 using System;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Tenure
@@ -11,17 +12,18 @@ namespace Tenure
     public sealed unsafe class Owned : IDisposable
     {
         private readonly Dispatcher dispatcher;
-        private readonly ulong handle;
         private readonly TaskCompletionSource<bool> wanted;
         private readonly TaskCompletionSource<Loss> lost;
+        private readonly uint flags;
+        private TaskCompletionSource<bool> mail;
 
         internal Owned(Dispatcher dispatcher, ulong handle)
         {
-            (this.dispatcher, this.handle) = (dispatcher, handle);
-            (wanted, lost) = (dispatcher.Notice<bool>(), dispatcher.Notice<Loss>());
+            (this.dispatcher, Handle) = (dispatcher, handle);
+            (wanted, lost, mail) = (dispatcher.Notice<bool>(), dispatcher.Notice<Loss>(), dispatcher.Notice<bool>());
             var info = Describe();
             (ClassName, Id, Epoch) = (info.ClassName.ToText(), info.Id.ToText(), info.Epoch);
-            Created = (info.Flags & Native.Created) != 0;
+            flags = info.Flags;
         }
 
         public string ClassName { get; }
@@ -32,19 +34,33 @@ namespace Tenure
         public ulong Epoch { get; }
 
         /// <summary>This activation created the object.</summary>
-        public bool Created { get; }
+        public bool Created => (flags & Native.Created) != 0;
+
+        /// <summary>It came from another cluster for this activation.</summary>
+        public bool Roamed => (flags & Native.Roamed) != 0;
+
+        /// <summary>An owner or an earlier claimant was in the way.</summary>
+        public bool Contended => (flags & Native.Contended) != 0;
+
+        /// <summary>The last owner did not release it.</summary>
+        public bool TakenOver => (flags & Native.TakenOver) != 0;
 
         /// <summary>
         /// Turns false, for good, before anyone else can be granted the object, even straight after a pause or a
         /// collection. Ask before each act on the object.
         /// </summary>
-        public bool IsOwned => Native.IsOwned(handle) != 0;
+        public bool IsOwned => Native.IsOwned(Handle) != 0;
 
         /// <summary>Ends if someone waits for the object while it is owned. Save and release, within 2 s.</summary>
         public Task Wanted => wanted.Task;
 
         /// <summary>Ends if ownership ends unasked.</summary>
         public Task<Loss> Lost => lost.Task;
+
+        /// <summary>Ends when the inbox may have a new letter. <see cref="InboxAsync"/> begins the next wait.</summary>
+        public Task Mail => Volatile.Read(ref mail).Task;
+
+        internal ulong Handle { get; }
 
         /// <summary>A copy of the state as granted or last acknowledged, with no call to a host.</summary>
         public Snapshot Snapshot()
@@ -58,37 +74,59 @@ namespace Tenure
         /// repeats that write, and success then means that it was saved, once. A refusal of the repeat says nothing of
         /// the first attempt.
         /// </summary>
-        public Task<Saved> WriteAsync(ReadOnlySpan<byte> state) => Save(state, release: false);
+        public Task<Saved> WriteAsync(ReadOnlySpan<byte> state) => Write(state, 0);
 
         /// <summary>Saves a last state and lets go, in one commit. Ownership ends at once, however it fails.</summary>
-        public Task<Saved> WriteAndReleaseAsync(ReadOnlySpan<byte> state) => Save(state, release: true);
+        public Task<Saved> WriteAndReleaseAsync(ReadOnlySpan<byte> state) => Write(state, Native.ThenRelease);
+
+        /// <summary>Begins a write that sends or consumes letters, or is part of <see cref="Client.WriteAllAsync"/>.</summary>
+        public Save Saving(byte[] state) => new Save(this, state);
+
+        /// <summary>The letters that no saved write has consumed, in no order.</summary>
+        public Task<Letter[]> InboxAsync()
+        {
+            var heard = Volatile.Read(ref mail);
+            if (heard.Task.IsCompleted)
+            {
+                Interlocked.CompareExchange(ref mail, dispatcher.Notice<bool>(), heard);
+            }
+            var call = dispatcher.Expect<Letter[]>(Letter.AllOf);
+            return dispatcher.Started(call, Native.Inbox(Handle, call.Tag));
+        }
 
         /// <summary>Asks the cluster, which also proves that the grant stands.</summary>
         public Task<Snapshot> ReadAsync()
         {
-            var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => new Snapshot(done.Version, done.State.ToArray()));
-            return dispatcher.Started(call, Native.Read(handle, call.Tag));
+            var call = dispatcher.Expect<Snapshot>(Tenure.Snapshot.Of);
+            return dispatcher.Started(call, Native.Read(Handle, call.Tag));
         }
 
         /// <summary>Lets go. Ownership ends at once, and the calls before it still run.</summary>
         public Task ReleaseAsync()
         {
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.Release(handle, call.Tag));
+            return dispatcher.Started(call, Native.Release(Handle, call.Tag));
         }
 
-        /// <summary>Deletes the object. Ownership ends at once, however it fails.</summary>
+        /// <summary>Deletes the object, unless it has letters. Ownership ends at once, however it fails.</summary>
         public Task DeleteAsync()
         {
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.Delete(handle, call.Tag));
+            return dispatcher.Started(call, Native.Delete(Handle, call.Tag));
+        }
+
+        /// <summary>The same, and destroys the letters in its inbox or on their way there.</summary>
+        public Task DeleteWithLettersAsync()
+        {
+            var call = dispatcher.Expect();
+            return dispatcher.Started(call, Native.DeleteWithLetters(Handle, call.Tag));
         }
 
         /// <summary>Releases the object after its calls, if it is still owned. It does not wait.</summary>
         public void Dispose()
         {
-            Native.Free(handle);
-            dispatcher.Forget(handle);
+            Native.Free(Handle);
+            dispatcher.Forget(Handle);
         }
 
         internal void Hear(in Native.Event notice)
@@ -102,23 +140,32 @@ namespace Tenure
             {
                 wanted.TrySetResult(true);
             }
+            else if (notice.Kind == Native.EventKind.Mail && IsOwned)
+            {
+                Volatile.Read(ref mail).TrySetResult(true);
+            }
         }
 
-        private Task<Saved> Save(ReadOnlySpan<byte> state, bool release)
+        internal Task<Saved> Write(Native.Part part, uint how)
         {
             var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => new Saved(done.Version, (done.Flags & Native.Relaxed) != 0));
+            return dispatcher.Started(call, Native.Save(&part, (UIntPtr)1, how, call.Tag));
+        }
+
+        internal bool IsOf(Dispatcher clients) => dispatcher == clients;
+
+        private Task<Saved> Write(ReadOnlySpan<byte> state, uint how)
+        {
             fixed (byte* data = state)
             {
-                var bytes = new Native.Bytes(data, state.Length);
-                return dispatcher.Started(
-                    call, release ? Native.WriteAndRelease(handle, bytes, call.Tag) : Native.Write(handle, bytes, call.Tag));
+                return Write(new Native.Part { Object = Handle, State = new Native.Bytes(data, state.Length) }, how);
             }
         }
 
         private Native.ObjectInfo Describe()
         {
             var info = new Native.ObjectInfo { StructSize = (uint)sizeof(Native.ObjectInfo) };
-            var code = Native.Describe(handle, ref info);
+            var code = Native.Describe(Handle, ref info);
             return code == ErrorCode.Ok ? info : throw TenureException.Last(code);
         }
     }

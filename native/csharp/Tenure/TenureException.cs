@@ -28,6 +28,12 @@ namespace Tenure
         ChangePending,
         MixedChange,
         Conflict,
+        /// <summary>An inbox or outbox has no room.</summary>
+        Full,
+        /// <summary>The receiver can no longer tell whether it has had this post.</summary>
+        TooOld,
+        /// <summary>The object has letters, which a delete would destroy.</summary>
+        NotEmpty,
         /// <summary>The object or its client has been disposed of.</summary>
         BadHandle = 1001,
         Cancelled,

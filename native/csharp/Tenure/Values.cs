@@ -10,6 +10,41 @@ namespace Tenure
         public ulong Version { get; }
 
         public byte[] State { get; }
+
+        internal static Snapshot Of(Dispatcher _, in Native.Event done) => new Snapshot(done.Version, done.State.ToArray());
+    }
+
+    /// <summary>A letter in an inbox.</summary>
+    public sealed class Letter
+    {
+        private Letter(in Native.Letter raw)
+        {
+            (Id, FromClass, FromId, Body) = (raw.Id, raw.FromClass.ToText(), raw.FromId.ToText(), raw.Body.ToArray());
+            Returned = raw.Returned == ErrorCode.Ok ? null : raw.Returned;
+        }
+
+        public ulong Id { get; }
+
+        /// <summary>The sender; empty for a post. Of a returned letter, the object that it was meant for.</summary>
+        public string FromClass { get; }
+
+        /// <inheritdoc cref="FromClass"/>
+        public string FromId { get; }
+
+        public byte[] Body { get; }
+
+        /// <summary>Unless null, this object sent it, and it could not be delivered for this reason.</summary>
+        public ErrorCode? Returned { get; }
+
+        internal static unsafe Letter[] AllOf(Dispatcher _, in Native.Event done)
+        {
+            var letters = new Letter[(int)done.LetterCount];
+            for (int i = 0; i < letters.Length; i++)
+            {
+                letters[i] = new Letter(done.Letters[i]);
+            }
+            return letters;
+        }
     }
 
     /// <summary>A write that every replica has synced.</summary>

@@ -44,6 +44,23 @@ std::string class_from(tenure_bytes given) {
 
 std::string id_from(tenure_bytes given) { return text_from(given, "an id", core::kMaxIdBytes); }
 
+void name_from(tenure_bytes class_name, tenure_bytes id, ObjectRef& name) {
+  name.set_class_name(class_from(class_name));
+  name.set_id(id_from(id));
+}
+
+std::string letter_from(tenure_bytes body) {
+  return bytes_from(body, "a letter", core::kMaxLetterBytes);
+}
+
+void require_list(const void* first, size_t count, size_t limit, const char* verb) {
+  require(first != nullptr || count == 0, "a list has a count, but its pointer is NULL");
+  if (count > limit) {
+    throw Refusal(TENURE_TOO_LARGE, std::string("a write ") + verb + " at most " +
+                                        std::to_string(limit) + " letters");
+  }
+}
+
 std::vector<std::string> seeds_from(const char* hosts) {
   std::string list = hosts == nullptr ? "" : hosts;
   std::replace(list.begin(), list.end(), ',', ' ');
@@ -111,6 +128,48 @@ core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state) {
 
 std::string state_from(tenure_bytes state) {
   return bytes_from(state, "a state", core::kMaxStateBytes);
+}
+
+Part draft_from(const tenure_part& given) {
+  require_list(given.send, given.send_count, core::kMaxOutboxLetters, "sends");
+  require_list(given.consume, given.consume_count, core::kMaxInboxLetters, "consumes");
+  Part draft;
+  draft.mutable_write()->set_state(state_from(given.state));
+  for (size_t i = 0; i < given.send_count; i++) {
+    const tenure_outgoing& letter = given.send[i];
+    Outgoing& sent = *draft.add_send();
+    name_from(letter.class_name, letter.id, *sent.mutable_to());
+    sent.set_body(letter_from(letter.body));
+    sent.set_return_after_ms(letter.return_after_ms);
+  }
+  for (size_t i = 0; i < given.consume_count; i++) draft.add_consume(given.consume[i]);
+  require_to_fit(draft.ByteSizeLong());
+  return draft;
+}
+
+void require_to_fit(size_t transaction_bytes) {
+  if (transaction_bytes > core::kMaxTransactionBytes) {
+    throw Refusal(TENURE_TOO_LARGE, "one save's states and letters have at most " +
+                                        std::to_string(core::kMaxTransactionBytes) +
+                                        " bytes in all, not " + std::to_string(transaction_bytes));
+  }
+}
+
+Request post_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes key, uint64_t issued_at_ms,
+                  tenure_bytes body) {
+  Request request;
+  Post& post = *request.mutable_post();
+  name_from(class_name, id, *post.mutable_to());
+  post.set_key(text_from(key, "a post's key", core::kMaxIdBytes));
+  post.set_issued_at_ms(issued_at_ms);
+  post.set_body(letter_from(body));
+  return request;
+}
+
+Request look_from(tenure_bytes class_name, tenure_bytes id) {
+  Request request;
+  name_from(class_name, id, *request.mutable_look());
+  return request;
 }
 
 }  // namespace tenure::api

@@ -6,10 +6,19 @@
 
 namespace tenure::api {
 
-static_assert(TENURE_UNKNOWN == UNKNOWN + 1 && TENURE_CONFLICT == CONFLICT + 1);
+static_assert(TENURE_UNKNOWN == UNKNOWN + 1 && TENURE_NOT_EMPTY == NOT_EMPTY + 1);
 static_assert(TENURE_CANCELLED == core::kCancelled + 1 && TENURE_CLOSED == core::kClosed + 1);
 static_assert(TENURE_LOSS_WRITE_UNKNOWN == static_cast<int>(core::Loss::kWriteUnknown));
 static_assert(TENURE_MAX_STATE_BYTES == core::kMaxStateBytes);
+
+namespace {
+
+/// A letter that has returned must never seem to have arrived, whatever number a host sends.
+tenure_code code_of(int reason) {
+  return reason >= 0 && reason < core::kFirstOwnCode ? reason + 1 : TENURE_UNKNOWN;
+}
+
+}  // namespace
 
 Event::Outcome Event::Outcome::of(Failure why) {
   Outcome outcome;
@@ -27,6 +36,16 @@ Event::Outcome Event::Outcome::of(Response verdict) {
     outcome.saved.version = verdict.contents().version();
     outcome.saved.state =
         std::make_shared<std::string>(std::move(*verdict.mutable_contents()->mutable_state()));
+  } else if (verdict.has_inbox()) {
+    outcome.inbox = std::make_shared<Inbox>(std::move(*verdict.mutable_inbox()));
+    for (const Letter& letter : outcome.inbox->letters()) {
+      outcome.letters.push_back({letter.id(), view_of(letter.from().class_name()),
+                                 view_of(letter.from().id()), view_of(letter.body()),
+                                 letter.has_returned() ? code_of(letter.returned()) : TENURE_OK,
+                                 0});
+    }
+  } else if (verdict.posted().repeat()) {
+    outcome.flags = TENURE_REPEAT;
   }
   return outcome;
 }
@@ -47,6 +66,8 @@ tenure_event Event::view() const {
   view.flags = outcome.flags;
   view.loss = static_cast<int32_t>(loss);
   view.retry_after_ms = why.retry_after_ms();
+  view.letters = outcome.letters.data();
+  view.letter_count = outcome.letters.size();
   return view;
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/atomic_write.h"
 #include "core/claimant.h"
 #include "tenure.h"
 
@@ -17,6 +18,9 @@ struct Event {
 
     std::optional<Failure> failure;
     core::Saved saved;
+    /// The views point into the inbox.
+    std::shared_ptr<const Inbox> inbox;
+    std::vector<tenure_letter> letters;
     /// A new handle.
     tenure_object granted = 0;
     uint32_t flags = 0;
@@ -26,7 +30,7 @@ struct Event {
   /// Such a call is never refused for the number of others, which would keep an object owned.
   bool lets_go() const {
     return call == TENURE_CALL_CLOSE || call == TENURE_CALL_RELEASE || call == TENURE_CALL_DELETE ||
-           call == TENURE_CALL_WRITE_AND_RELEASE;
+           call == TENURE_CALL_DELETE_WITH_LETTERS || call == TENURE_CALL_WRITE_AND_RELEASE;
   }
   /// Its bytes point into this.
   tenure_event view() const;
@@ -46,7 +50,9 @@ struct Event {
   /// The call's arguments. Once it has begun, only the client's thread touches them.
   core::Claim claim;
   std::shared_ptr<core::Holding> holding;
-  std::string state;
+  Part draft;
+  std::vector<core::AtomicWrite::Entry> entries;
+  std::shared_ptr<Request> request;
   std::optional<std::weak_ptr<core::Claimant>> claimant;
 };
 

@@ -62,16 +62,23 @@ void RunningClient::start(const EventPtr& call) {
     case TENURE_CALL_PREFETCH:
       return core_->prefetch({call->claim.class_name, *call->claim.id}, call->claim.create,
                              ending(call));
+    case TENURE_CALL_POST:
+    case TENURE_CALL_LOOK:
+      return core_->ask(std::exchange(call->request, nullptr), ending(call));
     case TENURE_CALL_WRITE:
-      return holding->write(std::move(call->state), ending(call));
+    case TENURE_CALL_WRITE_AND_RELEASE:
+      return holding->save(std::move(call->draft), ending(call));
+    case TENURE_CALL_ATOMIC_WRITE:
+      return core::AtomicWrite::start(std::move(call->entries), ending(call));
     case TENURE_CALL_READ:
       return holding->read(ending(call));
-    case TENURE_CALL_WRITE_AND_RELEASE:
-      return holding->write_and_release(std::move(call->state), ending(call));
+    case TENURE_CALL_INBOX:
+      return holding->inbox(ending(call));
     case TENURE_CALL_RELEASE:
       return holding->release(ending(call));
     case TENURE_CALL_DELETE:
-      return holding->erase(ending(call));
+    case TENURE_CALL_DELETE_WITH_LETTERS:
+      return holding->erase(ending(call), call->call == TENURE_CALL_DELETE_WITH_LETTERS);
     default:
       return start_claim(call);
   }
@@ -98,6 +105,8 @@ core::Reply RunningClient::ending(const EventPtr& call) {
     const bool accepted = call->call == TENURE_CALL_PREFETCH && verdict.has_done();
     Event::Outcome outcome = Event::Outcome::of(std::move(verdict));
     if (accepted) outcome.flags = TENURE_ACCEPTED;
+    // It is that of whichever object decided.
+    if (call->call == TENURE_CALL_ATOMIC_WRITE) outcome.saved.version = 0;
     end(call, std::move(outcome));
   };
 }
@@ -129,7 +138,8 @@ void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::
   outcome.saved = holding->ownership().saved();
   if (end(call, std::move(outcome))) {
     holding->listen([this, handle] { notify(TENURE_EVENT_WANTED, handle, core::Loss::kNone); },
-                    [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); });
+                    [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); },
+                    [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
   } else {
     Handles<Object>::all().remove(handle);
     discard(holding, call->call == TENURE_CALL_MINT);
@@ -175,8 +185,12 @@ void RunningClient::destroy(core::Duration wait) {
 
 EventPtr RunningClient::poll(core::Duration wait) {
   while (EventPtr event = mailbox_.take(std::exchange(wait, {}))) {
-    if (event->kind == TENURE_EVENT_DONE || Handles<Object>::all().find(event->object))
+    if (event->kind == TENURE_EVENT_DONE) return event;
+    if (const auto object = Handles<Object>::all().find(event->object)) {
+      // Until now further letters made no event, so a game that polls late is told once.
+      if (event->kind == TENURE_EVENT_MAIL) object->holding->ownership().mail = false;
       return event;
+    }
   }
   return nullptr;
 }

@@ -81,14 +81,18 @@ void begin_claim(tenure_client client, int32_t kind, uint64_t tag, core::Claim c
 }
 
 /// Starts a call on an object. If one that lets go is refused, the object is released all the same.
-tenure_code use(tenure_object handle, int32_t kind, uint64_t tag, tenure_bytes state = {}) {
+tenure_code use(tenure_object handle, int32_t kind, uint64_t tag,
+                const tenure_part* part = nullptr) {
   return guarded([&] {
     const auto object = live(Objects::all().find(handle));
     const api::EventPtr call = api::new_call(kind, tag);
     call->object = handle;
     call->holding = object->holding;
     try {
-      call->state = api::state_from(state);
+      if (part != nullptr) {
+        call->draft = api::draft_from(*part);
+        call->draft.mutable_write()->set_release(call->lets_go());
+      }
       object->client->begin(call);
     } catch (const std::exception&) {
       if (call->lets_go()) object->client->discard(object->holding, false);
@@ -96,6 +100,29 @@ tenure_code use(tenure_object handle, int32_t kind, uint64_t tag, tenure_bytes s
     }
     if (call->lets_go()) object->holding->ownership().letting_go = true;
   });
+}
+
+void begin_atomic_write(const tenure_part* parts, size_t count, uint64_t tag) {
+  const api::EventPtr call = api::new_call(TENURE_CALL_ATOMIC_WRITE, tag);
+  const auto client = live(Objects::all().find(parts->object))->client;
+  size_t bytes = 0;
+  for (size_t i = 0; i < count; i++) {
+    const auto object = live(Objects::all().find(parts[i].object));
+    api::require(object->client == client,
+                 "one client must own all objects of an atomic write; send a letter to any other");
+    for (const auto& earlier : call->entries)
+      api::require(earlier.holding != object->holding, "an atomic write names each object once");
+    call->entries.push_back({object->holding, api::draft_from(parts[i])});
+    bytes += call->entries.back().draft.ByteSizeLong();
+    api::require_to_fit(bytes);
+  }
+  client->begin(call);
+}
+
+void ask(tenure_client client, int32_t kind, uint64_t tag, tenure::Request request) {
+  const api::EventPtr call = api::new_call(kind, tag);
+  call->request = std::make_shared<tenure::Request>(std::move(request));
+  live(Clients::all().find(client))->begin(call);
 }
 
 }  // namespace
@@ -191,8 +218,10 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
     shown.saved = ownership.saved();
 
     tenure_object_info filled{};
-    filled.flags =
-        (ownership.created ? TENURE_CREATED : 0) | (ownership.wanted ? TENURE_WANTED : 0);
+    filled.flags = (ownership.created ? TENURE_CREATED : 0) |
+                   (ownership.wanted ? TENURE_WANTED : 0) | (ownership.roamed ? TENURE_ROAMED : 0) |
+                   (ownership.contended ? TENURE_CONTENDED : 0) |
+                   (ownership.taken_over ? TENURE_TAKEN_OVER : 0);
     filled.class_name = api::view_of(shown.class_name);
     filled.id = api::view_of(shown.id);
     filled.epoch = ownership.epoch;
@@ -205,7 +234,8 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
 }
 
 tenure_code tenure_write(tenure_object object, tenure_bytes state, uint64_t tag) {
-  return use(object, TENURE_CALL_WRITE, tag, state);
+  const tenure_part part{object, state, nullptr, 0, nullptr, 0};
+  return tenure_save(&part, 1, 0, tag);
 }
 
 tenure_code tenure_read(tenure_object object, uint64_t tag) {
@@ -213,7 +243,8 @@ tenure_code tenure_read(tenure_object object, uint64_t tag) {
 }
 
 tenure_code tenure_write_and_release(tenure_object object, tenure_bytes state, uint64_t tag) {
-  return use(object, TENURE_CALL_WRITE_AND_RELEASE, tag, state);
+  const tenure_part part{object, state, nullptr, 0, nullptr, 0};
+  return tenure_save(&part, 1, TENURE_THEN_RELEASE, tag);
 }
 
 tenure_code tenure_release(tenure_object object, uint64_t tag) {
@@ -222,6 +253,39 @@ tenure_code tenure_release(tenure_object object, uint64_t tag) {
 
 tenure_code tenure_delete(tenure_object object, uint64_t tag) {
   return use(object, TENURE_CALL_DELETE, tag);
+}
+
+tenure_code tenure_delete_with_letters(tenure_object object, uint64_t tag) {
+  return use(object, TENURE_CALL_DELETE_WITH_LETTERS, tag);
+}
+
+tenure_code tenure_save(const tenure_part* parts, size_t count, uint32_t flags, uint64_t tag) {
+  if (parts != nullptr && count == 1 && flags <= TENURE_THEN_RELEASE) {
+    const int32_t kind = flags == 0 ? TENURE_CALL_WRITE : TENURE_CALL_WRITE_AND_RELEASE;
+    return use(parts->object, kind, tag, parts);
+  }
+  return guarded([&] {
+    api::require(parts != nullptr && count > 0 && count <= core::kMaxAtomicObjects,
+                 "a save has one to eight parts");
+    api::require(flags == 0, "a save's only flag is TENURE_THEN_RELEASE, and only with one part");
+    begin_atomic_write(parts, count, tag);
+  });
+}
+
+tenure_code tenure_inbox(tenure_object object, uint64_t tag) {
+  return use(object, TENURE_CALL_INBOX, tag);
+}
+
+tenure_code tenure_post(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                        tenure_bytes key, uint64_t issued_at_ms, tenure_bytes body, uint64_t tag) {
+  return guarded([&] {
+    ask(client, TENURE_CALL_POST, tag, api::post_from(class_name, id, key, issued_at_ms, body));
+  });
+}
+
+tenure_code tenure_look(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                        uint64_t tag) {
+  return guarded([&] { ask(client, TENURE_CALL_LOOK, tag, api::look_from(class_name, id)); });
 }
 
 tenure_code tenure_free(tenure_object object) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/failures.h"
+#include "core/saves.h"
 
 namespace tenure::core {
 namespace {
@@ -84,7 +85,7 @@ void Call::abandon(std::string why) {
 
 Urgency Call::urgency() const {
   if (kind_ == Request::kActivate || kind_ == Request::kMint) return Urgency::kClaim;
-  return kind_ == Request::kWrite && unsure_ ? Urgency::kUnsureWrite : Urgency::kOwner;
+  return is_save(kind_) && unsure_ ? Urgency::kUnsureWrite : Urgency::kOwner;
 }
 
 void Call::attempt() {
@@ -104,7 +105,7 @@ void Call::attempt() {
 
 void Call::refused(Failure why, const Attempt& attempt) {
   last_ = std::move(why);
-  if (last_.code() == UNKNOWN && kind_ != Request::kRead) unsure_ = true;
+  if (last_.code() == UNKNOWN && !only_reads(kind_)) unsure_ = true;
   if (last_.code() == SESSION_EXPIRED) session_->end();
   if (last_.position() > attempt.position) {
     session_->note_position(last_.position());
@@ -127,7 +128,7 @@ bool Call::rules_may_mend() {
 bool Call::worth_repeating(Duration delay) {
   // A write that has only been refused costs nothing if it stops. Sent to a busy host at the last
   // moment, it would end unknown.
-  if (kind_ == Request::kWrite && !unsure_ && last_.code() == OVERLOADED) {
+  if (is_save(kind_) && !unsure_ && last_.code() == OVERLOADED) {
     delay += std::min(kAttemptTimeout, context().options.timeout / 3);
   }
   return !concluded_ && context().now() + delay < deadline() && needed() && session_->valid();

@@ -17,6 +17,7 @@ Client::Client(Ports& ports, Options options)
                [this](const Response& notice) {
                  const auto session = keeper_.current();
                  if (session && notice.has_wanted()) session->wanted(notice.wanted());
+                 if (session && notice.has_mail()) session->mail(notice.mail());
                }),
       keeper_(context_) {}
 
@@ -62,6 +63,20 @@ void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
   const auto never_again = [] { return false; };
   std::make_shared<FixedCall>(session, name, request, context_.deadline(), finish, never_again)
       ->start();
+}
+
+void Client::ask(const std::shared_ptr<Request>& request, const Reply& reply) {
+  const Time deadline = context_.deadline();
+  const Reply told = request->has_post() ? context_.saves.track(reply) : reply;
+  const auto start = [request, told, deadline](Session& session) {
+    const ObjectRef& about = request->has_post() ? request->post().to() : request->look();
+    const auto finish = [told](Response verdict, const Failure&) { told(std::move(verdict)); };
+    std::make_shared<FixedCall>(session.shared_from_this(),
+                                ObjectName(about.class_name(), about.id()), request, deadline,
+                                finish, [] { return true; })
+        ->start();
+  };
+  keeper_.with_session({deadline, start, [told](Failure why) { told(failed(std::move(why))); }});
 }
 
 void Client::close(const Task& done) {

@@ -20,6 +20,8 @@ class Client {
   /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It
   /// fails only if the request itself is wrong.
   void prefetch(const ObjectName& name, bool create, const Reply& reply);
+  /// Makes a post or a look, about an object that the client need not own.
+  void ask(const std::shared_ptr<Request>& request, const Reply& reply);
   /// Lets the writes and deletes under way finish, and then ends the session. Call it once.
   void close(const Task& done);
   /// Ends ownership at once, without a word to the cluster. A client that was neither closed nor

@@ -1,12 +1,13 @@
 #include "core/expectation.h"
 
 #include "core/failures.h"
+#include "core/saves.h"
 
 namespace tenure::core {
 
 Expectation::Expectation(const Request& request)
     : call_(request.call_case()),
-      written_version_(request.write().version()),
+      written_version_(write_of(request).version()),
       renewed_session_(request.renew().session()) {}
 
 bool Expectation::is_met_by(const Response& response) const {
@@ -19,8 +20,14 @@ bool Expectation::is_met_by(const Response& response) const {
     case Request::kMint:
       return response.grant().epoch() != 0;
     case Request::kWrite:
+    case Request::kTransact:
       return response.has_written() && response.written().version() == written_version_;
+    case Request::kInbox:
+      return response.has_inbox();
+    case Request::kPost:
+      return response.has_posted();
     case Request::kRead:
+    case Request::kLook:
       return response.has_contents();
     case Request::kOpenSession:
       return response.lease().session() != 0 && response.lease().ttl_ms() != 0;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/failures.h"
+#include "core/saves.h"
 #include "core/slot.h"
 
 namespace tenure::core {
@@ -13,7 +14,7 @@ constexpr size_t kMaxQueuedCalls = 1024;
 constexpr Duration kTimeToAttend = 1s;
 
 bool lets_go(const Request& request) {
-  return request.has_release() || request.has_delete_() || request.write().release();
+  return request.has_release() || request.has_delete_() || write_of(request).release();
 }
 
 Response no_longer_owned(const Ownership& ownership) {
@@ -44,20 +45,32 @@ Response no_longer_owned(const Ownership& ownership) {
 
 Holding::Holding(std::shared_ptr<Slot> slot, Grant grant)
     : slot_(std::move(slot)),
+      letters_(grant.letters()),
       ownership_(slot_->session()->terms(), slot_->name(), slot_->session()->id(),
-                 std::move(grant)) {}
+                 std::move(grant)) {
+  ownership_.mail = letters_ > 0;
+}
 
 Context& Holding::context() const { return slot_->session()->context(); }
 
-void Holding::listen(Task on_wanted, std::function<void(Loss)> on_lost) {
+void Holding::listen(Task on_wanted, std::function<void(Loss)> on_lost, Task on_mail) {
+  on_mail_ = std::move(on_mail);
   on_wanted_ = std::move(on_wanted);
   on_lost_ = std::move(on_lost);
   if (ownership_.wanted) announce_wanted();
+  if (ownership_.mail && on_mail_) on_mail_();
   if (ownership_.loss != Loss::kNone) on_lost_(ownership_.loss);
 }
 
-void Holding::write(std::string state, Reply reply) {
-  enqueue(write_order(std::move(state), std::move(reply)));
+void Holding::save(Part draft, Reply reply) {
+  auto request = std::make_shared<Request>();
+  if (draft.send().empty() && draft.consume().empty()) {
+    request->set_allocated_write(draft.release_write());
+  } else {
+    *request->mutable_transact()->add_parts() = std::move(draft);
+  }
+  slot_->prove(ownership_.epoch, *write_in(*request).mutable_hold());
+  enqueue({std::move(request), context().saves.track(std::move(reply))});
 }
 
 void Holding::read(Reply reply) {
@@ -66,26 +79,22 @@ void Holding::read(Reply reply) {
   enqueue({std::move(request), std::move(reply)});
 }
 
-void Holding::write_and_release(std::string state, Reply reply) {
-  Order order = write_order(std::move(state), std::move(reply));
-  order.request->mutable_write()->set_release(true);
-  enqueue(std::move(order));
+void Holding::inbox(Reply reply) {
+  auto request = std::make_shared<Request>();
+  slot_->prove(ownership_.epoch, *request->mutable_inbox());
+  enqueue({std::move(request), std::move(reply)});
 }
 
 void Holding::release(Reply reply) { enqueue(release_order(std::move(reply))); }
 
-void Holding::erase(Reply reply) {
+void Holding::erase(Reply reply, bool with_letters) {
   auto request = std::make_shared<Request>();
   slot_->prove(ownership_.epoch, *request->mutable_delete_());
+  request->mutable_delete_()->set_discard(with_letters);
   enqueue({std::move(request), context().saves.track(std::move(reply))});
 }
 
-Holding::Order Holding::write_order(std::string state, Reply reply) const {
-  auto request = std::make_shared<Request>();
-  slot_->prove(ownership_.epoch, *request->mutable_write()->mutable_hold());
-  request->mutable_write()->set_state(std::move(state));
-  return {std::move(request), context().saves.track(std::move(reply))};
-}
+void Holding::await_turn(Reply reply) { enqueue({std::make_shared<Request>(), std::move(reply)}); }
 
 Holding::Order Holding::release_order(Reply reply) const {
   auto request = std::make_shared<Request>();
@@ -96,6 +105,10 @@ Holding::Order Holding::release_order(Reply reply) const {
 void Holding::wanted() {
   if (!ownership_.wanted.exchange(true)) announce_wanted();
   give_way_if_unattended();
+}
+
+void Holding::mail() {
+  if (ownership_.is_owned() && !ownership_.mail.exchange(true) && on_mail_) on_mail_();
 }
 
 void Holding::announce_wanted() {
@@ -162,12 +175,16 @@ void Holding::run(Order order) {
     end_call(order.reply, request.has_release() ? succeeded() : no_longer_owned(ownership_));
     return;
   }
-  if (unsettled_ && (request.has_write() || request.has_read())) {
+  if (unsettled_ && !request.has_release() && !request.has_delete_()) {
     settle_then_run(std::move(order));
     return;
   }
-  if (request.has_write()) request.mutable_write()->set_version(ownership_.saved().version + 1);
-  if (lets_go(request)) {
+  const uint64_t version = ownership_.saved().version;
+  if (is_save(request.call_case())) write_in(request).set_version(version + 1);
+  if (request.has_delete_() && saved_together_) request.mutable_delete_()->set_version(version);
+  if (request.call_case() == Request::CALL_NOT_SET) {
+    order.reply(succeeded());
+  } else if (lets_go(request)) {
     part(std::move(order));
   } else {
     use(order.request, telling(std::move(order.reply)));
@@ -175,16 +192,16 @@ void Holding::run(Order order) {
 }
 
 void Holding::settle_then_run(Order order) {
-  if (order.request->write().release()) {
+  if (write_of(*order.request).release()) {
     // The save may be a repeat, which must not change, so the release is a call of its own. The
     // game hears how the save went once both are over.
-    order.request->mutable_write()->set_release(false);
+    write_in(*order.request).set_release(false);
     auto saved = std::make_shared<Response>();
     queued_.push_front(
         release_order([saved, reply = order.reply](const Response&) { reply(*saved); }));
     order.reply = [saved](Response verdict) { *saved = std::move(verdict); };
   }
-  if (order.request->has_write() && order.request->write().state() == unsettled_->write().state()) {
+  if (are_alike(*order.request, *unsettled_)) {
     use(unsettled_, telling(std::move(order.reply)));
     return;
   }
@@ -203,7 +220,7 @@ void Holding::use(const std::shared_ptr<Request>& request, Then then) {
                     Response verdict, const Failure& last) {
     const bool unknown = failed_with(verdict, UNKNOWN);
     if (!verdict.has_failure()) {
-      if (request->has_write()) note_saved(request);
+      note_answer(request, verdict);
     } else if (ends_grant(last)) {
       lose(Loss::kTaken);
     } else if (unknown && (is_passing(last) || is_mending(last))) {
@@ -234,7 +251,7 @@ void Holding::part(Order order) {
     } else {
       slot_->release(ownership_.epoch);
     }
-    if (verdict.has_written()) note_saved(order.request);
+    note_answer(order.request, verdict);
     // A grant that has ended is all that a release asks for. It proves no write or delete.
     end_call(order.reply, freed && order.request->has_release() ? succeeded() : std::move(verdict));
   };
@@ -254,14 +271,35 @@ Holding::Then Holding::telling(Reply reply) {
 
 void Holding::end_call(const Reply& reply, Response verdict) {
   reply(std::move(verdict));
+  end_turn();
+}
+
+void Holding::end_turn() {
   busy_ = false;
   advance();
 }
 
-void Holding::note_saved(const std::shared_ptr<Request>& write) {
-  ownership_.set_saved({write->write().version(), {write, &write->write().state()}});
+void Holding::note_answer(const std::shared_ptr<Request>& request, const Response& answer) {
+  if (answer.has_inbox()) letters_ = static_cast<uint32_t>(answer.inbox().letters_size());
+  if (!answer.has_written()) return;
+  note_saved({request, &write_of(*request)});
+  // A notice can be lost, so a count that has risen tells of mail too.
+  const uint32_t known = answer.written().has_inbox() ? 0 : letters_;
+  letters_ = answer.written().letters();
+  if (letters_ > known) mail();
+}
+
+void Holding::note_saved(const std::shared_ptr<const Write>& write) {
+  ownership_.set_saved({write->version(), {write, &write->state()}});
   unsettled_.reset();
   unattended_ = false;
+  saved_together_ = false;
+}
+
+void Holding::saved_together(const std::shared_ptr<const Write>& write) {
+  note_saved(write);
+  saved_together_ = true;
+  letters_ = 0;
 }
 
 }  // namespace tenure::core

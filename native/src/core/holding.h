@@ -19,19 +19,21 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   Ownership& ownership() { return ownership_; }
 
-  /// Each runs at most once: when someone waits for the object, and if ownership ends unasked. It
-  /// runs at once if that has happened already.
-  void listen(Task on_wanted, std::function<void(Loss)> on_lost);
+  /// They run when someone first waits for the object, if ownership ends unasked, and whenever the
+  /// Ownership's `mail` is set. Each runs at once if that has happened already.
+  void listen(Task on_wanted, std::function<void(Loss)> on_lost, Task on_mail = {});
 
-  /// If the outcome is UNKNOWN, the next write or read repeats this one first.
-  void write(std::string state, Reply reply);
+  /// The draft's write has only the state, and whether to release. If the outcome is UNKNOWN, the
+  /// next call that does not let go repeats this one first.
+  void save(Part draft, Reply reply);
   void read(Reply reply);
-  /// This and the two below end ownership even if they fail.
-  void write_and_release(std::string state, Reply reply);
+  void inbox(Reply reply);
+  /// These end ownership even if they fail, as does a save that releases.
   void release(Reply reply);
-  void erase(Reply reply);
+  void erase(Reply reply, bool with_letters = false);
 
   void wanted();
+  void mail();
   void lose(Loss why);
   /// Gives the object up if the lease does not cover it. Returns whether it is not lost.
   bool check_cover();
@@ -40,7 +42,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void give_way_if_unattended();
 
  private:
-  /// A call that the game made. A write's version is filled in when its turn comes.
+  friend class AtomicWrite;
+
+  /// A call that the game made. A write's version is filled in when its turn comes. An empty
+  /// request only asks for a turn.
   struct Order {
     std::shared_ptr<Request> request;
     Reply reply;
@@ -48,7 +53,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   using Then = std::function<void(Response, const Failure&)>;
 
   Context& context() const;
-  Order write_order(std::string state, Reply reply) const;
+  /// Unless it fails, no other call starts until the turn is ended.
+  void await_turn(Reply reply);
+  void end_turn();
   Order release_order(Reply reply) const;
   void announce_wanted();
   void enqueue(Order order);
@@ -60,13 +67,20 @@ class Holding : public std::enable_shared_from_this<Holding> {
   /// What ends a write or read: it tells the game, and starts the next call.
   Then telling(Reply reply);
   void end_call(const Reply& reply, Response verdict);
-  void note_saved(const std::shared_ptr<Request>& write);
+  void note_answer(const std::shared_ptr<Request>& request, const Response& answer);
+  void note_saved(const std::shared_ptr<const Write>& write);
+  void saved_together(const std::shared_ptr<const Write>& write);
 
   const std::shared_ptr<Slot> slot_;
+  /// How many letters the inbox had when this was last told.
+  uint32_t letters_;
   Ownership ownership_;
   std::list<Order> queued_;
   Task on_wanted_;
   std::function<void(Loss)> on_lost_;
+  Task on_mail_;
+  /// An atomic write made the present version, so a delete must name it.
+  bool saved_together_ = false;
   /// A write that ended unknown. Only a successful repeat settles it, so that comes first.
   std::shared_ptr<Request> unsettled_;
   /// The game has made no call since a write's outcome was found to be unknown.

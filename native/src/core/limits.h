@@ -10,6 +10,11 @@ constexpr size_t kMaxStateBytes = size_t{4} << 20;
 constexpr size_t kMaxFrameBytes = kMaxStateBytes + (size_t{64} << 10);
 constexpr size_t kMaxIdBytes = 256;
 constexpr size_t kMaxLabelBytes = 256;
+constexpr size_t kMaxAtomicObjects = 8;
+constexpr size_t kMaxTransactionBytes = kMaxStateBytes + (size_t{32} << 10);
+constexpr size_t kMaxLetterBytes = size_t{16} << 10;
+constexpr size_t kMaxInboxLetters = 1024;
+constexpr size_t kMaxOutboxLetters = 128;
 /// Claimants queued for one object.
 constexpr size_t kMaxWaiters = 256;
 /// The longest wait for an owner.

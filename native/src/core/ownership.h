@@ -36,6 +36,9 @@ class Ownership {
         session(its_session),
         epoch(grant.epoch()),
         created(grant.created()),
+        roamed(grant.roamed()),
+        contended(grant.contended()),
+        taken_over(grant.taken_over()),
         terms_(terms),
         needs_standing_(grant.needs_standing()),
         saved_{grant.version(), std::make_shared<std::string>(std::move(*grant.mutable_state()))} {}
@@ -59,10 +62,15 @@ class Ownership {
   const uint64_t session;
   const uint64_t epoch;
   const bool created;
+  const bool roamed;
+  const bool contended;
+  const bool taken_over;
   std::atomic<Loss> loss = Loss::kNone;
   /// The game has asked to let go. Its own thread sets this, so that it holds from that call on.
   std::atomic<bool> letting_go = false;
   std::atomic<bool> wanted = false;
+  /// There may be a letter that the game has not heard of. Whoever tells it clears this.
+  std::atomic<bool> mail = false;
 
  private:
   const LeaseTerms& terms_;

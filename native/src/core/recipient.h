@@ -41,6 +41,7 @@ struct Outgoing {
   std::shared_ptr<Recipient> recipient;
 
   size_t state_bytes() const {
+    if (request->has_transact()) return request->transact().ByteSizeLong();
     return request->mint().state().size() + request->write().state().size();
   }
 };

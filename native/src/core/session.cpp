@@ -38,6 +38,7 @@ void Session::renewed(const Lease& lease, LeaseTime sent_at) {
   watch_for_lapse();
   notice_lapse();
   for (const Tenancy& grant : lease.wanted()) wanted(grant);
+  for (const Tenancy& grant : lease.mail()) mail(grant);
   for (const Tenancy& grant : lease.doubted()) {
     if (!ended_) slot_of(grant)->release_if_stray(grant.epoch());
   }
@@ -53,6 +54,11 @@ void Session::watch_for_lapse() {
 
 void Session::wanted(const Tenancy& grant) {
   if (!ended_ && grant.session() == id_) slot_of(grant)->wanted(grant.epoch());
+}
+
+void Session::mail(const Tenancy& grant) {
+  const auto found = slots_.find(ObjectName(grant.class_name(), grant.id()));
+  if (found != slots_.end()) found->second->mail();
 }
 
 void Session::end(Loss why) {

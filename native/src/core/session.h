@@ -42,6 +42,7 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Sets a timer to give objects up when the lease, as it stands, no longer covers them.
   void watch_for_lapse();
   void wanted(const Tenancy& grant);
+  void mail(const Tenancy& grant);
   void end(Loss why = Loss::kSessionEnded);
 
  private:

@@ -43,6 +43,7 @@ std::shared_ptr<Holding> Slot::hold(Grant grant, bool wanted) {
   activation_.reset();
   holding_ = holding;
   if (wanted) holding->wanted();
+  if (mail_came_) mail();
   for (const ClaimantPtr& claimant : queued()) {
     if (claimant->out_of_patience()) {
       turn_away(claimant, owned_here());
@@ -103,6 +104,11 @@ void Slot::wanted(uint64_t epoch) {
   } else {
     release_if_stray(epoch);
   }
+}
+
+void Slot::mail() {
+  mail_came_ = !holding_;
+  if (holding_) holding_->mail();
 }
 
 void Slot::revoked(uint64_t epoch) {

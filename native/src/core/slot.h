@@ -38,6 +38,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
 
   // What the session hears, in slot.cpp.
   void wanted(uint64_t epoch);
+  void mail();
   void revoked(uint64_t epoch);
   void release_if_stray(uint64_t epoch);
   void check_cover();
@@ -89,6 +90,8 @@ class Slot : public std::enable_shared_from_this<Slot> {
   std::shared_ptr<Activation> activation_;
   std::shared_ptr<Holding> holding_;
   bool leaving_ = false;
+  /// The notice of a letter has overtaken a grant.
+  bool mail_came_ = false;
   /// Takers stand first, in the order in which they came.
   std::vector<ClaimantPtr> queue_;
   /// When the queue is next looked at. Timers cannot be cancelled, so none holds a claimant.

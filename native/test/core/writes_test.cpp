@@ -17,7 +17,7 @@ struct Writes : testing::Test {
 
   Result& write_and_release(const std::string& state) {
     return rig.call(
-        [&](const core::Reply& reply) { bag.holding->write_and_release(state, reply); });
+        [&](const core::Reply& reply) { bag.holding->save(draft(state, true), reply); });
   }
 
   Result& release() {
@@ -151,7 +151,7 @@ TEST_F(Writes, ALastSaveThatIsRefusedStillLetsGo) {
 }
 
 TEST_F(Writes, ALastSaveBehindTooManyCallsStillLetsGo) {
-  for (int i = 0; i < 1025; i++) bag.holding->write("one", [](const Response&) {});
+  for (int i = 0; i < 1025; i++) bag.holding->save(draft("one"), [](const Response&) {});
   EXPECT_EQ(write_and_release("last").code(), "OVERLOADED");
   rig.run(2s);
   EXPECT_EQ(record.version, 1025);

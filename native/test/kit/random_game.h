@@ -47,8 +47,8 @@ class RandomGame {
     const std::string state = std::to_string(calls.size());
     const uint64_t choice = choose_(8);
     calls.push_back(&rig_.call([&](const core::Reply& reply) {
-      if (choice < 4) holding->write(state, reply);
-      if (choice == 4) holding->write_and_release(state, reply);
+      if (choice < 4) holding->save(draft(state), reply);
+      if (choice == 4) holding->save(draft(state, true), reply);
       if (choice == 5) holding->read(reply);
       if (choice == 6) holding->release(reply);
       if (choice == 7) holding->erase(reply);

@@ -83,7 +83,7 @@ Result& Rig::claim(core::Claim claim, std::weak_ptr<core::Claimant>* claimant) {
 }
 
 Result& Rig::write(const Result& held, const std::string& state) {
-  return call([&](core::Reply reply) { held.holding->write(state, std::move(reply)); });
+  return call([&](core::Reply reply) { held.holding->save(draft(state), std::move(reply)); });
 }
 
 Result& Rig::call(const std::function<void(core::Reply)>& start) {

@@ -18,6 +18,13 @@ using namespace std::chrono_literals;
 using core::failed;
 using core::Loss;
 
+inline Part draft(const std::string& state, bool release = false) {
+  Part part;
+  part.mutable_write()->set_state(state);
+  part.mutable_write()->set_release(release);
+  return part;
+}
+
 /// Where a test finds what became of a call.
 struct Result {
   /// "PENDING", "OK", or the name of a code.

@@ -100,6 +100,46 @@ class Client {
         [](const tenure_event& event) { return Prefetched{(event.flags & TENURE_ACCEPTED) != 0}; });
   }
 
+  /// Saves up to eight of this client's objects, all or none. They may consume letters, but send
+  /// none. After TENURE_UNKNOWN all are given up, and activating them again shows what was saved.
+  void write_all(const std::vector<std::pair<const Owned&, Save>>& saves, Callback<> done) {
+    std::vector<std::vector<tenure_outgoing>> letters(saves.size());
+    std::vector<tenure_part> parts;
+    for (const auto& [object, draft] : saves)
+      parts.push_back(draft.part(object.handle_, letters[parts.size()]));
+    // The outcome comes through the objects' own client.
+    (saves.empty() ? dispatcher_ : saves.front().first.dispatcher_)
+        ->start(std::move(done),
+                [&](uint64_t tag) { return tenure_save(parts.data(), parts.size(), 0, tag); });
+  }
+
+  /// Puts a letter in the inbox of an object that this client need not own. It is safe to repeat
+  /// with the same key and time, from any process. The time is when the key was made.
+  void post(std::string_view class_name, std::string_view id, std::string_view key,
+            std::chrono::system_clock::time_point issued_at, std::string_view body,
+            Callback<Delivered> done) {
+    using detail::bytes_of;
+    const auto ms =
+        static_cast<uint64_t>(issued_at.time_since_epoch() / std::chrono::milliseconds(1));
+    dispatcher_->start(
+        std::move(done),
+        [&](uint64_t tag) {
+          return tenure_post(handle_, bytes_of(class_name), bytes_of(id), bytes_of(key), ms,
+                             bytes_of(body), tag);
+        },
+        [](const tenure_event& event) { return Delivered{(event.flags & TENURE_REPEAT) != 0}; });
+  }
+
+  /// An object's last saved state. It is neither owned, moved nor disturbed.
+  void look(std::string_view class_name, std::string_view id, Callback<Snapshot> done) {
+    dispatcher_->start(
+        std::move(done),
+        [&](uint64_t tag) {
+          return tenure_look(handle_, detail::bytes_of(class_name), detail::bytes_of(id), tag);
+        },
+        detail::snapshot_of);
+  }
+
   /// Ends all ownership at once, and the session after the writes under way. Go on polling until
   /// that gives false.
   void close(Callback<> done = {}) {

@@ -39,7 +39,7 @@ class Dispatcher {
   /// Why a function of tenure.h has just failed on this thread.
   static Error refusal(tenure_code code) { return {code, tenure_last_error(), {}, {}, {}}; }
 
-  /// Sets the listener for WANTED or LOST. It hears of one that has already been polled, too.
+  /// Sets the listener for WANTED, LOST or MAIL. It hears of one that has already been polled, too.
   void listen(tenure_object object, int32_t kind, Listener listener) {
     const std::lock_guard lock(mutex_);
     if (ended_) return;
@@ -99,8 +99,12 @@ class Dispatcher {
   struct Notices {
     Notice wanted;
     Notice lost;
+    Notice mail;
 
-    Notice& of(int32_t kind) { return kind == TENURE_EVENT_WANTED ? wanted : lost; }
+    Notice& of(int32_t kind) {
+      if (kind == TENURE_EVENT_MAIL) return mail;
+      return kind == TENURE_EVENT_WANTED ? wanted : lost;
+    }
   };
 
   uint64_t expect(Callback<tenure_event> handler) {
@@ -122,7 +126,8 @@ class Dispatcher {
   }
 
   void dispatch(const tenure_event& event) {
-    if (event.kind == TENURE_EVENT_WANTED || event.kind == TENURE_EVENT_LOST) {
+    if (event.kind == TENURE_EVENT_WANTED || event.kind == TENURE_EVENT_LOST ||
+        event.kind == TENURE_EVENT_MAIL) {
       tell(event.object, event.kind, event.loss);
     } else if (event.kind == TENURE_EVENT_DONE) {
       finish(event.tag, outcome_of(event));
@@ -150,6 +155,7 @@ class Dispatcher {
       notice.came = true;
       notice.loss = loss;
       listener.swap(notice.listener);
+      if (kind == TENURE_EVENT_MAIL) notice.listener = listener;
     }
     // A game that polls late is not asked to save what it no longer owns.
     if (listener && (kind == TENURE_EVENT_LOST || tenure_is_owned(object) != 0)) listener(loss);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "tenure/dispatcher.hpp"
+#include "tenure/save.hpp"
 #include "tenure/values.hpp"
 
 namespace tenure {
@@ -34,6 +35,9 @@ class Owned {
   /// Higher for every later grant: a fencing token for other systems.
   uint64_t epoch() const { return describe().epoch; }
   bool created() const { return (describe().flags & TENURE_CREATED) != 0; }
+  bool roamed() const { return (describe().flags & TENURE_ROAMED) != 0; }
+  bool contended() const { return (describe().flags & TENURE_CONTENDED) != 0; }
+  bool taken_over() const { return (describe().flags & TENURE_TAKEN_OVER) != 0; }
   /// Whether someone has waited for the object since it was granted.
   bool is_wanted() const { return (describe().flags & TENURE_WANTED) != 0; }
 
@@ -45,37 +49,58 @@ class Owned {
 
   /// After TENURE_UNKNOWN the state may have been saved: see tenure_write.
   void write(std::string_view state, Callback<Saved> done) {
-    save(tenure_write, state, std::move(done));
+    save(plain(state), 0, std::move(done));
+  }
+
+  void write(const Save& draft, Callback<Saved> done) {
+    std::vector<tenure_outgoing> letters;
+    save(draft.part(handle_, letters), 0, std::move(done));
   }
 
   /// Saves a last state and lets go, in one commit. Ownership ends at once, however it fails.
   void write_and_release(std::string_view state, Callback<Saved> done) {
-    save(tenure_write_and_release, state, std::move(done));
+    save(plain(state), TENURE_THEN_RELEASE, std::move(done));
+  }
+
+  void write_and_release(const Save& draft, Callback<Saved> done) {
+    std::vector<tenure_outgoing> letters;
+    save(draft.part(handle_, letters), TENURE_THEN_RELEASE, std::move(done));
+  }
+
+  /// The letters that no saved write has consumed, in no order.
+  void inbox(Callback<std::vector<ReceivedLetter>> done) {
+    dispatcher_->start(
+        std::move(done), [&](uint64_t tag) { return tenure_inbox(handle_, tag); }, letters_of);
   }
 
   /// Asks the cluster, which also proves that the grant stands.
   void read(Callback<Snapshot> done) {
     dispatcher_->start(
         std::move(done), [&](uint64_t tag) { return tenure_read(handle_, tag); },
-        [](const tenure_event& event) {
-          return Snapshot{event.version, detail::copy_of(event.state)};
-        });
+        detail::snapshot_of);
   }
 
   void release(Callback<> done = {}) {
     dispatcher_->start(std::move(done), [&](uint64_t tag) { return tenure_release(handle_, tag); });
   }
 
-  /// Deletes the object. Ownership ends at once, however it fails.
+  /// Deletes the object, unless it has letters. Ownership ends at once, however it fails.
   void erase(Callback<> done) {
     dispatcher_->start(std::move(done), [&](uint64_t tag) { return tenure_delete(handle_, tag); });
   }
 
+  /// The same, and destroys the letters in its inbox or on their way there.
+  void erase_with_letters(Callback<> done) {
+    dispatcher_->start(std::move(done),
+                       [&](uint64_t tag) { return tenure_delete_with_letters(handle_, tag); });
+  }
+
+  /// Runs whenever the inbox may have a new letter, or already may.
+  void on_mail(std::function<void()> listener) { listen(TENURE_EVENT_MAIL, std::move(listener)); }
+
   /// Runs once if someone waits for the object, or already does. Save and release, within 2 s.
   void on_wanted(std::function<void()> listener) {
-    dispatcher_->listen(handle_, TENURE_EVENT_WANTED, [listener = std::move(listener)](int32_t) {
-      if (listener) listener();
-    });
+    listen(TENURE_EVENT_WANTED, std::move(listener));
   }
 
   /// Runs once if ownership ends unasked, or already has. It is given a TENURE_LOSS_ constant.
@@ -96,10 +121,30 @@ class Owned {
     return info;
   }
 
-  void save(decltype(tenure_write)& function, std::string_view state, Callback<Saved> done) {
+  static std::vector<ReceivedLetter> letters_of(const tenure_event& event) {
+    using detail::copy_of;
+    std::vector<ReceivedLetter> letters;
+    for (size_t i = 0; i < event.letter_count; i++) {
+      const tenure_letter& raw = event.letters[i];
+      letters.push_back(
+          {raw.id, copy_of(raw.from_class), copy_of(raw.from_id), copy_of(raw.body), raw.returned});
+    }
+    return letters;
+  }
+
+  void listen(int32_t kind, std::function<void()> listener) {
+    dispatcher_->listen(handle_, kind, [listener = std::move(listener)](int32_t) {
+      if (listener) listener();
+    });
+  }
+
+  tenure_part plain(std::string_view state) const {
+    return {handle_, detail::bytes_of(state), nullptr, 0, nullptr, 0};
+  }
+
+  void save(const tenure_part& part, uint32_t flags, Callback<Saved> done) {
     dispatcher_->start(
-        std::move(done),
-        [&](uint64_t tag) { return function(handle_, detail::bytes_of(state), tag); },
+        std::move(done), [&](uint64_t tag) { return tenure_save(&part, 1, flags, tag); },
         [](const tenure_event& event) {
           return Saved{event.version, (event.flags & TENURE_RELAXED) != 0};
         });

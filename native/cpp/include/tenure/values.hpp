@@ -133,6 +133,31 @@ struct Snapshot {
   std::string state;
 };
 
+/// A letter in an inbox.
+struct ReceivedLetter {
+  uint64_t id = 0;
+  /// The sender; empty for a post. Of a returned letter, the object that it was meant for.
+  std::string from_class;
+  std::string from_id;
+  std::string body;
+  /// Unless TENURE_OK, this object sent it, and it could not be delivered for this reason.
+  tenure_code returned = TENURE_OK;
+};
+
+/// The outcome of a post.
+struct Delivered {
+  /// It had been delivered before.
+  bool repeat = false;
+};
+
+namespace detail {
+
+inline Snapshot snapshot_of(const tenure_event& event) {
+  return {event.version, copy_of(event.state)};
+}
+
+}  // namespace detail
+
 /// Names an activation or a mint, for Client::cancel.
 enum class Ticket : uint64_t {};
 

@@ -1,0 +1,42 @@
+// A save is a plain write, or a transaction, whose first write decides.
+#pragma once
+
+#include <algorithm>
+
+#include "tenure/client.pb.h"
+
+namespace tenure::core {
+
+inline bool is_save(Request::CallCase kind) {
+  return kind == Request::kWrite || kind == Request::kTransact;
+}
+
+inline bool only_reads(Request::CallCase kind) {
+  return kind == Request::kRead || kind == Request::kInbox || kind == Request::kLook;
+}
+
+/// An empty one if the request is no save.
+inline const Write& write_of(const Request& request) {
+  return request.has_transact() ? request.transact().parts(0).write() : request.write();
+}
+
+inline Write& write_in(Request& save) {
+  return *(save.has_transact() ? save.mutable_transact()->mutable_parts(0)->mutable_write()
+                               : save.mutable_write());
+}
+
+/// Whether two saves of one object have the same state, and send and consume the same letters.
+inline bool are_alike(const Request& one, const Request& other) {
+  if (one.call_case() != other.call_case() || write_of(one).state() != write_of(other).state())
+    return false;
+  if (one.has_write()) return true;
+  const Part& a = one.transact().parts(0);
+  const Part& b = other.transact().parts(0);
+  const auto same = [](const auto& x, const auto& y) {
+    return x.SerializeAsString() == y.SerializeAsString();
+  };
+  return std::equal(a.send().begin(), a.send().end(), b.send().begin(), b.send().end(), same) &&
+         std::equal(a.consume().begin(), a.consume().end(), b.consume().begin(), b.consume().end());
+}
+
+}  // namespace tenure::core
