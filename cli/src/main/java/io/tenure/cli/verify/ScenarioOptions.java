@@ -24,7 +24,10 @@ final class ScenarioOptions {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = {"add-cluster: time how the joining of the last cluster spreads.", "busy-cluster: time writes and renewals in one cluster of --hosts."})
+      description = {
+        "add-cluster: time how the joining of the last cluster spreads.",
+        "busy-cluster: time writes and renewals in one cluster of --hosts."
+      })
   @Nullable String name;
 
   @Option(names = "--clusters", description = "For a scenario, with the one added. Default: 14.")
@@ -39,7 +42,9 @@ final class ScenarioOptions {
       description = "For a scenario, a table of round trips in ms. Default: 15 Azure regions.")
   @Nullable Path rtt;
 
-  @Option(names = "--shards", description = "For a scenario, in each class. Default: 16, or 4 a host.")
+  @Option(
+      names = "--shards",
+      description = "For a scenario, in each class. Default: 16, or 4 a host.")
   @Nullable Integer shards;
 
   @Option(names = "--sessions", description = "For busy-cluster. Default: 50 for each host.")
@@ -55,19 +60,25 @@ final class ScenarioOptions {
     return name != null
         || clusters != null
         || hosts != null
-        || shards != null || sessions != null
+        || shards != null
+        || sessions != null
         || rtt != null
         || lossPercent != 0
         || timerOnly;
   }
 
   void run(World world, Output out) {
-    if ("busy-cluster".equals(name) && clusters == null && rtt == null && lossPercent == 0 && !timerOnly) {
+    if ("busy-cluster".equals(name)
+        && clusters == null
+        && rtt == null
+        && lossPercent == 0
+        && !timerOnly) {
       runBusyCluster(world, out);
     } else if ("add-cluster".equals(name) && sessions == null) {
       runAddCluster(world, out);
     } else {
-      throw CommandFailure.badInput("these options need --scenario add-cluster, which takes all but --sessions, or busy-cluster, which takes --hosts, --shards and --sessions");
+      throw CommandFailure.badInput(
+          "these options need --scenario add-cluster, which takes all but --sessions, or busy-cluster, which takes --hosts, --shards and --sessions");
     }
   }
 
@@ -80,8 +91,13 @@ final class ScenarioOptions {
     require("--sessions", sessionCount, 1, 50_000, "a cluster's limit");
     world.limitEvents(Long.MAX_VALUE);
     out.progress("forming a cluster of " + size + " hosts");
-    BusyCluster.Cost cost = new BusyCluster(world).run(size, shardCount, sessionCount, WRITES_PER_HOST);
-    out.print(cost, () -> "a write's p99 was %.1f ms and a renewal's %.1f; the busiest host sent and got %d packets a second".formatted(cost.write().p99Ms(), cost.renewal().p99Ms(), cost.busiestHost()));
+    BusyCluster.Cost cost =
+        new BusyCluster(world).run(size, shardCount, sessionCount, WRITES_PER_HOST);
+    out.print(
+        cost,
+        () ->
+            "a write's p99 was %.1f ms and a renewal's %.1f; the busiest host sent and got %d packets a second"
+                .formatted(cost.write().p99Ms(), cost.renewal().p99Ms(), cost.busiestHost()));
   }
 
   private void runAddCluster(World world, Output out) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 
 /** The native library through its C# layer. Without the tools, its check reports the skip. */
 @EnabledIf("hasTools")
-class CSharpConformanceTest extends Conformance {
+class CSharpConformanceTest extends TransferConformance {
   private static final String DOTNET = "../native/csharp/dotnet";
   private static final String TOOLS =
       "../native/csharp/Tenure.Tools/target/bin/Release/net8.0/Tenure.Tools.dll";

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
  * Where the compilers are missing, {@code native/check} reports the skip.
  */
 @EnabledIf("hasTools")
-class CppConformanceTest extends Conformance {
+class CppConformanceTest extends TransferConformance {
   static boolean hasTools() throws IOException, InterruptedException {
     return new ProcessBuilder("../native/has-tools").start().waitFor() == 0;
   }
