@@ -107,6 +107,11 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     return gathering.spacingNanos();
   }
 
+  @Override
+  public void noteCompany() {
+    gathering.noteCompany(nowNanos());
+  }
+
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
   @Override
   public long nowNanos() {
@@ -263,8 +268,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     if (hasTasks) {
       return pollSockets.get();
     }
-    gathering.idle(nowNanos());
-    long rest = served == null ? 0 : served.spacingNanos() * 2 / 3;
+    long own = gathering.idle(nowNanos());
+    long rest = served == null ? own : served.spacingNanos() * 2 / 3;
     if (rest == 0) {
       return SelectStrategy.SELECT;
     }
