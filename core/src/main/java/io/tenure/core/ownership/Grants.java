@@ -16,6 +16,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.HeadOrBuilder;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
@@ -156,10 +157,10 @@ public final class Grants {
     rememberLast(record);
     Async<Done> commit =
         head.getGrant() < Epochs.LAST_GRANT
-            ? record.changeAtHome(next.build())
+            ? record.grant(next.build())
             : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1));
-    return commit.map(
-        done -> describe(record.head(), state).setTakenOver(head.getOwned() && !stray));
+    Grant.Builder grant = describe(next, state).setTakenOver(head.getOwned() && !stray);
+    return commit.map(_ -> grant);
   }
 
   /** Installs an object that has just arrived and grants it, in one commit. */
@@ -239,7 +240,7 @@ public final class Grants {
         .setRequest(claim.getRequest());
   }
 
-  private static Grant.Builder describe(Head head, ByteString state) {
+  private static Grant.Builder describe(HeadOrBuilder head, ByteString state) {
     return Grant.newBuilder()
         .setEpoch(Epochs.of(head))
         .setVersion(head.getVersion())

@@ -1,6 +1,6 @@
 package io.tenure.core.record;
 
-import io.tenure.core.wire.Head;
+import io.tenure.core.wire.HeadOrBuilder;
 
 /**
  * An epoch is 9 bits of era, 30 of generation count and 24 of grant, below a clear sign bit. Era
@@ -14,7 +14,7 @@ public final class Epochs {
 
   private Epochs() {}
 
-  public static long of(Head head) {
+  public static long of(HeadOrBuilder head) {
     return head.getGeneration() << GRANT_BITS | head.getGrant();
   }
 

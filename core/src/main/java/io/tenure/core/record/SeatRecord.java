@@ -156,13 +156,45 @@ public final class SeatRecord {
     return list;
   }
 
-  /**
-   * Commits a grant or a release, which standbys need not know: their heir raises the generation.
-   */
+  /** Commits a new head that standbys need not know, such as a release's. */
   public Async<Done> changeAtHome(Head next) {
     return served
         .commit(new Change.Amend(keyBytes, next.toByteString()))
         .map(done -> committed(next));
+  }
+
+  /**
+   * Commits a grant at home alone, since an heir raises the generation. It completes once the owner
+   * may be told, which can be before {@link #head} shows it; the turn lasts until then.
+   */
+  public Async<Done> grant(Head next) {
+    var told = new Granting(next);
+    lastChange = served.commit(new Change.Grant(keyBytes, next.toByteString(), told));
+    told.commit = lastChange;
+    lastChange.always(told);
+    return told;
+  }
+
+  /** It is run when the grant is synced behind another key's save, and when it has an outcome. */
+  private final class Granting extends Async<Done> implements Runnable {
+    private final Head next;
+    private @Nullable Async<Done> commit;
+
+    Granting(Head next) {
+      this.next = next;
+    }
+
+    @Override
+    public void run() {
+      if (commit == null || !commit.isDone()) {
+        complete(Done.DONE);
+        return;
+      }
+      if (commit.succeeded()) {
+        committed(next);
+      }
+      commit.forwardTo(this);
+    }
   }
 
   /** Commits a new head and state. */

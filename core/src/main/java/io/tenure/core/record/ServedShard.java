@@ -10,6 +10,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.SendStamp;
+import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
@@ -225,7 +226,9 @@ public final class ServedShard {
       return Async.DONE;
     }
     Head amended =
-        change instanceof Change.Amend ? parse(change.head(), Head.getDefaultInstance()) : null;
+        change.kind() == ShardEntry.Kind.HEAD
+            ? parse(change.head(), Head.getDefaultInstance())
+            : null;
     return witness.beforeChange(change.key(), amended);
   }
 
