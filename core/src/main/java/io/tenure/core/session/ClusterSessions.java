@@ -22,6 +22,7 @@ import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionResult;
 import io.tenure.core.wire.SessionSnapshot;
 import io.tenure.core.wire.SessionWanted;
+import io.tenure.core.wire.SessionsWanted;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
@@ -51,6 +52,7 @@ public final class ClusterSessions implements Sessions {
   private final Witnesses witnesses;
   private final Function<SessionCommand, Async<SessionResult>> commit;
   private final EarlyGrants earlyGrants;
+  private final Claims claims;
   private final GatheredRenewals gathered;
   private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
@@ -73,6 +75,7 @@ public final class ClusterSessions implements Sessions {
             SessionResult.getDefaultInstance(),
             SessionSnapshot.getDefaultInstance());
     earlyGrants = new EarlyGrants(ports.scheduler(), controller, group, table, commit);
+    claims = new Claims(ports.scheduler(), messenger, controller, commit);
     gathered = new GatheredRenewals(ports, messenger, controller, this::renewQuietly);
     controller.onLeadership(this::leadershipChanged);
     table.onRevocation(
@@ -83,14 +86,17 @@ public final class ClusterSessions implements Sessions {
         });
     messenger.serve(SessionRenewal.class, Scope.CLUSTER, (from, renewal) -> renewHere(renewal));
     messenger.serve(SessionDismissal.class, Scope.CLUSTER, (from, asked) -> dismissHere(asked));
+    messenger.on(SessionWanted.class, Scope.CLUSTER, (_, notice) -> wanted(notice));
     messenger.on(
-        SessionWanted.class,
+        SessionsWanted.class,
         Scope.CLUSTER,
-        (from, notice) -> {
-          if (leases != null) {
-            leases.want(notice);
-          }
-        });
+        (_, all) -> all.getNoticesList().forEach(this::wanted));
+  }
+
+  private void wanted(SessionWanted notice) {
+    if (leases != null) {
+      leases.want(notice);
+    }
   }
 
   /** Live sessions, as of this host's table. */
@@ -260,32 +266,19 @@ public final class ClusterSessions implements Sessions {
   }
 
   @Override
-  public void onDeath(Runnable listener) {
-    // Not from inside the table: a listener must find the controller's position up to date.
-    table.onDeath(() -> ports.scheduler().soon(listener));
-  }
-
-  @Override
   public void tellWanted(Tenancy tenancy) {
-    tell(SessionWanted.newBuilder().setTenancy(tenancy).build());
+    claims.tell(SessionWanted.newBuilder().setTenancy(tenancy).build());
   }
 
   @Override
   public void tellDoubted(Tenancy tenancy) {
-    tell(SessionWanted.newBuilder().setTenancy(tenancy).setOnlyIfStray(true).build());
-  }
-
-  private void tell(SessionWanted notice) {
-    Address leader = controller.leader();
-    if (leader != null) {
-      messenger.send(leader, notice);
-    }
+    claims.tell(SessionWanted.newBuilder().setTenancy(tenancy).setOnlyIfStray(true).build());
   }
 
   @Override
   public Async<Done> revoke(Tenancy tenancy) {
-    return commit
-        .apply(SessionCommand.newBuilder().setRevoke(tenancy).build())
+    return claims
+        .revoke(tenancy)
         .then(
             result -> {
               if (result.getFull()) {

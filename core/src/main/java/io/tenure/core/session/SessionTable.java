@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private final Long2ObjectMap<Map<Tenancy, Long>> revocations =
       new Long2ObjectLinkedOpenHashMap<>();
   private final LongSet dismissed = new LongLinkedOpenHashSet();
-  private final List<Runnable> deathListeners = new ArrayList<>();
+
   private final LastHeard lastHeard;
   private Consumer<Tenancy> revocationListener = _ -> {};
   private LongMap<Session> sessions = LongMap.empty();
@@ -71,10 +70,6 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   /** The position of a recovery from before which leases may still run; otherwise 0. */
   long recoveredAt() {
     return recoveredAt;
-  }
-
-  void onDeath(Runnable listener) {
-    deathListeners.add(listener);
   }
 
   /** Told as a command first revokes a grant. */
@@ -145,7 +140,6 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     }
     dismissed.addAll(snapshot.getDismissedList());
     recoveredAt = snapshot.getRecoveredAt();
-    announceDeaths();
   }
 
   /**
@@ -186,7 +180,6 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
       dismissed.remove(id);
       lastHeard.ended(id);
     }
-    announceDeaths();
     return DONE;
   }
 
@@ -243,12 +236,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private SessionResult outwaited(long recovery) {
     if (recovery == recoveredAt) {
       recoveredAt = 0;
-      announceDeaths();
     }
     return DONE;
-  }
-
-  private void announceDeaths() {
-    deathListeners.forEach(Runnable::run);
   }
 }

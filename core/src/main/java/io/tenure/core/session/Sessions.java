@@ -49,7 +49,4 @@ public interface Sessions extends SessionCalls {
    * recovered cluster has forgotten its sessions, so it says yes until they have been outwaited.
    */
   boolean mayHaveOwners(IntPredicate seat);
-
-  /** Called after sessions have died. */
-  void onDeath(Runnable listener);
 }

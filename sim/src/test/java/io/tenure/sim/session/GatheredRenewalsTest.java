@@ -11,8 +11,10 @@ import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionRenewals;
+import io.tenure.core.wire.SessionsWanted;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
@@ -91,6 +93,29 @@ class GatheredRenewalsTest {
       world.runFor(ofSeconds(3));
       assertThat(renewAll().get(5).getRevokedList()).containsExactly(revoked);
     }
+  }
+
+  @Test
+  void aRushOfTakesReachesTheLeaderInSmallBatches() {
+    List<Tenancy> taken =
+        IntStream.range(0, 5_000)
+            .mapToObj(
+                at ->
+                    Tenancy.newBuilder().setSession(sessions.get(at % 10)).setId("o" + at).build())
+            .toList();
+
+    taken.forEach(here::tellWanted);
+    taken.forEach(here::revoke);
+    world.runFor(ofMillis(300));
+
+    assertThat(toLeader).filteredOn(SessionsWanted.class::isInstance).hasSize(5);
+    assertThat(toLeader)
+        .filteredOn(ControlSubmit.class::isInstance)
+        .isNotEmpty()
+        .allMatch(batch -> batch.getSerializedSize() < 16_000);
+    assertThat(renewAll().getFirst().getWantedList()).hasSize(500);
+    world.runFor(ofSeconds(3));
+    assertThat(renewAll().getFirst().getRevokedList()).hasSize(500);
   }
 
   @Test
