@@ -4,11 +4,10 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -26,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -54,8 +54,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final LongSupplier clock;
   private final long originNanos;
   private final boolean epoll = Epoll.isAvailable();
-  private final EventLoopGroup group;
-  private final EventLoop thread;
+  private final IoThread thread;
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
@@ -69,6 +68,16 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private @Nullable Thread inTask;
 
   private long taskNanos;
+
+  private static final class IoThread extends SingleThreadIoEventLoop {
+    IoThread(ThreadFactory threads, IoHandlerFactory sockets) {
+      super(null, threads, sockets);
+    }
+
+    long untilTimerNanos() {
+      return delayNanos(ticker().nanoTime());
+    }
+  }
 
   /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
   public Loop(Consumer<Throwable> onBug) {
@@ -87,14 +96,12 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     this.onBug = onBug;
     this.served = served;
     SelectStrategyFactory resting = () -> this::select;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1,
+    thread =
+        new IoThread(
             new DefaultThreadFactory(name),
             epoll
                 ? EpollIoHandler.newFactory(0, resting)
                 : NioIoHandler.newFactory(SelectorProvider.provider(), resting));
-    thread = group.next();
   }
 
   /** A loop that feeds this one, and so may as well rest while this one is behind. */
@@ -205,7 +212,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     for (Runnable task; (task = lastTasks.poll()) != null; ) {
       task.run();
     }
@@ -244,7 +251,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   }
 
   ServerBootstrap server() {
-    var server = new ServerBootstrap().group(group).childOption(ChannelOption.SO_KEEPALIVE, true);
+    var server = new ServerBootstrap().group(thread).childOption(ChannelOption.SO_KEEPALIVE, true);
     return epoll
         ? server
             .channel(EpollServerSocketChannel.class)
@@ -253,7 +260,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   }
 
   Bootstrap dialer() {
-    var dialer = new Bootstrap().group(group);
+    var dialer = new Bootstrap().group(thread);
     return epoll
         ? dialer
             .channel(EpollSocketChannel.class)
@@ -269,8 +276,12 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
       return pollSockets.get();
     }
     long own = gathering.idle(nowNanos());
-    long rest = served == null ? own : served.spacingNanos() * 2 / 3;
-    if (rest == 0) {
+    // A late timer would pass for a busy host, and slow its repairs.
+    long rest =
+        served == null
+            ? (own == 0 ? 0 : Math.min(own, thread.untilTimerNanos()))
+            : served.spacingNanos() * 2 / 3;
+    if (rest <= 0) {
       return SelectStrategy.SELECT;
     }
     LockSupport.parkNanos(rest);
