@@ -5,6 +5,7 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Fate;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -201,10 +202,7 @@ final class Clearer {
 
   private boolean isALoss(int table, String id, Head latest) {
     return !rewriter.isRewritten(latest)
-        && (latest.getLost()
-            || (latest.getKind() == Head.Kind.MOVED
-                && configView.losses().mayHaveTaken(table, latest.getMovedTo(), id)
-                && !configView.losses().isKept(table, id, latest)));
+        && configView.losses().fate(table, id, latest) == Fate.LOST;
   }
 
   private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {

@@ -1,6 +1,7 @@
 package io.tenure.core.backup;
 
 import io.tenure.core.config.change.Chains;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -95,7 +96,12 @@ final class Musters {
         for (KeeperList list : Chains.superseded(chain).reversed()) {
           Seat holder = configView.seat(ConfigView.holder(list));
           doubtful |= !Rebuilds.since(configView.group().configuration(), chain, list).isEmpty();
-          doubtful |= configView.losses().gone().isGoneForAny(holder.getId(), type.getTable());
+          doubtful |=
+              configView
+                  .losses()
+                  .gone()
+                  .lost(holder.getId(), type.getTable(), Part.ANY)
+                  .isWrittenOff();
           if (list.getAbandoned() || !configView.unfinished(chain).contains(list)) {
             continue;
           }

@@ -4,6 +4,7 @@ import static io.tenure.core.move.Survey.LATEST;
 
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Fate;
 import io.tenure.core.record.FinishedMark;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Absence;
@@ -87,19 +88,15 @@ final class Sieve {
       return Async.of(true);
     }
     String id = record.getObject().getId();
+    requireSameEra();
     // What a seat has lost may have been a later state.
-    if (!mayHaveBeenLostAt(receiver, id)) {
-      return latest(holders(receiver), id)
-          .map(there -> there.head.getGeneration() < record.getGeneration());
-    }
-    // It is an older copy that an operator has kept, unless it came and went on.
-    return configView.losses().keepsCarried(table, receiver, id)
+    return configView.losses().mayHaveTaken(table, receiver, id)
         ? latestAnywhere(id)
             .map(
                 last ->
-                    configView.losses().isKept(table, id, last)
-                        && last.getGeneration() == record.getGeneration())
-        : Async.of(false);
+                    last.getGeneration() == record.getGeneration() && fate(id, last) == Fate.KEPT)
+        : latest(holders(receiver), id)
+            .map(there -> there.head.getGeneration() < record.getGeneration());
   }
 
   private Async<Head> latestAnywhere(String id) {
@@ -107,11 +104,15 @@ final class Sieve {
         .map(found -> Collections.max(found.stream().map(Found::head).toList(), LATEST));
   }
 
-  private boolean mayHaveBeenLostAt(int seat, String id) {
+  private Fate fate(String id, Head latest) {
+    requireSameEra();
+    return configView.losses().fate(table, id, latest);
+  }
+
+  private void requireSameEra() {
     if (configView.group().configuration().getEra() != reading.era()) {
-      throw Cut.broken("objects were given up or restored since the cut");
+      throw Cut.givenUpSince();
     }
-    return configView.losses().mayHaveTaken(table, seat, id);
   }
 
   /** Only the latest of all seats' records speaks for the id; the directory, if none has any. */
@@ -123,12 +124,7 @@ final class Sieve {
               if (latest.getGeneration() != supposed.getGeneration()) {
                 return Optional.empty();
               }
-              boolean lost =
-                  latest.getKind() == Head.Kind.NONE
-                      || latest.getLost()
-                      || (latest.getKind() == Head.Kind.MOVED
-                          && mayHaveBeenLostAt(latest.getMovedTo(), id)
-                          && !configView.losses().isKept(table, id, latest));
+              boolean lost = latest.getKind() == Head.Kind.NONE || fate(id, latest) == Fate.LOST;
               boolean exists =
                   latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
               return lost || (!exists && configView.losses().isLostUnlessRecorded(table, id))

@@ -3,6 +3,7 @@ package io.tenure.core.catalog;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Fate;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -87,9 +88,8 @@ public final class Inspector {
     Head head = latest.head();
     if (head.getKind() == Head.Kind.MOVED) {
       boolean isKept =
-          head.getCarrying() != Head.Kind.NONE
-              && sightings.all().stream().allMatch(each -> each.refusal() == null)
-              && configView.losses().keepsCarried(table, head.getMovedTo(), id);
+          sightings.all().stream().allMatch(each -> each.refusal() == null)
+              && configView.losses().fate(table, id, head) == Fate.KEPT;
       if (!isKept) {
         checkAnswered(table, id, head.getMovedTo(), sightings);
       }

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import io.tenure.core.config.change.Casualties;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.Seats;
@@ -202,6 +203,8 @@ final class StatusReport {
                     each.members().stream()
                         .filter(member -> member.getClusterId() == cluster)
                         .anyMatch(
-                            member -> gone.isGoneForAny(member.getId(), each.chain().getTable())));
+                            member ->
+                                gone.lost(member.getId(), each.chain().getTable(), Part.ANY)
+                                    .isWrittenOff()));
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.core.directory;
 
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ClusterRpc;
@@ -115,7 +116,10 @@ public final class Shipper {
     Gone gone = configView.losses().gone();
     if (!places.newcomersSuffice()
         || newcomers.stream()
-            .anyMatch(each -> rpc.seemsDark(each) || gone.isGoneForAny(each, ShardId.DIRECTORY))) {
+            .anyMatch(
+                each ->
+                    rpc.seemsDark(each)
+                        || gone.lost(each, ShardId.DIRECTORY, Part.ANY).isWrittenOff())) {
       return majority.get();
     }
     return Async.all(tell.apply(newcomers))

@@ -1,6 +1,7 @@
 package io.tenure.core.directory;
 
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -180,7 +181,11 @@ final class Slot {
   /** A lone member says that it has nothing, which is known to prove nothing. */
   private boolean abstains(int member, KeeperList list) {
     return list.getMembersCount() > 1
-        && configView.losses().gone().isGone(member, ShardId.DIRECTORY, Ids.hash(name));
+        && configView
+            .losses()
+            .gone()
+            .lost(member, ShardId.DIRECTORY, Part.with(Ids.hash(name)))
+            .isWrittenOff();
   }
 
   /** No vote that counts was cast in a list that is written off, or in one before it. */

@@ -1,6 +1,7 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Access;
@@ -90,7 +91,8 @@ public final class Bequests {
             && configView
                 .losses()
                 .gone()
-                .forgotShard(duty.member(), served.table(), served.index()))) {
+                .gaveUp(duty.member(), served.table(), Part.shard(served.index()))
+                .isWrittenOff())) {
       return Async.of(lot.stream().map(each -> each.key().id()).collect(Collectors.toSet()));
     }
     KeeperList to = current(served.table(), duty.subject());

@@ -1,5 +1,6 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Keeping;
@@ -8,7 +9,6 @@ import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.KeyBatch;
-import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecords;

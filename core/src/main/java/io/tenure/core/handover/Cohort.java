@@ -1,5 +1,7 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.config.change.Gone.Part;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.FinishedMark;
 import io.tenure.core.record.Key;
@@ -102,13 +104,19 @@ final class Cohort {
 
   /** False of a shard that was given up, unless it is a class's and has kept its other records. */
   boolean passesOn(ConfigView configView, ShardId shard) {
-    return kind.table() != ShardId.DIRECTORY
-        ? !configView.losses().gone().emptiedShard(kind.member(), kind.table(), shard.index())
-        : !isGivenUp(configView, shard);
+    Loss loss = loss(configView, shard);
+    return loss == Loss.NOTHING || (loss == Loss.RECORD && kind.table() != ShardId.DIRECTORY);
   }
 
   boolean isGivenUp(ConfigView configView, ShardId shard) {
-    return configView.losses().gone().forgotShard(kind.member(), kind.table(), shard.index());
+    return loss(configView, shard).isWrittenOff();
+  }
+
+  private Loss loss(ConfigView configView, ShardId shard) {
+    return configView
+        .losses()
+        .gone()
+        .gaveUp(kind.member(), kind.table(), Part.shard(shard.index()));
   }
 
   void noteSwept(ServedShard served) {

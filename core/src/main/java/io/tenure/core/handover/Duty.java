@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainId;
 import io.tenure.core.gossip.Places;
@@ -70,7 +71,8 @@ record Duty(
         }
         // An older host would take its word for the whole list, which only a lone member's is.
         boolean partial =
-            gone.forgotAny(member, chain.getTable()) && (gateIsOpen || list.getMembersCount() == 1);
+            gone.gaveUp(member, chain.getTable(), Part.ANY).isWrittenOff()
+                && (gateIsOpen || list.getMembersCount() == 1);
         Role role = role(chain, list, member);
         boolean due =
             switch (role) {
@@ -160,7 +162,7 @@ record Duty(
   }
 
   private static boolean cannotShip(ConfigView configView, int leaver) {
-    return configView.losses().gone().isGoneForAny(leaver, ShardId.DIRECTORY)
+    return configView.losses().gone().lost(leaver, ShardId.DIRECTORY, Part.ANY).isWrittenOff()
         || (!configView.isOurs(leaver) && configView.reach().seemsDark(configView.seat(leaver)));
   }
 

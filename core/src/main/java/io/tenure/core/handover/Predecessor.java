@@ -1,13 +1,13 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.MissingRecord;
-import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;

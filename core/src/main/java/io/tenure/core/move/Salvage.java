@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Fate;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -57,7 +59,7 @@ public final class Salvage {
   }
 
   boolean applies(ServedShard served, ClusterRequest request) {
-    return configView.losses().mayHaveTaken(served.table(), request.getSubject(), request.getId());
+    return loss(served, request) != Loss.NOTHING;
   }
 
   /** A pointer to follow, or no head once this seat has the object, or has marked it as lost. */
@@ -67,7 +69,7 @@ public final class Salvage {
         .ask(
             served.table(),
             request.getId(),
-            Peek.newBuilder().setState(keepsCarried(served, request)).build())
+            Peek.newBuilder().setState(loss(served, request) == Loss.LATEST_CHANGES).build())
         .then(
             sightings -> {
               for (Survey.Sighting sighting : sightings.all()) {
@@ -93,8 +95,11 @@ public final class Salvage {
             });
   }
 
-  private boolean keepsCarried(ServedShard served, ClusterRequest request) {
-    return configView.losses().keepsCarried(served.table(), request.getSubject(), request.getId());
+  private Loss loss(ServedShard served, ClusterRequest request) {
+    return configView
+        .losses()
+        .missing(served.table(), request.getSubject(), request.getId())
+        .atSeat();
   }
 
   private Async<ClusterAnswer> settle(
@@ -120,9 +125,13 @@ public final class Salvage {
           Transfer carried =
               sightings
                   .latest()
+                  .filter(
+                      last ->
+                          configView.losses().fate(served.table(), record.id(), last.head())
+                              == Fate.KEPT)
                   .map(last -> Transfer.in(last.answer(), last.seat(), record.seat()))
                   .orElse(null);
-          if (carried != null && keepsCarried(served, request)) {
+          if (carried != null) {
             probe.count("rebuild_carried_state_kept");
             // The lost hosts may have granted it at the generation that it was sent with.
             return record

@@ -1,12 +1,12 @@
 package io.tenure.core.move;
 
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Epochs;
-import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;

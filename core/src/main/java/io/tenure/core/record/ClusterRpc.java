@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
@@ -265,7 +266,11 @@ public final class ClusterRpc {
         && configView
             .losses()
             .gone()
-            .wentAfter(request.getVersion(), request.getToSeat(), served.table(), served.index())) {
+            .wentAfter(
+                request.getVersion(),
+                request.getToSeat(),
+                served.table(),
+                Part.shard(served.index()))) {
       throw Refusals.superseded();
     }
     return handler.answer(served, request);

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
@@ -146,7 +147,7 @@ public final class LossRules {
   /** For an id of that hash whose records were all damaged, or none of them. */
   private boolean isLost(ListChain chain, long hash, boolean damaged) {
     return new MissingRecord(configuration, chain, hash, (_, _, _) -> damaged).atSeat()
-        != MissingRecord.Loss.NOTHING;
+        != Loss.NOTHING;
   }
 
   private Stream<LostEntryRange> entriesLostAfter(long version) {

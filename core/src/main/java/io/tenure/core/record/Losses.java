@@ -1,16 +1,19 @@
 package io.tenure.core.record;
 
 import io.tenure.core.config.change.Gone;
-import io.tenure.core.record.MissingRecord.Loss;
+import io.tenure.core.config.change.Gone.Part;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -66,24 +69,11 @@ public final class Losses {
             .anyMatch(chain -> mayHaveTaken(table, chain.getSubject(), ""));
   }
 
-  /**
-   * Whether a state that is still carried for the seat stands for the object, though it may have
-   * arrived. It is then an older copy like those that an operator has kept there.
-   */
-  public boolean keepsCarried(int table, int seat, String id) {
-    return configView.findChain(table, seat) != null
-        && missing(table, seat, id).atSeat() == Loss.LATEST_CHANGES
-        && configView.chains(table).stream()
-            .noneMatch(chain -> missing(table, chain.getSubject(), id).atSeat().isWrittenOff());
-  }
-
-  /**
-   * Whether an object's latest record is a pointer with {@linkplain #keepsCarried such a state}.
-   */
-  public boolean isKept(int table, String id, Head latest) {
-    return latest.getKind() == Head.Kind.MOVED
-        && latest.getCarrying() != Head.Kind.NONE
-        && keepsCarried(table, latest.getMovedTo(), id);
+  /** What became of an object, given the latest record that any seat has of it. */
+  public Fate fate(int table, String id, Head latest) {
+    IntFunction<Loss> atSeat = seat -> missing(table, seat, id).atSeat();
+    return Fate.of(
+        latest, atSeat, configView.chains(table).stream().mapToInt(ListChain::getSubject));
   }
 
   /** The latest version that may have lost the name's directory entry; 0 if none did. */
@@ -143,7 +133,9 @@ public final class Losses {
   /** Whether the cluster of a list's member has lost what it kept of the name as that member. */
   public boolean forgot(int member, int table, String id) {
     return configuration().getLossesCount() > 0
-        && gone().forgot(configView.seat(member).getId(), table, Ids.hash(id));
+        && gone()
+            .gaveUp(configView.seat(member).getId(), table, Part.with(Ids.hash(id)))
+            .isWrittenOff();
   }
 
   /**
@@ -152,8 +144,7 @@ public final class Losses {
    */
   public void requireMemory(int member, KeeperList list, ServedShard served) {
     if (list.getMembersCount() > 1
-        && (gone().isAbandoned(member)
-            || gone().forgotShard(member, served.table(), served.index()))) {
+        && gone().lost(member, served.table(), Part.shard(served.index())).isWrittenOff()) {
       throw forgotten();
     }
   }

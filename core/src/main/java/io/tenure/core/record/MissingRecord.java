@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.Configuration;
@@ -29,30 +30,6 @@ import org.jspecify.annotations.Nullable;
  * leaves a record missing where a list may have lost it, and the seat must then not call it new.
  */
 public final class MissingRecord {
-  /** What may have been lost, from least to most. */
-  public enum Loss {
-    /** The record's absence is proof. */
-    NOTHING,
-    /** An operator has kept older copies after a rebuild. Only a seat has this loss. */
-    LATEST_CHANGES,
-    /** It may have been given up as damaged. The shard's other records are still there. */
-    RECORD,
-    /** The shard was given up, or its cluster abandoned. */
-    SHARD;
-
-    public boolean isWrittenOff() {
-      return compareTo(RECORD) >= 0;
-    }
-
-    private Loss max(Loss other) {
-      return compareTo(other) >= 0 ? this : other;
-    }
-
-    private Loss min(Loss other) {
-      return compareTo(other) <= 0 ? this : other;
-    }
-  }
-
   /** Says whether a damaged record is the id's, of that kind and under that list. */
   interface KeyTest {
     boolean matches(Ruin ruin, Key.Kind kind, int list);

@@ -1,8 +1,8 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.controller.Countersigns;
-import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;

@@ -1,10 +1,10 @@
 package io.tenure.core.move;
 
-import static io.tenure.core.record.MissingRecord.Loss.LATEST_CHANGES;
-import static io.tenure.core.record.MissingRecord.Loss.NOTHING;
+import static io.tenure.core.config.change.Loss.LATEST_CHANGES;
+import static io.tenure.core.config.change.Loss.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.record.MissingRecord.Loss;
+import io.tenure.core.config.change.Loss;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.tenure.sim.run;
 
 import io.tenure.check.Call;
 import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
@@ -123,7 +124,8 @@ final class LossWatch {
     Gone gone = Gone.in(latest);
     long clustersGone =
         latest.getSeatsList().stream()
-            .filter(each -> gone.isGone(each.getId(), type.getTable(), hash))
+            .filter(
+                each -> gone.lost(each.getId(), type.getTable(), Part.with(hash)).isWrittenOff())
             .map(Seat::getClusterId)
             .distinct()
             .count();
@@ -139,7 +141,7 @@ final class LossWatch {
         .anyMatch(
             id ->
                 gone.isAbandoned(id)
-                    || (gone.forgot(id, type.getTable(), hash)
+                    || (gone.gaveUp(id, type.getTable(), Part.with(hash)).isWrittenOff()
                         && !copySurvives
                         // The rack that outlives a disaster has every object.
                         && Rebuilds.of(latest, id) == null));

@@ -9,7 +9,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -32,52 +32,44 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return version != 0 && version <= asOf;
   }
 
-  public boolean forgot(int member, int table, long hash) {
-    return anyLoss(member, table, (loss, lost) -> covers(loss, lost, hash));
+  /** Which of a table's shards are meant. Each cluster has its own number of them. */
+  public interface Part {
+    Part ANY = (_, _) -> true;
+
+    boolean has(int index, int shardCount);
+
+    static Part shard(int wanted) {
+      return (index, _) -> index == wanted;
+    }
+
+    static Part with(long hash) {
+      return (index, shardCount) -> index == Ids.shard(hash, shardCount);
+    }
   }
 
-  /** Whether it has given up that shard, of its own cluster's. */
-  public boolean forgotShard(int member, int table, int index) {
-    return anyLoss(member, table, (_, lost) -> lost.getIndexesList().contains(index));
+  /** The most that a member has lost of those shards, in either way. */
+  public Loss lost(int member, int table, Part part) {
+    return isAbandoned(member) ? Loss.SHARD : gaveUp(member, table, part);
   }
 
-  /** Whether it was abandoned, or gave that shard up, in a later version than that one. */
-  public boolean wentAfter(long version, int member, int table, int index) {
+  /** The most that it has given up of them. */
+  public Loss gaveUp(int member, int table, Part part) {
+    return gaveUpAfter(0, member, table, part);
+  }
+
+  /** Whether it was abandoned, or gave any of them up, in a later version than that one. */
+  public boolean wentAfter(long version, int member, int table, Part part) {
     return (isAbandoned(member) && !new Gone(configuration, version).isAbandoned(member))
-        || anyLoss(
-            member,
-            table,
-            (loss, lost) -> loss.getVersion() > version && lost.getIndexesList().contains(index));
-  }
-
-  /** Whether it has given up that shard with all that was in it, and not just damaged records. */
-  public boolean emptiedShard(int member, int table, int index) {
-    return anyLoss(
-        member,
-        table,
-        (_, lost) ->
-            lost.getIndexesList().contains(index)
-                && lost.getRuinedList().stream().noneMatch(each -> each.getIndex() == index));
-  }
-
-  public boolean forgotAny(int member, int table) {
-    return anyLoss(member, table, (_, _) -> true);
-  }
-
-  public boolean isGone(int member, int table, long hash) {
-    return isAbandoned(member) || forgot(member, table, hash);
-  }
-
-  public boolean isGoneForAny(int member, int table) {
-    return isAbandoned(member) || forgotAny(member, table);
+        || gaveUpAfter(version, member, table, part).isWrittenOff();
   }
 
   /** A class's list is read from its holder or all its standbys, and a slot's from a quorum. */
   public boolean writesOff(int table, List<Integer> members, long hash) {
-    long gone = members.stream().filter(member -> isGone(member, table, hash)).count();
+    Predicate<Integer> isGone = member -> lost(member, table, Part.with(hash)).isWrittenOff();
+    long gone = members.stream().filter(isGone).count();
     return table == ChainId.DIRECTORY
         ? members.size() - gone < Places.quorumOnceSuperseded(members.size())
-        : isGone(members.getFirst(), table, hash) && gone >= Math.min(2, members.size());
+        : isGone.test(members.getFirst()) && gone >= Math.min(2, members.size());
   }
 
   /** Whether abandonments alone write a class's list off, and so for every name. */
@@ -139,14 +131,21 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
         && loss.getVersion() <= asOf;
   }
 
-  private boolean anyLoss(int member, int table, BiPredicate<ShardLoss, LostShards> test) {
+  private Loss gaveUpAfter(long version, int member, int table, Part part) {
+    Loss most = Loss.NOTHING;
     for (ShardLoss loss : configuration.getLossesList()) {
-      if (concerns(loss, member)
-          && loss.getTablesList().stream()
-              .anyMatch(lost -> lost.getTable() == table && test.test(loss, lost))) {
-        return true;
+      for (LostShards lost : loss.getTablesList()) {
+        if (lost.getTable() == table && loss.getVersion() > version && concerns(loss, member)) {
+          for (int index : lost.getIndexesList()) {
+            if (part.has(index, loss.getShardCount())) {
+              boolean onlyRecords =
+                  lost.getRuinedList().stream().anyMatch(each -> each.getIndex() == index);
+              most = most.max(onlyRecords ? Loss.RECORD : Loss.SHARD);
+            }
+          }
+        }
       }
     }
-    return false;
+    return most;
   }
 }

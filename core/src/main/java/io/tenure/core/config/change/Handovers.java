@@ -116,7 +116,11 @@ public final class Handovers {
                     member -> answers.test(Seats.byId(configuration, member).getClusterId())));
     List<Integer> able = requireNonNull(byAnswer.get(true));
     var sweeps =
-        new Sweeps(able, able.stream().filter(m -> !gone.forgotAny(m, chain.getTable())).toList());
+        new Sweeps(
+            able,
+            able.stream()
+                .filter(m -> !gone.gaveUp(m, chain.getTable(), Gone.Part.ANY).isWrittenOff())
+                .toList());
     List<Integer> dark = requireNonNull(byAnswer.get(false));
     boolean lacksHolder = dark.contains(list.getMembers(0)) && world.needsHolder(chain, list);
     return sweeps.finish(configuration, chain, list) && !lacksHolder ? List.of() : dark;

@@ -52,7 +52,11 @@ public final class Parting {
         && Rebuilds.of(configuration, seat) == null
         && configuration.getClassesList().stream()
             .filter(ObjectClass::getSurvivesCluster)
-            .noneMatch(type -> Gone.in(configuration).forgotAny(seat, type.getTable()));
+            .noneMatch(
+                type ->
+                    Gone.in(configuration)
+                        .gaveUp(seat, type.getTable(), Gone.Part.ANY)
+                        .isWrittenOff());
   }
 
   /** The next configuration has its gate: an older heir would not wait. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.record.Key;
 import io.tenure.core.record.MissingRecord;
-import io.tenure.core.record.MissingRecord.Loss;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.store.Digests;
 import io.tenure.core.wire.RuinedRecords;
