@@ -23,7 +23,6 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.handover.HandoverTally;
-import io.tenure.core.record.ConfigView;
 import io.tenure.core.session.LiveSessions;
 import io.tenure.core.session.SessionCalls;
 import io.tenure.core.session.Sessions;
@@ -131,8 +130,7 @@ class ArchitectureTest {
                             ObjectService.class,
                             BackupService.class,
                             HandoverTally.class,
-                            Restores.class,
-                            ConfigView.class))))
+                            Restores.class))))
         .should()
         .dependOnClassesThat(control.and(not(IN_THE_VIEW)))
         .check(CODE);

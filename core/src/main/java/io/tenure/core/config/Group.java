@@ -56,9 +56,6 @@ public interface Group {
   /** The latest release of which {@link #groupRuns} is true. */
   Release leastRelease();
 
-  /** This cluster's name. */
-  String cluster();
-
   /** This cluster's seat, or null while the configuration does not join it. */
   @Nullable Seat seat();
 
@@ -86,9 +83,6 @@ public interface Group {
 
   /** The classes whose owners need standing, for a lease to list. */
   List<ObjectClass> standingClasses();
-
-  /** Whether every lease that still runs in this cluster lists the class as needing standing. */
-  boolean ownersNeedStanding(int table);
 
   /** Until the isolation limit past the end of this process's standing; 0 if it has had none. */
   long savingLeftNanos();
@@ -120,11 +114,6 @@ public interface Group {
 
   /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   void announceHeadway();
-
-  /**
-   * Since this host last heard that of a seat's cluster; {@code Long.MAX_VALUE} if it never has.
-   */
-  long sinceHeadwayNanos(Seat seat);
 
   /**
    * Whether a superseded list is known to be finished: drained by its holder or by all of its

@@ -61,6 +61,7 @@ public final class GroupMember implements Group {
   private final Operator operator;
   private GroupView.Held held;
   private Reach reach;
+  private Release reached = Release.V0_2;
   private long reachFrom;
 
   /** The seeds are addresses of hosts in any cluster. */
@@ -115,7 +116,8 @@ public final class GroupMember implements Group {
       reach = freezeReach();
     }
     return new GroupView(
-        cluster(),
+        parts.ports().self().cluster(),
+        reached(),
         held,
         seat(),
         lease.deadlines(),
@@ -135,6 +137,7 @@ public final class GroupMember implements Group {
         .held()
         .onChange(
             () -> {
+              reached = Release.V0_2;
               held = freezeHeld();
               reachChanged.run();
             });
@@ -148,6 +151,14 @@ public final class GroupMember implements Group {
     contacts.onChange(reachChanged);
     // Which is also often enough for a shunned contact to be tried again.
     lease.onRenewal(reachChanged);
+  }
+
+  /** Within one configuration it never falls, so the search ends at this host's own. */
+  private Release reached() {
+    if (!reached.atLeast(parts.ports().release())) {
+      reached = release.least();
+    }
+    return reached;
   }
 
   private GroupView.Held freezeHeld() {
@@ -257,11 +268,6 @@ public final class GroupMember implements Group {
   }
 
   @Override
-  public String cluster() {
-    return parts.ports().self().cluster();
-  }
-
-  @Override
   public @Nullable Seat seat() {
     return lease.seat();
   }
@@ -299,11 +305,6 @@ public final class GroupMember implements Group {
   @Override
   public List<ObjectClass> standingClasses() {
     return protections.classes();
-  }
-
-  @Override
-  public boolean ownersNeedStanding(int table) {
-    return view().ownersNeedStanding(table, parts.nowNanos());
   }
 
   @Override
@@ -353,11 +354,6 @@ public final class GroupMember implements Group {
   @Override
   public void announceHeadway() {
     envoy.noteHeadway();
-  }
-
-  @Override
-  public long sinceHeadwayNanos(Seat seat) {
-    return reach.sinceHeadwayNanos(seat, parts.nowNanos());
   }
 
   @Override

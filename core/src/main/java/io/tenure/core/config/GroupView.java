@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.gossip.Reach;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -24,6 +25,7 @@ public final class GroupView {
       Configuration configuration, DrainedFacts facts, NavigableMap<Long, Long> heldSinceNanos) {}
 
   private final String cluster;
+  private final Release release;
   private final Held held;
   private final @Nullable Seat seat;
   private final LeaseDeadlines leases;
@@ -33,6 +35,7 @@ public final class GroupView {
 
   GroupView(
       String cluster,
+      Release release,
       Held held,
       @Nullable Seat seat,
       LeaseDeadlines leases,
@@ -40,6 +43,7 @@ public final class GroupView {
       Map<Integer, Long> protectionKnownNanos,
       Reach reach) {
     this.cluster = cluster;
+    this.release = release;
     this.held = held;
     this.seat = seat;
     this.leases = leases;
@@ -61,6 +65,11 @@ public final class GroupView {
   /** This cluster's seat, or null while the configuration does not join it. */
   public @Nullable Seat seat() {
     return seat;
+  }
+
+  /** See {@link Group#groupRuns}. */
+  public boolean runs(Release least) {
+    return release.atLeast(least);
   }
 
   /** See {@link Group#finished}. */

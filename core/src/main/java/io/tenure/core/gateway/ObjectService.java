@@ -87,7 +87,7 @@ public final class ObjectService {
       GroupMember group,
       Shards shards,
       Layout layout) {
-    var configView = new ConfigView(views, control, group);
+    var configView = new ConfigView(views, control);
     var servedShards = new ServedShards(ports, messenger, configView, shards);
     var intake = new Intake(work, ports.probe());
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);

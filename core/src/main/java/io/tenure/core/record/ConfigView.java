@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import io.tenure.core.config.Group;
 import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.ChainIndex;
@@ -36,7 +35,6 @@ public final class ConfigView {
 
   private static final int RECENT_SEATS = 16;
 
-  private final Group group;
   private final Views views;
   private final Control control;
   private final Map<Integer, List<Seat>> lastInherited = new HashMap<>();
@@ -49,8 +47,7 @@ public final class ConfigView {
   /** An earlier list, with its chain. */
   public record Superseded(ListChain chain, KeeperList list) {}
 
-  public ConfigView(Views views, Control control, Group group) {
-    this.group = group;
+  public ConfigView(Views views, Control control) {
     this.views = views;
     this.control = control;
     views.onChange(
@@ -97,9 +94,9 @@ public final class ConfigView {
     return views.current().group();
   }
 
-  /** See {@link Group#groupRuns}. */
+  /** See {@link GroupView#runs}. */
   public boolean groupRuns(Release release) {
-    return group.groupRuns(release);
+    return group().runs(release);
   }
 
   public Views views() {
