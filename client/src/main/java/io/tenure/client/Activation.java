@@ -24,6 +24,7 @@ final class Activation extends Call {
   private final List<Claimant> behind;
 
   private long wantedEpoch;
+  private long takenEpoch;
   private long revokedEpoch;
 
   /** Inquiries of which an attempt may yet reach a host, and be granted there. */
@@ -67,7 +68,8 @@ final class Activation extends Call {
     unsettledInquiries--;
   }
 
-  void noteWanted(long epoch) {
+  void noteWanted(long epoch, boolean takes) {
+    takenEpoch = Math.max(takenEpoch, takes ? epoch : 0);
     wantedEpoch = Math.max(wantedEpoch, epoch);
   }
 
@@ -145,7 +147,7 @@ final class Activation extends Call {
       var holding =
           new Holding(
               slot, claimant.wasQueued() ? grant.toBuilder().setContended(true).build() : grant);
-      slot.hold(holding, wantedEpoch == grant.getEpoch());
+      slot.hold(holding, wantedEpoch == grant.getEpoch(), takenEpoch == grant.getEpoch());
       claimant.granted(holding);
       return;
     }

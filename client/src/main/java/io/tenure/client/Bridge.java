@@ -81,10 +81,7 @@ final class Bridge {
 
   /** Makes a call and waits for it. Every call has a deadline, so an interrupt is only kept. */
   <T> T await(Supplier<CompletableFuture<T>> call) {
-    if (loop.isCurrent()) {
-      throw new IllegalStateException(
-          "a blocking call on the client's own thread would never return; use its Async form");
-    }
+    requireMayBlock();
     try {
       return call.get().join();
     } catch (CompletionException failed) {
@@ -92,7 +89,15 @@ final class Bridge {
         // A fresh one, so that the stack trace is the caller's.
         throw new TenureException(cause.failure());
       }
-      throw failed;
+      // What a function of the application's has thrown, such as a change to a live object.
+      throw failed.getCause() instanceof RuntimeException thrown ? thrown : failed;
+    }
+  }
+
+  void requireMayBlock() {
+    if (loop.isCurrent()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's own thread would never return; use its Async form");
     }
   }
 

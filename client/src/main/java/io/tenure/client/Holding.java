@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Inbox;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
@@ -38,7 +39,8 @@ public final class Holding {
   private volatile Contents contents;
   private volatile boolean lettingGo;
   private volatile @Nullable Loss loss;
-  private @Nullable Runnable onWanted;
+  private @Nullable Consumer<IfOwned> onWanted;
+  private boolean tellsOfTakeToo;
   private @Nullable Consumer<Loss> onLost;
 
   /** A write that ended unknown. Only a successful repeat settles it, so that comes first. */
@@ -59,6 +61,7 @@ public final class Holding {
   private boolean unattended;
 
   private boolean wanted;
+  private boolean taken;
 
   /** The application was just told that the object is wanted, and may be about to save. */
   private boolean inTimeToSave;
@@ -107,7 +110,17 @@ public final class Holding {
 
   /** Runs once when someone waits for the object; at once, if someone already does. */
   public void onWanted(Runnable listener) {
+    listen(claim -> listener.run(), false);
+  }
+
+  /** The same, with the kind of claim; and once more if a take follows a wait. */
+  public void onWantedBy(Consumer<IfOwned> listener) {
+    listen(listener, true);
+  }
+
+  private void listen(Consumer<IfOwned> listener, boolean again) {
     onWanted = listener;
+    tellsOfTakeToo = again;
     if (wanted && isOwned()) {
       announce(listener);
     }
@@ -252,16 +265,17 @@ public final class Holding {
     }
   }
 
-  void wanted() {
-    boolean news = !wanted;
+  void wanted(boolean takes) {
+    boolean news = !wanted || (takes && !taken && tellsOfTakeToo);
     wanted = true;
+    taken |= takes;
     if (news && onWanted != null && isOwned()) {
       announce(onWanted);
     }
     giveWayIfUnattended();
   }
 
-  private void announce(Runnable listener) {
+  private void announce(Consumer<IfOwned> listener) {
     inTimeToSave = true;
     session
         .context()
@@ -272,7 +286,7 @@ public final class Holding {
               inTimeToSave = false;
               giveWayIfUnattended();
             });
-    listener.run();
+    listener.accept(taken ? IfOwned.TAKE : IfOwned.WAIT);
   }
 
   void lose(Loss why) {

@@ -3,12 +3,14 @@ package io.tenure.client;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Inbox;
 import io.tenure.protocol.wire.Letter;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An object that this client was granted. Any thread may use it; its calls run in order. */
@@ -74,6 +76,17 @@ public final class Owned implements AutoCloseable {
   /** Sets what runs, once and on a thread that may block, when someone waits for the object. */
   public Owned onWanted(Runnable listener) {
     bridge.tryRun(() -> holding.onWanted(() -> bridge.tellWanted(listener)));
+    return this;
+  }
+
+  /**
+   * In place of {@link #onWanted}: tells whether the claim is a {@code WAIT}, which may be ignored,
+   * or a {@code TAKE}. It runs once more if a take follows a wait. A cluster's retirement is a
+   * take.
+   */
+  public Owned onWantedBy(Consumer<IfOwned> listener) {
+    bridge.tryRun(
+        () -> holding.onWantedBy(claim -> bridge.tellWanted(() -> listener.accept(claim))));
     return this;
   }
 
@@ -181,6 +194,19 @@ public final class Owned implements AutoCloseable {
     } catch (TenureException unreachable) {
       // Every acknowledged write is safe, and the client goes on releasing in the background.
     }
+  }
+
+  <T> T await(Supplier<CompletableFuture<T>> call) {
+    return bridge.await(call);
+  }
+
+  void requireMayBlock() {
+    bridge.requireMayBlock();
+  }
+
+  /** On a thread that may block. */
+  void tell(Runnable listener) {
+    bridge.tellUnhurried(listener);
   }
 
   @Override

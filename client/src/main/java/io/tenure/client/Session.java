@@ -142,7 +142,7 @@ final class Session {
 
   void wanted(Tenancy tenancy) {
     if (!ended && tenancy.getSession() == id) {
-      slotOf(tenancy).wanted(tenancy.getEpoch());
+      slotOf(tenancy).wanted(tenancy.getEpoch(), !tenancy.getWaits());
     }
   }
 

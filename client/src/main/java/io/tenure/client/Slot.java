@@ -149,11 +149,11 @@ final class Slot {
     return grant.toBuilder().setCreated(true).build();
   }
 
-  void hold(Holding granted, boolean wanted) {
+  void hold(Holding granted, boolean wanted, boolean taken) {
     activation = null;
     holding = granted;
     if (wanted) {
-      granted.wanted();
+      granted.wanted(taken);
     }
     if (mailCame) {
       mail();
@@ -167,11 +167,11 @@ final class Slot {
     }
   }
 
-  void wanted(long epoch) {
+  void wanted(long epoch, boolean takes) {
     if (activation != null) {
-      activation.noteWanted(epoch);
+      activation.noteWanted(epoch, takes);
     } else if (holding != null && holding.epoch() == epoch) {
-      holding.wanted();
+      holding.wanted(takes);
     } else {
       releaseIfStray(epoch);
     }
@@ -277,7 +277,7 @@ final class Slot {
             }
           });
     }
-    owner.wanted();
+    owner.wanted(claimant.takes());
   }
 
   /** An object that is only being claimed or let go is not owned, so even a failing claim waits. */

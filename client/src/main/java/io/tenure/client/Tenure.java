@@ -6,6 +6,8 @@ import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Written;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +91,59 @@ public final class Tenure implements AutoCloseable {
           }
         });
     return future;
+  }
+
+  /** Activates objects side by side, so that it takes as long as the slowest. Some may fail. */
+  public Party activateAll(String className, Collection<String> ids, Claim claim) {
+    return bridge.await(() -> activateAllAsync(className, ids, claim));
+  }
+
+  /** If the future is given up, what is granted is released. */
+  public CompletableFuture<Party> activateAllAsync(
+      String className, Collection<String> ids, Claim claim) {
+    var claims = new LinkedHashMap<String, CompletableFuture<Owned>>();
+    List.copyOf(ids)
+        .forEach(id -> claims.computeIfAbsent(id, same -> activateAsync(className, id, claim)));
+    var party = new CompletableFuture<Party>();
+    var unused =
+        CompletableFuture.allOf(claims.values().toArray(CompletableFuture[]::new))
+            .whenComplete(
+                (all, someFailed) -> {
+                  Party result = Party.of(claims);
+                  if (!party.complete(result)) {
+                    result.close();
+                  }
+                });
+    return party;
+  }
+
+  /** Activates an object as the only copy of its state, which is the safe way to hold one. */
+  public <T> Live<T> open(String className, String id, Claim claim, Live.Codec<T> codec) {
+    return open(activate(className, id, claim), codec);
+  }
+
+  /** The same for an object that was just granted. From here on, do not use {@code owned}. */
+  public <T> Live<T> open(Owned owned, Live.Codec<T> codec) {
+    try {
+      return new Live<>(owned, codec);
+    } catch (RuntimeException undecodable) {
+      owned.close();
+      throw undecodable;
+    }
+  }
+
+  /**
+   * Changes two to eight live objects and saves them, all or none. If a change throws or the write
+   * is refused, none is changed.
+   *
+   * @throws TenureException with {@code UNKNOWN} if all may have been saved. All are given up
+   */
+  public void together(Live.Change<?>... changes) {
+    bridge.await(() -> togetherAsync(List.of(changes)));
+  }
+
+  public CompletableFuture<@Nullable Void> togetherAsync(List<Live.Change<?>> changes) {
+    return Live.exclusively(List.copyOf(changes), this::writeAllAsync);
   }
 
   /** Creates and owns an object whose id Tenure chooses. It needs no other cluster's consent. */

@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.api.ObjectRoutes;
+import io.tenure.host.api.PartyRoutes;
 import io.tenure.host.api.SessionRoutes;
 import io.tenure.host.api.TransferRoutes;
 import io.tenure.host.disk.FolderDisk;
@@ -222,6 +223,7 @@ public final class Host implements AutoCloseable {
     new SessionRoutes().addTo(router, gateway, new Origins(node.group()::view));
     new ObjectRoutes().addTo(router, gateway);
     new TransferRoutes().addTo(router, gateway);
+    new PartyRoutes().addTo(router, gateway);
     ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
     OpenApi.serve(router, loop);
     HttpAddresses.serve(node, router, advertisedHttpUrl());

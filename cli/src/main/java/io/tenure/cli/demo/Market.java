@@ -2,13 +2,12 @@ package io.tenure.cli.demo;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.client.Claim;
+import io.tenure.client.Live;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
-import io.tenure.examples.Inventory;
-import io.tenure.examples.Login;
-import io.tenure.examples.Player;
-import io.tenure.examples.Trades;
+import io.tenure.examples.Bag;
+import io.tenure.examples.Barter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +21,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -34,15 +35,8 @@ final class Market {
   private static final double CROSS_REGION_SHARE = 0.3;
   private static final Duration PAUSE = Duration.ofMillis(150);
 
-  /** The demo's players have nothing unsaved, and a failed call tells them that they are out. */
-  private static final Login.Presence PRESENCE =
-      new Login.Presence() {
-        @Override
-        public void leave(Player player) {}
-
-        @Override
-        public void disconnect() {}
-      };
+  /** After that a player is taken to have left, and the offer waits for their next login. */
+  private static final Duration ANSWER = Duration.ofSeconds(2);
 
   private final List<String> players =
       IntStream.range(0, PLAYERS).mapToObj(n -> "player-" + n).toList();
@@ -88,26 +82,48 @@ final class Market {
         player -> {
           var items = IntStream.range(0, ITEMS_EACH).mapToObj(n -> player + "-item-" + n).toList();
           try (Owned inventory =
-              server(player).activate(Login.INVENTORIES, player, Claim.WAIT.orCreate())) {
-            inventory.writeAndRelease(new Inventory(items, Map.of()).bytes());
+              server(player).activate(Barter.INVENTORIES, player, Claim.WAIT.orCreate())) {
+            inventory.writeAndRelease(Bag.CODEC.encode(new Bag(items, List.of())));
           }
           return items;
         });
   }
 
-  /** Logs everyone in, which settles every trade that was cut short, and lists their items. */
+  /** Logs everyone in until no item is under way, and lists their items. */
   List<String> audit() throws InterruptedException {
-    return itemsOf(players);
+    long start = System.nanoTime();
+    while (true) {
+      itemsOf(players);
+      List<String> items = gather(players, this::savedItems);
+      if (items.size() >= PLAYERS * ITEMS_EACH
+          || System.nanoTime() - start > Stage.PATIENCE.toNanos()) {
+        return items;
+      }
+    }
   }
 
+  /** Logs them in, which takes in their letters, and declines the offers that were left open. */
   List<String> itemsOf(List<String> some) throws InterruptedException {
     return gather(
         some,
         player -> {
-          try (Player online = Login.takeOver(server(player), player, PRESENCE)) {
-            return online.items();
+          try (Live<Bag> online = Barter.login(server(player), player)) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+            online.get().offers().forEach(offer -> Barter.decline(online, offer));
+            return online.get().items();
           }
         });
+  }
+
+  /** Those in letters and offers too, so that neither can hide a duplicate. */
+  private List<String> savedItems(String player) {
+    try (Owned inventory = server(player).activate(Barter.INVENTORIES, player, Claim.TAKE)) {
+      Bag bag = Bag.CODEC.decode(inventory.state());
+      var items = new ArrayList<>(bag.items());
+      bag.offers().forEach(offer -> items.add(offer.item()));
+      inventory.inbox().forEach(letter -> items.add(Barter.itemIn(letter)));
+      return items;
+    }
   }
 
   void startTrading() {
@@ -131,7 +147,7 @@ final class Market {
     while (trading) {
       List<String> pair = takePair();
       // The pause stands for the login queue.
-      pair.forEach(player -> Login.expect(server(player), player));
+      pair.forEach(player -> Barter.expect(server(player), player));
       Thread.sleep(PAUSE);
       try {
         trade(pair.get(0), pair.get(1));
@@ -165,19 +181,39 @@ final class Market {
     }
   }
 
-  private void trade(String sellerId, String buyerId) {
+  private void trade(String sellerId, String buyerId) throws InterruptedException {
     Tenure sellers = server(sellerId);
     Tenure buyers = server(buyerId);
-    try (Player seller = Login.takeOver(sellers, sellerId, PRESENCE);
-        Player buyer = Login.takeOver(buyers, buyerId, PRESENCE)) {
-      String escrow =
-          new Trades(sellers).offer(seller, anyOf(seller.items()), buyerId, anyOf(buyer.items()));
-      new Trades(buyers).expect(escrow);
-      boolean agreed = new Trades(buyers).accept(buyer, escrow);
-      new Trades(buyers).settle(buyer);
-      new Trades(sellers).settle(seller);
-      (agreed ? completed : interrupted).incrementAndGet();
+    try (Live<Bag> seller = Barter.login(sellers, sellerId);
+        Live<Bag> buyer = Barter.login(buyers, buyerId)) {
+      buyer.get().offers().forEach(left -> Barter.decline(buyer, left));
+      if (seller.get().items().isEmpty() || buyer.get().items().isEmpty()) {
+        return;
+      }
+      String item = anyOf(seller.get().items());
+      String price = anyOf(buyer.get().items());
+      if (sellers.equals(buyers)) {
+        Barter.swap(sellers, seller, item, buyer, price);
+        completed.incrementAndGet();
+        return;
+      }
+      var offer = new Bag.Offer(sellerId, item, price);
+      Barter.offer(seller, item, buyerId, price);
+      boolean seen = soon(() -> buyer.get().offers().contains(offer));
+      if (seen) {
+        Barter.accept(buyer, offer);
+      }
+      (seen && soon(() -> seller.get().items().contains(price)) ? completed : interrupted)
+          .incrementAndGet();
     }
+  }
+
+  private static boolean soon(BooleanSupplier condition) throws InterruptedException {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean() && System.nanoTime() - start < ANSWER.toNanos()) {
+      Thread.sleep(10);
+    }
+    return condition.getAsBoolean();
   }
 
   /** A player with no region, or whose region is shut, goes to any that is open. */

@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class Conformance {
-  private static final Duration TTL = Duration.ofSeconds(4);
+  static final Duration TTL = Duration.ofSeconds(4);
   private static final String TOPOLOGY =
       """
       clusters: {eu: {hosts: 4}}
@@ -59,6 +59,7 @@ abstract class Conformance {
 
   private List<String> command;
   private Lab lab;
+  private AutoCloseable cluster;
   Tenure rival;
   Tap tap;
   Candidate client;
@@ -71,16 +72,21 @@ abstract class Conformance {
   void up(@TempDir Path folder) throws Exception {
     String own = System.getProperty("adapter");
     command = own == null ? command(folder) : List.of(own);
-    lab = Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY), folder, _ -> {});
+    cluster = start(folder);
     rival = Tenure.connect(hosts().toArray(String[]::new));
   }
 
   @AfterAll
-  void down() {
-    if (lab != null) {
+  void down() throws Exception {
+    if (cluster != null) {
       rival.close();
-      lab.close();
+      cluster.close();
     }
+  }
+
+  AutoCloseable start(Path folder) throws IOException {
+    lab = Lab.temporary(Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY), folder, _ -> {});
+    return lab;
   }
 
   @BeforeEach

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -78,8 +79,19 @@ class LettersTest {
 
   private void tradeAndSend() {
     session = host.post("/v1/sessions", Map.of(), JsonNode.class).get("session").asString();
-    String ann = activate("ann");
-    String bob = activate("bob");
+    var party =
+        Stream.of("ann", "nobody", "bob")
+            .map(id -> Map.of("class", "inventory", "id", id, "request", ++requests))
+            .toList();
+    assertThat(
+            host.post("/v1/prefetch", Map.of("session", session, "objects", party), JsonNode.class)
+                .toString())
+        .isEqualTo("{\"results\":[{},{},{}]}");
+    JsonNode claimed =
+        host.post("/v1/activate", Map.of("session", session, "objects", party), JsonNode.class);
+    assertThat(claimed.at("/results/1/failure/error").asString()).isEqualTo("NOT_FOUND");
+    String ann = claimed.at("/results/0/grant/epoch").asString();
+    String bob = claimed.at("/results/2/grant/epoch").asString();
     var both =
         List.of(
             Map.of(
@@ -154,12 +166,6 @@ class LettersTest {
           .extracting(letter -> letter.getBody().toStringUtf8())
           .containsExactly("shield");
     }
-  }
-
-  private String activate(String id) {
-    return call(id + "/activate", Map.of("request", ++requests, "ifOwned", "wait"))
-        .get("epoch")
-        .asString();
   }
 
   private JsonNode call(String path, Map<String, Object> keys) {

@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ForwardedCall;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
@@ -100,7 +101,8 @@ final class Dispatcher implements Gateway {
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()
-                .setApiLevel(API_LEVEL)
+                .setApiLevel(
+                    configView.groupRuns(Release.V0_4) ? Requests.TRANSFERS_LEVEL : API_LEVEL)
                 .setPosition(position)
                 .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }

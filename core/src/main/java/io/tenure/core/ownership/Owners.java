@@ -60,6 +60,10 @@ public final class Owners {
     long doubtedNanos;
     @Nullable Takers takers;
     boolean told;
+
+    /** By a taker or an heir, so that the owner must let go. */
+    boolean demanded;
+
     boolean revoking;
     boolean revoked;
 
@@ -177,7 +181,7 @@ public final class Owners {
     if (ifOwned == IfOwned.FAIL) {
       doubt(tenancy(record));
     } else {
-      Refusal full = press(tenancy(record), ifOwned == IfOwned.TAKE ? claimant : null);
+      Refusal full = press(tenancy(record), ifOwned == IfOwned.TAKE ? claimant : null, byHeir);
       if (full != null && !byHeir) {
         return full;
       }
@@ -218,7 +222,7 @@ public final class Owners {
   }
 
   /** Null unless the taker's time has come, and there is no room for its revocation. */
-  private @Nullable Refusal press(Tenancy tenancy, @Nullable Claimant taker) {
+  private @Nullable Refusal press(Tenancy tenancy, @Nullable Claimant taker, boolean byHeir) {
     long now = ports.scheduler().nowNanos();
     Dispute dispute = dispute(tenancy, now);
     boolean due = taker != null && !dispute.revoking && dispute.takers().press(taker, now);
@@ -227,8 +231,10 @@ public final class Owners {
       return full.refusal();
     }
     // The leader counts from when it last heard anything before a revocation, so it hears this.
-    if (due || now - dispute.toldNanos >= REMINDER_NANOS) {
-      tell(tenancy, dispute, now);
+    boolean firstDemand = !dispute.demanded && (taker != null || byHeir);
+    dispute.demanded |= firstDemand;
+    if (due || firstDemand || now - dispute.toldNanos >= REMINDER_NANOS) {
+      tell(tenancy.toBuilder().setWaits(!dispute.demanded).build(), dispute, now);
     }
     if (due) {
       ports.probe().count("grant_revoked");

@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.DecidedWrite;
 import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.PreparedWrite;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.protocol.Ids;
@@ -127,6 +128,9 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
   Async<Grant.Builder> unwrap(ServedShard served, Hold hold, Activate claim, Grant.Builder grant) {
     Wrapped body = Wrapped.parse(grant.getState());
     grant.clearWrapped().setState(body.state()).setLetters(body.envelope().getInboxCount());
+    if (body.wrapping() == Head.Wrapping.BUSY) {
+      courier.note(place(served, hold));
+    }
     if (!body.envelope().hasPrepared() || claim.getWithdraw()) {
       return Async.of(grant);
     }

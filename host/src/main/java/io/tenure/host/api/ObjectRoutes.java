@@ -110,7 +110,7 @@ public final class ObjectRoutes {
             Claim.class,
             (call, body) ->
                 calls
-                    .send(call, dated(activate(call, body), body.position()))
+                    .send(call, activate(call.path("class"), call.path("id"), body))
                     .map(ObjectRoutes::granted))
         .describe("activate", Granted.class, "Becomes the owner of an object");
     router
@@ -146,7 +146,10 @@ public final class ObjectRoutes {
             OBJECT + "prefetch",
             Role.GAME_SERVER,
             Announcement.class,
-            (call, body) -> calls.send(call, prefetch(call, body)).map(_ -> Done.DONE))
+            (call, body) ->
+                calls
+                    .send(call, prefetch(call.path("class"), call.path("id"), body))
+                    .map(_ -> Done.DONE))
         .describe("prefetch", Done.class, "Brings an object here for a later activation");
     router
         .post(
@@ -193,13 +196,13 @@ public final class ObjectRoutes {
     return position == null ? claim : claim.setPosition(unsigned("position", position));
   }
 
-  private static Request.Builder activate(Call call, Claim claim) {
+  static Request.Builder activate(String className, String id, Claim claim) {
     Choice choice = Objects.requireNonNullElse(claim.ifOwned(), Choice.FAIL);
-    return Request.newBuilder()
+    return dated(Request.newBuilder(), claim.position())
         .setActivate(
             Activate.newBuilder()
-                .setClassName(call.path("class"))
-                .setId(call.path("id"))
+                .setClassName(className)
+                .setId(id)
                 .setSession(unsigned("session", claim.session()))
                 .setRequest(unsigned("request", claim.request()))
                 .setCreate(claim.create())
@@ -222,12 +225,12 @@ public final class ObjectRoutes {
         : mint.setState(UnsafeByteOperations.unsafeWrap(body.state()));
   }
 
-  private static Request.Builder prefetch(Call call, Announcement body) {
+  static Request.Builder prefetch(String className, String id, Announcement body) {
     return Request.newBuilder()
         .setPrefetch(
             Prefetch.newBuilder()
-                .setClassName(call.path("class"))
-                .setId(call.path("id"))
+                .setClassName(className)
+                .setId(id)
                 .setSession(unsigned("session", body.session()))
                 .setCreate(body.create()));
   }
@@ -270,7 +273,7 @@ public final class ObjectRoutes {
         .setEpoch(unsigned("epoch", proof.epoch()));
   }
 
-  private static Granted granted(Response response) {
+  static Granted granted(Response response) {
     Grant grant = response.getGrant();
     return new Granted(
         grant.getId().isEmpty() ? null : grant.getId(),

@@ -49,7 +49,8 @@ public final class SessionRoutes {
       List<Notice> doubted,
       @Nullable List<Notice> mail) {}
 
-  record Notice(@JsonProperty("class") String className, String id, String epoch) {}
+  record Notice(
+      @JsonProperty("class") String className, String id, String epoch, @Nullable Boolean waits) {}
 
   public void addTo(Router router, Gateway gateway, Origins origins) {
     var calls = new GameCalls(gateway);
@@ -124,7 +125,13 @@ public final class SessionRoutes {
 
   private static List<Notice> notices(List<Tenancy> tenancies) {
     return tenancies.stream()
-        .map(t -> new Notice(t.getClassName(), t.getId(), Long.toUnsignedString(t.getEpoch())))
+        .map(
+            t ->
+                new Notice(
+                    t.getClassName(),
+                    t.getId(),
+                    Long.toUnsignedString(t.getEpoch()),
+                    t.getWaits() ? true : null))
         .toList();
   }
 }

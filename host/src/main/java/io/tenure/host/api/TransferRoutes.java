@@ -148,7 +148,7 @@ public final class TransferRoutes {
         .toList();
   }
 
-  private static <T> List<T> listed(String name, @Nullable List<T> list) {
+  static <T> List<T> listed(String name, @Nullable List<T> list) {
     if (list != null && list.stream().anyMatch(Objects::isNull)) {
       throw new Refusal(ErrorCode.INVALID, name + " may not contain null");
     }

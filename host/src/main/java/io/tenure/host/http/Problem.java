@@ -13,7 +13,7 @@ public record Problem(
     @Nullable String ownerCluster,
     @Nullable String position) {
 
-  static Problem of(Failure failure) {
+  public static Problem of(Failure failure) {
     boolean owned = failure.getCode() == ErrorCode.OWNED;
     return new Problem(
         failure.getCode(),

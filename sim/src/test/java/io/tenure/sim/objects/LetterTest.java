@@ -20,6 +20,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
@@ -29,6 +30,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -131,7 +133,7 @@ class LetterTest {
 
   @Test
   void aNewPrimaryFinishesWhatTheLastLeftOpen() {
-    SimNetwork.Fault lost = story.drop(step(KindCase.DELIVER));
+    SimNetwork.Fault lost = story.drop(step(KindCase.BOOK));
     stage.await(story.give("a", ann, "bob"));
     stage.killClient("a");
     stage.run(1);
@@ -265,6 +267,23 @@ class LetterTest {
   }
 
   @Test
+  void anOwnerIsToldWhetherAClaimantOnlyWaits() {
+    var claims = new ArrayList<IfOwned>();
+    bob.onWantedBy(claims::add);
+    stage.client("a").activate(RACK, "bob", Claim.WAIT);
+    stage.run(3);
+    assertThat(claims).containsExactly(IfOwned.WAIT);
+    stage.client("c").activate(RACK, "bob", Claim.TAKE);
+    stage.world.runFor(Duration.ofMillis(400));
+    assertThat(claims).containsExactly(IfOwned.WAIT, IfOwned.TAKE);
+
+    ann.onWantedBy(claims::add);
+    stage.retire("b", "a", "b");
+    stage.run(10);
+    assertThat(claims).containsExactly(IfOwned.WAIT, IfOwned.TAKE, IfOwned.TAKE);
+  }
+
+  @Test
   void aLookAtHomeLeavesTheClusterForNothing() {
     stage.put("a", CLUSTER, "cat", "cap");
     long began = stage.world.nowNanos();
@@ -294,6 +313,7 @@ class LetterTest {
     mixed.await(early.give("a", cat, "dan"));
     mixed.run(10);
     assertThat(early.inbox("b", mixed.hold("b", RACK, "dan"))).containsExactly("cap");
+    assertThat(apiLevel(mixed)).isEqualTo(Requests.TRANSFERS_LEVEL);
   }
 
   private static int apiLevel(Stage at) {
