@@ -116,9 +116,7 @@ class ArchitectureTest {
                 "..core.gossip",
                 "..core.session",
                 "..core.shard.terms")
-            .or(belongToAnyOf(ShardMap.class, ViewPublisher.class))
-            // These are pure functions of a configuration.
-            .and(not(simpleNameIn("ChainId", "ChainIndex", "Places")));
+            .or(belongToAnyOf(ShardMap.class, ViewPublisher.class));
     noClasses()
         .that(
             resideInAnyPackage("..core.shard.replication..", "..core.shard.copying")
@@ -136,18 +134,13 @@ class ArchitectureTest {
         .check(CODE);
   }
 
-  private static DescribedPredicate<JavaClass> simpleNameIn(String... names) {
-    return DescribedPredicate.describe(
-        "are so named", type -> List.of(names).contains(type.getSimpleName()));
-  }
-
   @Test
-  void theJobsOfAShardFormNoCycle() {
+  void neitherTheJobsOfAShardNorGossipAndTheConfigurationFormACycle() {
     slices()
         .matching("io.tenure.core.(**)")
         .that(
             DescribedPredicate.describe(
-                "hold shards", slice -> slice.getNamePart(1).startsWith("shard")))
+                "share a layer", slice -> slice.getNamePart(1).matches("(shard|gossip|config).*")))
         .should()
         .beFreeOfCycles()
         .check(CODE);

@@ -2,9 +2,9 @@ package io.tenure.core.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Cards;
-import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.KeeperList;

@@ -3,12 +3,12 @@ package io.tenure.core.config;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
-import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;

@@ -1,6 +1,6 @@
 package io.tenure.core.config;
 
-import io.tenure.core.gossip.DrainedFacts;
+import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Casualties;
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Handovers;
@@ -13,7 +14,6 @@ import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Cards;
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;

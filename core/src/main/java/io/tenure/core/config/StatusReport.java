@@ -1,13 +1,13 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Casualties;
+import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;

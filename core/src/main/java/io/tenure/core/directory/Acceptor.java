@@ -1,7 +1,7 @@
 package io.tenure.core.directory;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.gossip.Places;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;

@@ -1,6 +1,6 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.gossip.Places;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;

@@ -1,6 +1,6 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.gossip.Places;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;

@@ -2,7 +2,7 @@ package io.tenure.core.directory;
 
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
-import io.tenure.core.gossip.Places;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Losses;

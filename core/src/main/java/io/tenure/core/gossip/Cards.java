@@ -1,5 +1,6 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.config.change.Fingerprints;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterCard;

@@ -3,6 +3,7 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Folding;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;

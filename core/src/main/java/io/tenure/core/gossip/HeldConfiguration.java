@@ -2,6 +2,7 @@ package io.tenure.core.gossip;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.config.change.Folding;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;

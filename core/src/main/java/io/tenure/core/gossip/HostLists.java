@@ -1,5 +1,6 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.config.change.Fingerprints;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.wire.HostList;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.tenure.core.gossip;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;

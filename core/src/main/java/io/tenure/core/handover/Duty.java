@@ -3,12 +3,12 @@ package io.tenure.core.handover;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.Places;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.shard.ShardId;

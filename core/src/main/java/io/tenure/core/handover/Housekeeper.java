@@ -1,8 +1,8 @@
 package io.tenure.core.handover;
 
+import io.tenure.core.config.change.ChainId;
+import io.tenure.core.config.change.Places;
 import io.tenure.core.directory.Keeping;
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;

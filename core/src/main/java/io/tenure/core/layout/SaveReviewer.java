@@ -1,7 +1,7 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;

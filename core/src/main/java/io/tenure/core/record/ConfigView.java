@@ -1,8 +1,8 @@
 package io.tenure.core.record;
 
 import io.tenure.core.config.GroupView;
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;

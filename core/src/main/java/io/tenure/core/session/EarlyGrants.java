@@ -1,9 +1,9 @@
 package io.tenure.core.session;
 
 import io.tenure.core.config.Group;
+import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.controller.Controller;
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;

@@ -1,6 +1,6 @@
 package io.tenure.core.shard;
 
-import io.tenure.core.gossip.ChainId;
+import io.tenure.core.config.change.ChainId;
 import io.tenure.core.wire.ShardPlacement;
 
 /**

@@ -1,7 +1,7 @@
 package io.tenure.host.monitor;
 
 import io.tenure.core.Node;
-import io.tenure.core.gossip.ChainIndex;
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Rebuilds;
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ControlFetch;

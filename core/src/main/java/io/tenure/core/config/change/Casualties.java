@@ -1,6 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;

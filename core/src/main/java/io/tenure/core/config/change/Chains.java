@@ -1,7 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.Places;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;

@@ -2,7 +2,6 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;

@@ -2,9 +2,6 @@ package io.tenure.core.config.change;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.gossip.Sweeps;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;

@@ -1,7 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.ChainIndex;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Rebuild;

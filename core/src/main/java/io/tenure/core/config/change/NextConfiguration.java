@@ -1,8 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.gossip.Folding;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClassHeir;
 import io.tenure.core.wire.Configuration;

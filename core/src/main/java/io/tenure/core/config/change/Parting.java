@@ -1,7 +1,6 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.Settings;
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;

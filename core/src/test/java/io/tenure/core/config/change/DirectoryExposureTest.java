@@ -4,7 +4,6 @@ import static io.tenure.core.config.change.Globe.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.gossip.ChainId;
 import io.tenure.core.wire.ListChain;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,6 @@ package io.tenure.core.config.change;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.gossip.DrainedFacts;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;

@@ -8,9 +8,6 @@ import static io.tenure.core.config.change.Globe.names;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.gossip.ChainId;
-import io.tenure.core.gossip.ChainIndex;
-import io.tenure.core.gossip.Places;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;

@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.Configuration;

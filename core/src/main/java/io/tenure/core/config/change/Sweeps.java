@@ -1,7 +1,5 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
-import io.tenure.core.config.change.Gate;
-import io.tenure.core.config.change.Gone;
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;

@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;

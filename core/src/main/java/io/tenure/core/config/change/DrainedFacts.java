@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
@@ -80,11 +80,11 @@ public final class DrainedFacts {
     return copy;
   }
 
-  List<Drained> all() {
+  public List<Drained> all() {
     return facts.values().stream().flatMap(List::stream).toList();
   }
 
-  long hash() {
+  public long hash() {
 
     return hash;
   }

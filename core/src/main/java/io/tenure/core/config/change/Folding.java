@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Release;
@@ -50,7 +50,7 @@ public final class Folding {
    * folded chains, and says that their objects do not exist. A host that is upgraded too early
    * gossips until it stops, and its disk then goes back to that release.
    */
-  static Configuration spelledFor(Release reader, Configuration configuration) {
+  public static Configuration spelledFor(Release reader, Configuration configuration) {
     return reader.atLeast(Release.V0_3) || configuration.getFoldedCount() == 0
         ? configuration
         : configuration.toBuilder()

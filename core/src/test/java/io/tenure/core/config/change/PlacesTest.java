@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tenure.core.gossip;
+package io.tenure.core.config.change;
 
 import com.google.protobuf.Message;
 import java.util.Collection;
@@ -6,10 +6,10 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** Hashes that are the same in every process, which a message's {@code hashCode} is not. */
-final class Fingerprints {
+public final class Fingerprints {
   private Fingerprints() {}
 
-  static long of(Message message) {
+  public static long of(Message message) {
     byte[] bytes = message.toByteArray();
     var high = new CRC32();
     var low = new CRC32C();
@@ -19,7 +19,7 @@ final class Fingerprints {
   }
 
   /** The same for any order. */
-  static long of(Collection<? extends Message> messages) {
+  public static long of(Collection<? extends Message> messages) {
     return messages.stream().mapToLong(Fingerprints::of).sum();
   }
 }
