@@ -36,8 +36,9 @@ public final class Router {
 
   /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
   public <A> Operation<A> get(String path, Role role, Function<Call, Async<A>> handler) {
+    Operation<A> get = bodiless("GET", path, role, handler);
     bodiless("HEAD", path, role, handler);
-    return bodiless("GET", path, role, handler);
+    return get;
   }
 
   public <A> Operation<A> delete(String path, Role role, Function<Call, Async<A>> handler) {
