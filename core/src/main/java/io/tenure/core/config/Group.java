@@ -38,7 +38,7 @@ public interface Group {
   Async<Boolean> isLatest(long version);
 
   /** On the controller's leader: the tables that this cluster can save in, for other clusters. */
-  void reportSavingTables(Supplier<List<Integer>> tables);
+  void reportSavingTables(Supplier<Async<List<Integer>>> tables);
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   long heldForNanos(long version);

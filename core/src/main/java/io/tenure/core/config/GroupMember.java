@@ -253,7 +253,7 @@ public final class GroupMember implements Group {
   }
 
   @Override
-  public void reportSavingTables(Supplier<List<Integer>> tables) {
+  public void reportSavingTables(Supplier<Async<List<Integer>>> tables) {
     surveyor.reportSavingTables(tables);
   }
 

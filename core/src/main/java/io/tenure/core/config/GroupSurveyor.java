@@ -45,7 +45,7 @@ final class GroupSurveyor {
   /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
   private boolean caughtUp;
 
-  private Supplier<List<Integer>> savingTables = List::of;
+  private Supplier<Async<List<Integer>>> savingTables = () -> Async.of(List.of());
 
   GroupSurveyor(
       Parts parts,
@@ -126,7 +126,7 @@ final class GroupSurveyor {
     return verdict;
   }
 
-  void reportSavingTables(Supplier<List<Integer>> tables) {
+  void reportSavingTables(Supplier<Async<List<Integer>>> tables) {
     savingTables = tables;
   }
 
@@ -197,6 +197,14 @@ final class GroupSurveyor {
   }
 
   private Async<SurveyReply> answer(SurveyRequest request) {
+    return request.getWithoutEvidence()
+        ? Async.of(reply().setEvidence(SurveyReply.Evidence.getDefaultInstance()).build())
+        : savingTables
+            .get()
+            .map(tables -> reply().setEvidence(evidence().addAllSavingTables(tables)).build());
+  }
+
+  private SurveyReply.Builder reply() {
     Configuration configuration = acceptor.configuration();
     long version = configuration.getVersion();
     List<String> lagging = grantor.lagging(version);
@@ -207,31 +215,25 @@ final class GroupSurveyor {
       news.addCards(card);
     }
     Seat seat = Seats.of(configuration, parts.clusterId());
-    return Async.of(
-        SurveyReply.newBuilder()
-            .setVersion(version)
-            .setNews(news)
-            .setLeases(LeaseSettings.of(parts.settings()))
-            .setHosts(hosts.size())
-            .setHostsUpToDate(
-                (int) hosts.stream().filter(host -> grantor.upToDate(host.peer(), version)).count())
-            .addAllLagging(lagging.subList(0, Math.min(NAMED_HOSTS, lagging.size())))
-            .setNewLeader(grantor.isNew())
-            .addAllHeard(
-                parts.knowledge().cards().all().stream()
-                    .map(ClusterCard::getId)
-                    .filter(id -> !contacts.seemsDark(id))
-                    .toList())
-            .setEvidence(
-                request.getWithoutEvidence()
-                    ? SurveyReply.Evidence.newBuilder()
-                    : evidence(configuration))
-            .setMayHaveForgotten(mayHaveForgotten(configuration))
-            .setHoldsVote(acceptor.state().hasVote())
-            .setAbstains(acceptor.abstains())
-            .setColdStart(coldStart.needsBoth(configuration))
-            .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0)
-            .build());
+    return SurveyReply.newBuilder()
+        .setVersion(version)
+        .setNews(news)
+        .setLeases(LeaseSettings.of(parts.settings()))
+        .setHosts(hosts.size())
+        .setHostsUpToDate(
+            (int) hosts.stream().filter(host -> grantor.upToDate(host.peer(), version)).count())
+        .addAllLagging(lagging.subList(0, Math.min(NAMED_HOSTS, lagging.size())))
+        .setNewLeader(grantor.isNew())
+        .addAllHeard(
+            parts.knowledge().cards().all().stream()
+                .map(ClusterCard::getId)
+                .filter(id -> !contacts.seemsDark(id))
+                .toList())
+        .setMayHaveForgotten(mayHaveForgotten(configuration))
+        .setHoldsVote(acceptor.state().hasVote())
+        .setAbstains(acceptor.abstains())
+        .setColdStart(coldStart.needsBoth(configuration))
+        .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0);
   }
 
   private boolean mayHaveForgotten(Configuration configuration) {
@@ -241,12 +243,12 @@ final class GroupSurveyor {
         && Rebuilds.begunIn(configuration, parts.clusterId(), pending.getEra()) == null;
   }
 
-  private SurveyReply.Evidence.Builder evidence(Configuration configuration) {
+  private SurveyReply.Evidence.Builder evidence() {
+    Configuration configuration = acceptor.configuration();
     // Facts speak of the lists of the version that this host has synced, which may be another.
     boolean inStep = configuration.getVersion() == parts.held().version();
     DrainedFacts synced = parts.knowledge().syncedFacts();
     return SurveyReply.Evidence.newBuilder()
-        .addAllSavingTables(savingTables.get())
         .addAllNeeded(
             Handovers.needed(
                 configuration, (chain, list) -> inStep && synced.finished(chain, list)));

@@ -6,7 +6,9 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
@@ -25,6 +27,7 @@ import io.tenure.core.work.Memory;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +77,7 @@ public final class Layout {
         new Gatekeeper(ports, messenger, controller, roster, tables, orders, memory, store);
     map.onChange(gatekeeper::shardsChanged);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
-    group.reportSavingTables(() -> SavingTables.of(terrain(surveyor.survey()), tables.all(), room));
+    group.reportSavingTables(() -> savingTables(ports.scheduler(), room));
     previews =
         new Previews(cluster, messenger, controller, group, this::terrain, tables, room, orders);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
@@ -222,6 +225,19 @@ public final class Layout {
 
   private RepairPace pace() {
     return new RepairPace(orders.bytesPerSecond(), orders.paused());
+  }
+
+  /** Off this thread, since `--wait` asks five times a second, and it goes through every shard. */
+  private Async<List<Integer>> savingTables(Scheduler scheduler, ShardRoom room) {
+    HostSurvey survey = surveyor.survey();
+    Set<Integer> withheld = room.withheld(survey, tables.all()).keySet();
+    List<Tables.Table> opened =
+        tables.all().stream().filter(table -> !withheld.contains(table.number())).toList();
+    List<Roster.Host> hosts = roster.hosts();
+    List<HostSelector> drained = List.copyOf(orders.drained());
+    List<ShardState> states = List.copyOf(map.states());
+    return Delays.elsewhere(
+        scheduler, () -> SavingTables.of(new Terrain(survey, hosts, drained, states), opened));
   }
 
   private Async<Terrain> terrain() {

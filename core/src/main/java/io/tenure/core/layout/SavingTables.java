@@ -8,12 +8,8 @@ import java.util.List;
 final class SavingTables {
   private SavingTables() {}
 
-  static List<Integer> of(Terrain terrain, List<Table> tables, ShardRoom room) {
-    var withheld = room.withheld(terrain.survey(), tables).keySet();
-    return tables.stream()
-        .filter(table -> !withheld.contains(table.number()) && saves(terrain, table))
-        .map(Table::number)
-        .toList();
+  static List<Integer> of(Terrain terrain, List<Table> tables) {
+    return tables.stream().filter(table -> saves(terrain, table)).map(Table::number).toList();
   }
 
   private static boolean saves(Terrain terrain, Table table) {
