@@ -1,5 +1,7 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.rpc.Delays;
+import io.tenure.core.port.Scheduler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,6 +46,7 @@ final class Previews {
       String cluster, List<ClassPreview> classes, String noRoom, String silence) {}
 
   private final String cluster;
+  private final Scheduler scheduler;
   private final Controller controller;
   private final Group group;
   private final Supplier<Async<Terrain>> terrain;
@@ -53,6 +56,7 @@ final class Previews {
 
   Previews(
       String cluster,
+      Scheduler scheduler,
       Messenger messenger,
       Controller controller,
       Group group,
@@ -61,6 +65,7 @@ final class Previews {
       ShardRoom room,
       Orders orders) {
     this.cluster = cluster;
+    this.scheduler = scheduler;
     this.controller = controller;
     this.group = group;
     this.terrain = terrain;
@@ -206,19 +211,26 @@ final class Previews {
     }
     return terrain
         .get()
-        .map(
-            now -> {
-              Map<Integer, String> withheld = room.withheld(now.survey(), withPresent(tables));
-              var reply = ClassPreviewReply.newBuilder();
-              for (Table table : tables) {
-                String noRoom = withheld.getOrDefault(table.number(), "");
-                if (!noRoom.isEmpty() && present.find(table.number()) == null) {
-                  reply.setNoRoom(noRoom);
-                }
-                reply.addClasses(preview(now, table, noRoom));
-              }
-              return reply.build();
-            });
+        .then(now -> preview(now, tables));
+  }
+
+  /** Planning every shard takes tens of milliseconds, for which clients would wait. */
+  private Async<ClassPreviewReply> preview(Terrain now, List<Table> tables) {
+    Map<Integer, String> withheld = room.withheld(now.survey(), withPresent(tables));
+    var reply = ClassPreviewReply.newBuilder();
+    for (Table table : tables) {
+      if (withheld.containsKey(table.number()) && present.find(table.number()) == null) {
+        reply.setNoRoom(withheld.get(table.number()));
+      }
+    }
+    int shardCount = controller.shardCount();
+    boolean paused = orders.paused();
+    return Delays.elsewhere(
+        scheduler,
+        () -> {
+          tables.forEach(table -> reply.addClasses(preview(now, table, shardCount, paused, withheld.getOrDefault(table.number(), ""))));
+          return reply.build();
+        });
   }
 
   /** In the order in which the planner would open them. */
@@ -233,11 +245,11 @@ final class Previews {
   /**
    * @param noRoom why the table would not be opened; empty if it would be
    */
-  private ClassPreview preview(Terrain now, Table table, String noRoom) {
+  private static ClassPreview preview(Terrain now, Table table, int shardCount, boolean paused, String noRoom) {
     var plan =
         new TablePlan(
             table,
-            controller.shardCount(),
+            shardCount,
             now,
             MoveBudget.Grant.ALWAYS,
             Absences.Outlook.NOBODY,
@@ -276,10 +288,10 @@ final class Previews {
         reasons.add(outOfReach);
       } else if (!refusing.get(index) && !now.waitForAllowedCopy(table, shard).isEmpty()) {
         // Under a pause that wait has no end.
-        refusing.set(index, orders.paused());
+        refusing.set(index, paused);
         reasons.add(
             "the rules exclude every copy of some shards, which save nothing until one has moved; "
-                + (orders.paused()
+                + (paused
                     ? "repair is paused, so run 'tenure repair resume'"
                     : "to avoid that wait, apply the rule with 'prefer' first"));
       }
