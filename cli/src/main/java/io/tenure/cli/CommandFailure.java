@@ -35,6 +35,11 @@ public final class CommandFailure extends RuntimeException {
         code == ErrorCode.INVALID ? BAD_INPUT : REFUSED, code, code + ": " + message);
   }
 
+  /** A refusal with the same code, in other words. */
+  public CommandFailure reworded(String message) {
+    return new CommandFailure(REFUSED, code, message);
+  }
+
   /** What to throw for a task that failed on another thread. Any other cause is a bug. */
   public static RuntimeException unwrap(ExecutionException failed) {
     return failed.getCause() instanceof CommandFailure expected

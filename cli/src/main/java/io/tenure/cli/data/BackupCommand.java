@@ -7,6 +7,7 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.LostIds;
 import io.tenure.host.api.BackupRoutes;
+import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Parameters;
     description = "Saves every class at one cut across all clusters, from a live group.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand implements Subcommand, Runnable {
+  private static final int MOST_CUTS = 3;
+
   @Mixin HostOption host;
   @Mixin Output out;
 
@@ -34,10 +37,9 @@ public final class BackupCommand implements Subcommand, Runnable {
   @Override
   public void run() {
     HostClient named = host.client();
-    var folder = new BackupFolder(dir);
     try {
       makeFolder();
-      BackupFolder.Manifest manifest = save(named, folder);
+      BackupFolder.Manifest manifest = save(named, MOST_CUTS);
       out.print(manifest, () -> describe(manifest));
     } catch (IOException | UncheckedIOException failure) {
       throw CommandFailure.refused("cannot write to " + dir + ": " + failure.getMessage());
@@ -55,11 +57,26 @@ public final class BackupCommand implements Subcommand, Runnable {
     }
   }
 
-  private BackupFolder.Manifest save(HostClient named, BackupFolder folder) throws IOException {
+  private BackupFolder.Manifest save(HostClient named, int cutsLeft) throws IOException {
     BackupRoutes.Taken cut =
         Pending.begin(
             out::progress,
             () -> named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class));
+    var folder = new BackupFolder(dir);
+    try {
+      return read(named, cut, folder);
+    } catch (CommandFailure failure) {
+      if (failure.code() != ErrorCode.CONFLICT || cutsLeft == 1) {
+        throw failure;
+      }
+      out.progress("The group has changed too much for that cut to be read; making another");
+      folder.discard();
+      return save(named, cutsLeft - 1);
+    }
+  }
+
+  private BackupFolder.Manifest read(HostClient named, BackupRoutes.Taken cut, BackupFolder folder)
+      throws IOException {
     String taken = Instant.now().toString();
     try (var reader = new CutReader(named, cut, CutReader.PATIENCE, out::progress);
         var absent = folder.absentWriter()) {

@@ -25,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,6 +60,7 @@ final class BackupFolder {
   private static final int SYNC_BYTES = 2 << 20;
 
   private final Path folder;
+  private final List<Path> created = new ArrayList<>();
   private final Map<String, String> sums = new TreeMap<>();
   private volatile boolean hasEnvelopes;
 
@@ -194,6 +196,13 @@ final class BackupFolder {
     return new Writer(ABSENT);
   }
 
+  /** Deletes what this one has written. Its first file keeps other backups out, so goes last. */
+  void discard() throws IOException {
+    for (Path file : created.reversed()) {
+      Files.delete(file);
+    }
+  }
+
   /** Makes the backup whole, once every part is finished. */
   void seal(Manifest manifest) throws IOException {
     byte[] json = Json.TOLERANT.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest);
@@ -297,8 +306,11 @@ final class BackupFolder {
   /** Never over another's file: two backups that start together both find the folder empty. */
   private FileChannel create(String name) throws IOException {
     try {
-      return OwnerOnly.open(
-          folder.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      FileChannel file =
+          OwnerOnly.open(
+              folder.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      created.add(folder.resolve(name));
+      return file;
     } catch (FileAlreadyExistsException taken) {
       throw CommandFailure.refused("another backup has begun in " + folder + "; name a new folder");
     }

@@ -178,7 +178,7 @@ final class CutReader implements AutoCloseable {
       } catch (CommandFailure failed) {
         failure.compareAndSet(
             null,
-            CommandFailure.refused(
+            failed.reworded(
                 "the backup is incomplete and cannot be restored; take another. Cluster %s: %s"
                     .formatted(source.cluster(), failed.getMessage())));
       } catch (RuntimeException failed) {

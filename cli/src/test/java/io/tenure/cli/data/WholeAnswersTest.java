@@ -162,6 +162,25 @@ class WholeAnswersTest {
   }
 
   @Test
+  void aBackupWhoseCutCanNoLongerBeReadMakesAnotherAndKeepsNothingOfTheFirst() {
+    var cuts = new AtomicInteger();
+    on("/v1/backup", _ -> cut(new Source(1, "deu", 1), new Source(2, "use", 1)));
+    on("/v1/backup/end", _ -> Map.of("ended", cuts.incrementAndGet()));
+    on(
+        "/v1/backup/page",
+        asked -> {
+          boolean inDeu = asked.contains("\"seat\":1");
+          return cuts.get() == 0 && !inDeu
+              ? new Refused("CONFLICT", "clusters have come or gone since the cut")
+              : pages((inDeu ? "d" : "u") + cuts.get());
+        });
+
+    assertThat(Ran.at(url, "backup", folder).status()).isZero();
+
+    assertThat(idsInBackup()).containsExactlyInAnyOrder("d1", "u1");
+  }
+
+  @Test
   void aBackupGivesUpOnAShardThatAlwaysFailsPastItsFirstPage() throws IOException {
     var asked = new AtomicInteger();
     var first = CutPage.newBuilder().setNext(7);

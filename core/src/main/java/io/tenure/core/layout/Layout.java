@@ -79,7 +79,16 @@ public final class Layout {
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
     group.reportSavingTables(() -> savingTables(ports.scheduler(), room));
     previews =
-        new Previews(cluster, ports.scheduler(), messenger, controller, group, this::terrain, tables, room, orders);
+        new Previews(
+            cluster,
+            ports.scheduler(),
+            messenger,
+            controller,
+            group,
+            this::terrain,
+            tables,
+            room,
+            orders);
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
         .watch();
     new Drill(ports, controller, roster, map, tables, surveyor, health).watch();

@@ -1,14 +1,14 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.rpc.Delays;
-import io.tenure.core.port.Scheduler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
@@ -209,9 +209,7 @@ final class Previews {
     } catch (IllegalArgumentException bad) {
       throw new Refusal(ErrorCode.INVALID, String.valueOf(bad.getMessage()));
     }
-    return terrain
-        .get()
-        .then(now -> preview(now, tables));
+    return terrain.get().then(now -> preview(now, tables));
   }
 
   /** Planning every shard takes tens of milliseconds, for which clients would wait. */
@@ -228,7 +226,15 @@ final class Previews {
     return Delays.elsewhere(
         scheduler,
         () -> {
-          tables.forEach(table -> reply.addClasses(preview(now, table, shardCount, paused, withheld.getOrDefault(table.number(), ""))));
+          tables.forEach(
+              table ->
+                  reply.addClasses(
+                      preview(
+                          now,
+                          table,
+                          shardCount,
+                          paused,
+                          withheld.getOrDefault(table.number(), ""))));
           return reply.build();
         });
   }
@@ -245,7 +251,8 @@ final class Previews {
   /**
    * @param noRoom why the table would not be opened; empty if it would be
    */
-  private static ClassPreview preview(Terrain now, Table table, int shardCount, boolean paused, String noRoom) {
+  private static ClassPreview preview(
+      Terrain now, Table table, int shardCount, boolean paused, String noRoom) {
     var plan =
         new TablePlan(
             table,
