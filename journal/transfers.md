@@ -1,0 +1,52 @@
+# Letters, posts and atomic writes
+
+## The problem
+
+With only "own one blob and overwrite it", a face-to-face trade took 14 calls and 0.6 to 2.2 s on 475 lines of copied recipe, and the obvious two writes duplicated an item at a crash.
+A shop could deliver to a player in a match only by throwing them out of it. A shared bank made 3.6 changes a second across three regions, since each change moved it.
+
+## The design
+
+One mechanism: a change is set aside under a ticket, and one commit of another object decides it. [The manual](../docs/transfers.md#how-it-works) has the steps.
+It was first checked in a model, where it held for a million seeds, and each simpler variant broke. Those variants are now [planted bugs](../experiments/planted-bugs/bugs.toml), and a test catches each.
+
+| Simpler variant | In the model, of 40,000 seeds | Planted as |
+|---|---|---|
+| Decide beside the prepares, which saves a round | 9,568 duplicate | `decide-beside-the-prepares` |
+| Tell the verdict from the decider's version | 7,628 | `verdict-from-the-version` |
+| Say no while it may still be decided | 3,656 | `no-while-it-may-still-be-decided` |
+| Drop a prepared state at the next grant, or when its owner is gone | 6,198; 42 | `grant-without-settling`, `prepared-part-dropped-unasked` |
+| Let a decider pass value on at once; leave out "sure" | 17; 29, once it is `LOST` | `decider-passes-value-on`, `nobody-is-told-to-be-sure` |
+| Deliver in one step, and remember ids | 3,744; 1,573 even with all ids | `deliver-without-a-booking` |
+| Let the sender make the ticket; return a letter that has one | 1,091; 15 | `sender-makes-the-ticket`, `letter-returns-after-its-ticket` |
+| Consume in a later write; drop old keys with no `TOO_OLD` | 22,296; 6,435 | `letter-outlasts-its-consuming-write`, `old-keys-are-just-dropped` |
+| Act before a standby has it; answer unconfirmed; no era fence | 285; 352; 109 | `letter-leaves-before-a-standby-has-it`, `step-answered-unconfirmed`, `step-without-its-era` |
+| Keep the envelope in the head, which a move builds anew | 1,678 | `move-drops-the-envelope` |
+| Delete with open tickets, or without the version; mix `survive` | 2,594; 4; 195 vanish or block | `delete-with-letters-under-way`, `delete-without-the-version`, `mixed-survive-in-one-write` |
+| Skip a backup's pause | 158 | Not planted: a step has no way to commit but through the cut's witness |
+
+## Where the product differs from the model
+
+**A flag in the head, not a mark in the body.** The plan was 16 random bytes before an envelope, drawn by the group when the feature opens. That needs a change of configuration that nobody asks for, and
+a check of every state that is written. A constant mark would be cheaper, but a state from before the upgrade could begin with it. The flag is exact, costs other objects one comparison, and also tells a sweep
+which records have work. Its price is that the two places which build a head anew in a move must copy it.
+
+**The bar is in memory.** In the model the client makes the ticket and drives the steps, so a decider must commit a bar before it says no. Here the decider's primary drives them, with a new ticket for each attempt.
+Only that primary can decide it, and any later one has fenced it off, so "still undecided" is a set in its memory. That saves a commit and a field, needs no request number, and makes a failed attempt safe to repeat.
+One thing had to be added: a part that is dropped pins its shard's configuration, so that no later primary of it listens to a decider that was given up and does not know.
+
+**A planned retirement** was not modelled, and was the first thing to break on paper. The heir gets an object only after its owner's last save, which waits for the atomic write, whose steps go to the heir.
+So while a retired cluster's object is owned, steps go to that cluster, with an owner's checks (`last-save-waits-for-the-heir`).
+
+**A repeated post after a delete.** The model left this open. A time of creation on every object would close it, but costs objects that take no posts, and rests on two clocks. Instead the tombstone keeps the latest `issuedAt`
+that the object took, which needs no clock. A lost object has no tombstone to trust, so there the host's clock is used.
+
+**The inbox is not in the grant.** Released clients hang up on a frame past 4 MiB + 64 KiB, so a grant has only a count. For the same reason `transact` is a new call and not new fields of `write`: an older host
+drops unknown fields, and would have saved the state without its letter.
+
+**The inbox has 1,024 places, not 256.** A letter holds its place from booking until it is consumed, so places over that time bound the rate.
+
+## Wrong guesses
+
+- The first test of a new primary passed with the sweep's hook removed: the receiver's check of its booking woke the sender's courier. Only a letter that is not yet booked depends on the sweep.
+- In the first seeded runs every market failed, with no fault in the hosts. The client took the new answers for ones that did not fit their requests, and hung up.
