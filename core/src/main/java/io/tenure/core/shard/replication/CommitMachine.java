@@ -5,9 +5,8 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Need;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's commit rule. It is told how far each member has got, and has no disk, link or clock.
@@ -52,12 +51,17 @@ final class CommitMachine {
 
   private final Tail tail;
   private final Effects effects;
-  private final Queue<Pending> unconfirmed = new ArrayDeque<>(2);
+
   private long[] progress = {};
   private long sealed;
   private long startsAfter;
   private long vouch;
   private long questions;
+
+  // Those that wait to be confirmed, oldest first.
+  private @Nullable Pending firstAsked;
+  private @Nullable Pending lastAsked;
+  private int unconfirmed;
 
   // How far it has looked for entries to vouch for, and for grants that overtake.
   private long lookedForWhole;
@@ -119,6 +123,11 @@ final class CommitMachine {
     return vouch;
   }
 
+  /** If not, the entry waits for the primary's disk to be {@link #sealed}. */
+  boolean needsVouch(long position) {
+    return vouch > 0 && (position <= startsAfter || tail.at(position).mayBeWhole);
+  }
+
   /** The number of the latest question. */
   long questions() {
     return questions;
@@ -126,16 +135,16 @@ final class CommitMachine {
 
   /** How many changes and reads wait to be confirmed. */
   int unconfirmed() {
-    return unconfirmed.size();
+    return unconfirmed;
   }
 
   /** Grows whenever anything is committed or confirmed. */
   long steps() {
-    return tail.committed() + questions - unconfirmed.size();
+    return tail.committed() + questions - unconfirmed;
   }
 
   boolean isIdle() {
-    return tail.last() == tail.committed() && unconfirmed.isEmpty();
+    return tail.last() == tail.committed() && unconfirmed == 0;
   }
 
   /** -1 until the member has synced the term's start. */
@@ -162,6 +171,10 @@ final class CommitMachine {
   boolean heard(int member, long synced, long vouched, long answered) {
     boolean last = raise(member, SYNCED, synced);
     last |= raise(member, VOUCHED, vouched);
+    if (member == PRIMARY && vouched > startsAfter + 1) {
+      // That vouch was written once the entries had synced, and any later sync is a seal.
+      last |= sealed(vouched - 1);
+    }
     return raise(member, ANSWERED, answered) || last;
   }
 
@@ -195,8 +208,8 @@ final class CommitMachine {
       lookedForGrants = Math.max(lookedForGrants, tail.committed()) + 1;
       tail.at(lookedForGrants).overtake();
     }
-    while (open && !unconfirmed.isEmpty() && questions - unconfirmed.size() < least(ANSWERED)) {
-      unconfirmed.remove().answer();
+    while (open && firstAsked != null && questions - unconfirmed < least(ANSWERED)) {
+      takeAsked(firstAsked).answer();
     }
   }
 
@@ -206,8 +219,10 @@ final class CommitMachine {
    */
   Runnable abandon(String why) {
     var results = new ArrayList<>(tail.takeResults());
-    var asked = new ArrayList<>(unconfirmed);
-    unconfirmed.clear();
+    var asked = new ArrayList<Pending>();
+    while (firstAsked != null) {
+      asked.add(takeAsked(firstAsked));
+    }
     return () -> {
       results.forEach(result -> result.refuse(new Refusal(ErrorCode.UNKNOWN, why, 20)));
       asked.forEach(
@@ -229,9 +244,24 @@ final class CommitMachine {
   }
 
   private void ask(Pending caller) {
-    unconfirmed.add(caller);
+    if (lastAsked == null) {
+      firstAsked = caller;
+    } else {
+      lastAsked.next = caller;
+    }
+    lastAsked = caller;
+    unconfirmed++;
     questions++;
     effects.ask();
+  }
+
+  private Pending takeAsked(Pending first) {
+    firstAsked = first.next;
+    first.next = null;
+    if (--unconfirmed == 0) {
+      lastAsked = null;
+    }
+    return first;
   }
 
   private boolean hasNewlySyncedWhole() {
@@ -245,10 +275,6 @@ final class CommitMachine {
 
   private boolean waitsForVouch(long position) {
     return position >= least(VOUCHED) && needsVouch(position);
-  }
-
-  private boolean needsVouch(long position) {
-    return vouch > 0 && (position <= startsAfter || tail.at(position).mayBeWhole);
   }
 
   private boolean raise(int member, int number, long value) {

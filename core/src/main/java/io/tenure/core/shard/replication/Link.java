@@ -67,8 +67,12 @@ final class Link {
   private final Arrears arrears;
   private final PeerTimer timer;
   private final Consumer<Link> onReady;
-  private final Queue<BackupProgress> waiting = new ArrayDeque<>();
+
   private final List<Flight> flights = new ArrayList<>(WINDOW);
+
+  /** Made anew once it is empty: the collector charges for each store into an old array. */
+  private Queue<BackupProgress> waiting = new ArrayDeque<>();
+
   private long flightBytes;
   private long lastBatch;
   private int users;
@@ -145,8 +149,12 @@ final class Link {
   }
 
   void flush() {
+    int runs = waiting.size();
     while (!waiting.isEmpty() && hasRoom()) {
       sendBatch();
+    }
+    if (waiting.isEmpty()) {
+      waiting = new ArrayDeque<>(runs);
     }
     ready = false;
   }

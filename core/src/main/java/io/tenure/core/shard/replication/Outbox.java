@@ -1,6 +1,7 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Prefetcher;
@@ -25,6 +26,9 @@ import java.util.function.Predicate;
 public final class Outbox {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A seal that nobody waits for is put off for so long, as any later sync makes it needless. */
+  private static final long LATE_SEAL_NANOS = Duration.ofMillis(10).toNanos();
+
   private record PeerKey(String host, long incarnation) {}
 
   private final Ports ports;
@@ -35,9 +39,12 @@ public final class Outbox {
   private final Lookout lookout;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
-  private final List<Primary> unsynced = new ArrayList<>();
+
   private final BatchWriter batch = new BatchWriter();
   private final Arrears ownArrears;
+  private final Coalesced lateSeal;
+  private List<Primary> unsynced = new ArrayList<>();
+  private boolean sealAwaited;
   private long unsyncedWork;
   private boolean flushDue;
   private boolean ticking;
@@ -49,6 +56,7 @@ public final class Outbox {
     this.store = store;
 
     ownArrears = new Arrears(ports.scheduler());
+    lateSeal = new Coalesced(ports.scheduler(), LATE_SEAL_NANOS, () -> store.seal(() -> {}));
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
     messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, this::hear);
@@ -77,6 +85,11 @@ public final class Outbox {
   void sync(Primary primary) {
     unsynced.add(primary);
     flushSoon();
+  }
+
+  /** Something waits for the sync that has been asked for to be sealed too. */
+  void seal() {
+    sealAwaited = true;
   }
 
   /** A primary has a new entry, and has asked for a sync. */
@@ -123,15 +136,24 @@ public final class Outbox {
     if (!unsynced.isEmpty()) {
       var marks = new ArrayList<Primary.SyncMark>(unsynced.size());
       unsynced.forEach(primary -> marks.add(primary.mark()));
-      unsynced.clear();
+      unsynced = new ArrayList<>(marks.size());
       Arrears.Lot lot = ownArrears.begin(unsyncedWork);
       unsyncedWork = 0;
-      store.syncSealed(
+      boolean seals = sealAwaited;
+      sealAwaited = false;
+      Runnable synced =
           () -> {
             ownArrears.clear(lot);
             advance(marks, Primary.SyncMark::synced);
-          },
-          () -> advance(marks, Primary.SyncMark::sealed));
+            if (!seals) {
+              lateSeal.request();
+            }
+          };
+      if (seals) {
+        store.syncSealed(synced, () -> advance(marks, Primary.SyncMark::sealed));
+      } else {
+        store.sync(synced);
+      }
     }
   }
 

@@ -33,6 +33,9 @@ final class Pending {
   private byte @Nullable [] frame;
   private @Nullable ShardEntry large;
 
+  /** Among those that wait to be confirmed. */
+  @Nullable Pending next;
+
   private @Nullable Runnable onSynced;
   private @Nullable Need need;
   private @Nullable Async<Done> result;

@@ -123,6 +123,7 @@ final class Primary implements CommitMachine.Effects {
     members.backups = List.copyOf(backups);
     loans.enter(next);
     syncSoon();
+    host.outbox().seal();
   }
 
   /** A lone replica has nobody to go on without it, and a rebuild keeps no directory. */
@@ -191,6 +192,9 @@ final class Primary implements CommitMachine.Effects {
     var entry = Pending.of(shard, tail.last() + 1, change, needsBody);
     entry.appendTo(disk);
     tail.add(entry);
+    if (!machine.needsVouch(tail.last())) {
+      host.outbox().seal();
+    }
   }
 
   /** The entries since the last call count as one change, of their joint size. */
@@ -352,7 +356,9 @@ final class Primary implements CommitMachine.Effects {
   }
 
   private void wakeBackups() {
-    members.backups.forEach(BackupProgress::wake);
+    for (int backup = 0; backup < members.backups.size(); backup++) {
+      members.backups.get(backup).wake();
+    }
   }
 
   private void syncSoon() {

@@ -32,6 +32,12 @@ final class ShardLookahead {
     for (Primary primary : primaries) {
       fetch.read(primary.tail.peek() + primary.disk.committed());
     }
+    for (Primary primary : primaries) {
+      List<BackupProgress> backups = primary.members().backups;
+      for (int member = 0; member < backups.size(); member++) {
+        fetch.read(backups.get(member).peek());
+      }
+    }
   }
 
   /** For a backup, before each run that it appends and commits. It looks a group ahead. */

@@ -45,7 +45,6 @@ class CommitMachineTest {
     shard.synced(1, B, C);
     assertThat(shard.told).isEmpty();
     shard.synced(1, PRIMARY);
-    shard.sealed(1);
     shard.vouched(2, PRIMARY, B);
     assertThat(shard.told).containsExactly("vouch before 2");
 
@@ -135,6 +134,16 @@ class CommitMachineTest {
     assertThat(shard.told).isEmpty();
     shard.vouched(2, C);
     assertThat(shard.told).containsExactly("commit 1");
+  }
+
+  @Test
+  void theVouchThatATermStartsWithSealsNothing() {
+    shard.openTerm(3);
+    shard.head();
+    machine.beginTerm(3, 2);
+    shard.synced(1, PRIMARY, B, C);
+    shard.vouched(2, PRIMARY);
+    assertThat(machine.allJoined()).isFalse();
   }
 
   @Test
