@@ -17,7 +17,7 @@ import java.util.Set;
  */
 final class CopyBudget {
   /** The share of the shards that may be short, on average. */
-  private static final double SHARE = 0.005;
+  private static final double SHARE = 0.008;
 
   /** So much unused budget is saved up, and as much debt is remembered. */
   private static final double SAVED_NANOS = SHARE * SECONDS.toNanos(30);

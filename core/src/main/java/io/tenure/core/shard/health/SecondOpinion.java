@@ -39,6 +39,7 @@ final class SecondOpinion {
       Peer witness, Peer accused, long usualNanos, Suspicion suspicion, Runnable ifSlow) {}
 
   private void probe(Trial trial, int left) {
+    long nextNanos = scheduler.nowNanos() + Lateness.TICK_NANOS;
     severity(trial)
         .whenDone(
             severity -> {
@@ -51,7 +52,7 @@ final class SecondOpinion {
                 busy = false;
                 trial.ifSlow.run();
               } else if (trial.suspicion.raised() && left > 1) {
-                scheduler.after(Lateness.TICK_NANOS, () -> probe(trial, left - 1));
+                scheduler.after(Math.max(0, nextNanos - scheduler.nowNanos()), () -> probe(trial, left - 1));
               } else {
                 busy = false;
               }

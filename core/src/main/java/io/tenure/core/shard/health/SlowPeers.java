@@ -73,7 +73,7 @@ final class SlowPeers {
     double severity = (double) tookNanos / limit;
     timer.suspicion.late(severity);
     boolean slow = timer.suspicion.enough();
-    if (manyOthersAreLate(timer) || (!slow && severity < Suspicion.GROSS)) {
+    if (manyOthersAreLate(timer) || (!slow && severity < Suspicion.MARKED)) {
       return null;
     }
     PeerComplaint.Builder complaint =

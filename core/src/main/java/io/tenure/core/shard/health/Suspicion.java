@@ -14,8 +14,11 @@ final class Suspicion {
   /** One long pause makes one late answer, and says nothing of the next. */
   private static final int FEWEST_ANSWERS = 3;
 
+  /** Three answers so many times the limit will do, so the first is worth a second opinion. */
+  static final double MARKED = 2.5;
+
   /** Two answers so many times the limit will do, but only one straight after the other. */
-  static final double GROSS = 4;
+  private static final double GROSS = 4;
 
   /** The share of the evidence that outlasts one answer. */
   private static final double KEPT = 0.75;
