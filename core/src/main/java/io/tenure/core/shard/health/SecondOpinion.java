@@ -52,7 +52,8 @@ final class SecondOpinion {
                 busy = false;
                 trial.ifSlow.run();
               } else if (trial.suspicion.raised() && left > 1) {
-                scheduler.after(Math.max(0, nextNanos - scheduler.nowNanos()), () -> probe(trial, left - 1));
+                scheduler.after(
+                    Math.max(0, nextNanos - scheduler.nowNanos()), () -> probe(trial, left - 1));
               } else {
                 busy = false;
               }

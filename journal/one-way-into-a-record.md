@@ -1,0 +1,50 @@
+# One way into a record, and one object for a call
+
+## The problem
+
+A primary had eight ways to commit, and a seat's records eight ways in. Each caller had to remember which checks went with
+which: the countersignature, the limit on isolation, securing a short record, the era's fence. Two arguments were hidden: a field that
+changed the next commit, and a false refusal that stood for a doubt. From the socket to the log a write passed 42 frames, since each layer
+handed a lambda down and wrapped the result in another `Async`.
+
+## What picks the checks
+
+| Option | |
+|---|---|
+| One `commit(Change)` that makes every check | Half of them must come before the record is read (inheriting, securing, the fence), and a read has no change |
+| **Two sealed types: `Access` for entering a record, `Change` for a shard's commit** | Chosen. A step of a transfer took one more `Access`, and no check of its own |
+
+The limit on isolation is checked at the commit or confirmation, and not on entering. Otherwise a stale write on a host that is
+cut off would be `UNAVAILABLE`, where it can be told `STALE_EPOCH`.
+
+## What a call costs
+
+Three hosts flat out, sampled with async-profiler on a machine that was busy with other work, where a whole cycle took 78 to 180 µs. So only
+shares mean anything, and they were taken once each, while other layers were changing too.
+
+| | Gateway, ownership, record and work, as a share of the hosts' CPU without the compiler |
+|---|---|
+| Before | 10.4%, of which the chain of `Async`s after a commit was a sixth, and the key locks a ninth |
+| `ObjectCall`, `RecordTurn`, one table of locks, one object for each `map` | 9.8% |
+
+The parts were not measured apart. **The guess that the 42 frames were the cost was wrong.** They were about a fifth of this layer. The rest is
+first touches: the request, the shard's handle, the lock's slot, the ended activations, and after the commit the call's own objects. A miss that is taken
+out of one method mostly turns up in the next that reads the same object.
+
+| Not built | Why |
+|---|---|
+| A flat head in place of `Head` | Parsing and building heads is about 1% of a cycle, and 46 files read them. A second form for the usual calls would be a second copy of the rules |
+| A ceiling on each session's ended request numbers, so that a new claim reads no table | At most 0.6%, inside the rule against late copies |
+| Leaving a standby's confirmation to the record's next change | It would save a third of the commits at home with `survive: cluster`. But after a failover every such record would need a standby before it could be shown |
+
+## A grant behind a save
+
+A save commits after a second round, and entries commit in order. So a grant waited for any save ahead of it in its shard. Now its owner is told
+once every member has synced it, and the key stays locked until it commits. In the simulator, with syncs of 20 ms and a save sent just before
+each grant, the grant took 1.80 times as long as alone, and now takes 1.57 (30 rounds, one seed). I had expected about 1. What is left is probably the sync that the
+save has already begun.
+
+## Watching a call to another cluster
+
+Each such call looked at its contact every 20 ms, though nothing could be concluded before the round trip and 150 ms more. Under load with
+`survive: cluster` that was the dearest method of this layer, at 5% of it. The first look now comes when the call is overdue. The gain was not measured.
