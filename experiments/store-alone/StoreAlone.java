@@ -1,0 +1,193 @@
+import com.google.protobuf.ByteString;
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.store.Frames;
+import io.tenure.core.store.LogStore;
+import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry.Kind;
+import io.tenure.core.work.WorkScheduler;
+import io.tenure.host.disk.FolderDisk;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** One host's store on a real disk, under the changes and reads that cycles give it. */
+final class StoreAlone implements Scheduler {
+  private static final int REPLICAS = 1024;
+  private static final int RECORDS = 128_000;
+  private static final ByteString HEAD = ByteString.copyFrom(new byte[36]);
+  private static final ByteString STATE = ByteString.copyFrom(new byte[1024]);
+
+  private record Due(long nanos, Runnable task) {}
+
+  private final BlockingQueue<Runnable> input = new LinkedBlockingQueue<>();
+  private final Queue<Runnable> soon = new ArrayDeque<>();
+  private final Queue<Due> timers = new PriorityQueue<>(Comparator.comparingLong(Due::nanos));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Store.Replica[] replicas = new Store.Replica[REPLICAS];
+  private final ByteString[] keys = new ByteString[RECORDS];
+  private final ByteBuffer frame = ByteBuffer.allocate(2048);
+
+  /** The records of the last four turns, which are granted, saved, vouched for and released. */
+  private final int[][] stages = {{}, {}, {}, {}};
+
+  private LogStore store;
+  private int synced;
+
+  /** Arguments: an empty folder, the cycles begun for each sync, the syncs in a lap, the format. */
+  public static void main(String[] args) throws Exception {
+    new StoreAlone()
+        .run(
+            Path.of(args[0]),
+            Integer.parseInt(args[1]),
+            Integer.parseInt(args[2]),
+            args[3].equals("2"));
+    System.exit(0);
+  }
+
+  private void run(Path folder, int cycles, int turns, boolean latestFormat) throws Exception {
+    FolderDisk disk = FolderDisk.open(folder, OptionalLong.empty(), input::add);
+    var self = new Peer("alone", "h1", 1, new Address("alone:1"));
+    var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, _ -> {});
+    store = new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
+    if (latestFormat) {
+      // By name, so that builds with no such method can be measured too.
+      LogStore.class.getMethod("noteFloor", Release.class).invoke(store, Release.CURRENT);
+    }
+    every(1_000_000_000, () -> disk.remap(2L << 30));
+    Arrays.setAll(replicas, id -> store.replica(1L << 32 | id));
+    Arrays.setAll(keys, n -> ByteString.copyFromUtf8("inventory-%010d".formatted(n)));
+    for (int record = 0; record < RECORDS; record++) {
+      append(record, Kind.PUT);
+      replicas[record % REPLICAS].commit(replicas[record % REPLICAS].last());
+      if (record % 1000 == 999) {
+        sync();
+      }
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var process = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    var laps = new double[4][9];
+    for (int lap = -3; lap < laps[0].length; lap++) {
+      long[] before = {
+        threads.getCurrentThreadCpuTime(),
+        process.getProcessCpuTime(),
+        threads.getCurrentThreadAllocatedBytes(),
+        written()
+      };
+      for (int turn = 0; turn < turns; turn++) {
+        turn(cycles);
+      }
+      long[] after = {
+        threads.getCurrentThreadCpuTime(),
+        process.getProcessCpuTime(),
+        threads.getCurrentThreadAllocatedBytes(),
+        written()
+      };
+      for (int i = 0; i < laps.length && lap >= 0; i++) {
+        laps[i][lap] = (after[i] - before[i]) / (double) (turns * cycles);
+      }
+    }
+    Arrays.stream(laps).forEach(Arrays::sort);
+    System.out.printf(
+        "A cycle on one host: core %.0f ns, process %.0f ns, garbage %.0f B, written %.0f B%n",
+        laps[0][4], laps[1][4], laps[2][4], laps[3][4]);
+  }
+
+  private static long written() throws Exception {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ")[1]);
+  }
+
+  private void turn(int cycles) throws InterruptedException {
+    System.arraycopy(stages, 0, stages, 1, 3);
+    stages[0] = random.ints(cycles, 0, RECORDS).toArray();
+    for (int record : stages[0]) {
+      if (leads(record)) {
+        replicas[record % REPLICAS].head(keys[record]);
+        replicas[record % REPLICAS].body(keys[record]);
+      }
+      append(record, Kind.HEAD);
+    }
+    for (int stage : new int[] {1, 3}) {
+      for (int record : stages[stage]) {
+        if (leads(record)) {
+          replicas[record % REPLICAS].head(keys[record]);
+        }
+        append(record, stage == 1 ? Kind.PUT : Kind.HEAD);
+      }
+    }
+    for (int record : stages[2]) {
+      replicas[record % REPLICAS].vouch(replicas[record % REPLICAS].last());
+    }
+    sync();
+    for (int[] records : stages) {
+      for (int record : records) {
+        replicas[record % REPLICAS].commit(replicas[record % REPLICAS].last());
+      }
+    }
+  }
+
+  private static boolean leads(int record) {
+    return record % REPLICAS % 3 == 0;
+  }
+
+  private void append(int record, Kind kind) {
+    Store.Replica replica = replicas[record % REPLICAS];
+    ByteString body = kind == Kind.PUT ? STATE : ByteString.EMPTY;
+    Frames.put(frame.clear(), replica.id(), replica.last() + 1, kind, keys[record], HEAD, body);
+    replica.append(frame, 0);
+  }
+
+  private void sync() throws InterruptedException {
+    int before = synced;
+    store.sync(() -> synced++);
+    while (synced == before) {
+      Runnable task = soon.poll();
+      long wait = timers.element().nanos() - nowNanos();
+      if (task == null) {
+        task = wait <= 0 ? timers.remove().task() : input.poll(wait, TimeUnit.NANOSECONDS);
+      }
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Timer after(long delayNanos, Runnable task) {
+    var due = new Due(nowNanos() + delayNanos, task);
+    timers.add(due);
+    return () -> timers.remove(due);
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    soon.add(task);
+  }
+}
