@@ -5,8 +5,8 @@ import io.tenure.core.port.Scheduler;
 
 /**
  * Committed entries on their way into the indexes. Each row is two waits for memory, and a group
- * can wait for all of its rows at once. Whoever reads an index {@linkplain #apply applies} them
- * first.
+ * can wait for all of its rows at once. Whoever reads an index or a tail {@linkplain #apply
+ * applies} them first.
  */
 final class Commits {
   private static final int GROUP = 64;
@@ -18,7 +18,10 @@ final class Commits {
   private final EntryPool pool;
   private final States states;
   private final Prefetcher fetch = new Prefetcher();
+
+  /** The replicas whose tails begin with entries that have committed. */
   private final int[] slots = new int[GROUP];
+
   private final int[] entries = new int[GROUP];
   private final int[] rows = new int[GROUP];
   private final long[] hashes = new long[GROUP];
@@ -29,6 +32,7 @@ final class Commits {
       };
   private int count;
   private boolean scheduled;
+  private long highestAddress;
 
   Commits(Scheduler scheduler, EntryPool pool, States states) {
     this.scheduler = scheduler;
@@ -36,11 +40,10 @@ final class Commits {
     this.states = states;
   }
 
-  /** The entry is freed once it is applied, which is by the end of this turn. */
-  void add(ReplicaState replica, int entry) {
-    slots[count] = replica.slot;
-    entries[count++] = entry;
-    if (count == GROUP || pool.bodyLost(entry)) {
+  /** Once for each replica until it is applied, which is by the end of this turn. */
+  void add(ReplicaState replica) {
+    slots[count++] = replica.slot;
+    if (count == GROUP) {
       apply();
     } else if (!scheduled) {
       scheduled = true;
@@ -48,33 +51,48 @@ final class Commits {
     }
   }
 
+  /**
+   * Whether the entry at an address has committed; false if its replica no longer has the slot.
+   * Most are later than any that has, which spares a look at the replica.
+   */
+  boolean include(long address, int slot, long id, long position) {
+    apply();
+    ReplicaState state = address > highestAddress ? null : states.find(slot);
+    return state != null && state.id == id && position <= state.committed();
+  }
+
   void apply() {
-    if (count > 0) {
-      applyAll();
+    while (count > 0) {
+      applyOneOfEach();
     }
   }
 
-  private void applyAll() {
-    var indexes = new Index[count];
-    count = 0;
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i] = states.at(slots[i]).indexAsItLies();
+  private void applyOneOfEach() {
+    var replicas = new ReplicaState[count];
+    for (int i = 0; i < replicas.length; i++) {
+      replicas[i] = states.at(slots[i]);
+      entries[i] = replicas[i].firstAsItLies();
+    }
+    for (int i = 0; i < replicas.length; i++) {
       hashes[i] = pool.low(entries[i]);
+      highestAddress = Math.max(highestAddress, pool.address(entries[i]));
     }
-    if (indexes.length > 1) {
-      lookAhead(indexes);
+    if (replicas.length > 1) {
+      lookAhead(replicas);
     }
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i].apply(pool, entries[i]);
-      pool.free(entries[i]);
+    count = 0;
+    for (ReplicaState replica : replicas) {
+      if (replica.applyFirst()) {
+        slots[count++] = replica.slot;
+      }
     }
   }
 
   /** As a {@link Prefetcher} asks: one step for all of them, and then the next. */
-  private void lookAhead(Index[] indexes) {
-    var tables = new RowTable[indexes.length];
+  private void lookAhead(ReplicaState[] replicas) {
+    var tables = new RowTable[replicas.length];
     for (int i = 0; i < tables.length; i++) {
-      tables[i] = indexes[i].table();
+      tables[i] = replicas[i].indexAsItLies().table();
     }
     for (RowTable table : tables) {
       fetch.read(table.pageCount());

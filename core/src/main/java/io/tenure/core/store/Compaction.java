@@ -1,6 +1,6 @@
 package io.tenure.core.store;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ShardEntry;
@@ -213,11 +213,12 @@ final class Compaction {
     rowsLeft = Math.min(rowsLeft, index.size());
     rows.clear();
     while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
-      moveIfCondemned(replica, --rowsLeft, budget).writeTo(rows);
+      moveIfCondemned(replica, --rowsLeft, budget);
+      index.table().writeTo(rows, rowsLeft);
       budget.spend(Row.BYTES);
     }
     if (rows.position() > 0) {
-      replica.writeRows(ByteString.copyFrom(rows.flip()));
+      replica.writeRows(UnsafeByteOperations.unsafeWrap(rows.array(), 0, rows.position()));
     }
     if (rowsLeft == 0) {
       replica.endSnapshot();
@@ -225,14 +226,11 @@ final class Compaction {
     return rowsLeft == 0;
   }
 
-  /** Returns the row as it then is. */
-  private Row moveIfCondemned(LogReplica replica, int number, Budget budget) {
-    Row row = replica.state.index().get(number);
-    if (!isCondemned(row.bodyAt()) && !isCondemned(row.headAt())) {
-      return row;
+  private void moveIfCondemned(LogReplica replica, int number, Budget budget) {
+    RowTable table = replica.state.index().table();
+    if (isCondemned(table.bodyAt(number)) || isCondemned(table.headAt(number))) {
+      move(replica, table.get(number), budget);
     }
-    move(replica, row, budget);
-    return replica.state.index().get(number);
   }
 
   /** A body stays where it is if only its head must go. */

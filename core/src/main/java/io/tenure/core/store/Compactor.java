@@ -25,6 +25,8 @@ final class Compactor {
   /** One part in this many of the free space may go to making compactions cheaper. */
   private static final int SPARE_ROOM_PARTS = 16;
 
+  private static final int SPARE_SECONDS = 30;
+
   /** As much as two other hosts' primaries may have appended and not yet committed. */
   private static final long UNDER_WAY_BYTES = 96 << 20;
 
@@ -57,6 +59,7 @@ final class Compactor {
 
   private boolean wanted;
   private long usefulSpareBytes;
+  private long appendedAtTrim;
   private long owedBytes;
 
   /** A larger store holds less for each byte, so this overstates what more records need. */
@@ -144,9 +147,14 @@ final class Compactor {
     owedBytes = segments.spares.missingBytes(segments.targetBytes());
   }
 
-  /** A burst of writes leaves more spare files than will be needed. They go one at a time. */
+  /**
+   * Called each second. A burst of writes leaves more spare files than will be needed, and they go
+   * one at a time. Those that the present pace would soon have to make again stay.
+   */
   void trimSpare() {
-    segments.spares.trim(usefulSpareBytes);
+    long soonBytes = (log.appendedBytes() - appendedAtTrim) * SPARE_SECONDS;
+    appendedAtTrim = log.appendedBytes();
+    segments.spares.trim(Math.max(usefulSpareBytes, soonBytes));
   }
 
   void consider() {

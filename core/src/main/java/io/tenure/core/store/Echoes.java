@@ -14,7 +14,7 @@ final class Echoes {
   /** Rows wait for so much of the log, so that their echo is a small part of it. */
   private static final int ROWS_SPAN_BYTES = 1 << 20;
 
-  private final States states;
+  private final Commits commits;
   private final Fronts urgent = new Fronts();
 
   /** No answer rests on these, and the checkpoint before stays until their compaction ends. */
@@ -27,8 +27,8 @@ final class Echoes {
   /** In a replay: the frames that only a compaction replaces, and whose echo has yet to come. */
   private final Set<Long> unechoed = new HashSet<>();
 
-  Echoes(States states) {
-    this.states = states;
+  Echoes(Commits commits) {
+    this.commits = commits;
   }
 
   /** About how much the echoes of so many bytes of rows take. */
@@ -134,7 +134,8 @@ final class Echoes {
 
   private boolean hasCommitted(Fronts pending, int front) {
     int at = Fronts.frameOf(front);
-    return states.hasCommitted(
+    return commits.include(
+        pending.address(front),
         pending.slot(front),
         FrameCodec.replica(pending.bytes(), at),
         FrameCodec.position(pending.bytes(), at));

@@ -2,6 +2,7 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -31,9 +32,8 @@ final class EntryPool {
   /** By entry, a key and head that are too long for the pool. */
   private byte[][] longOnes = new byte[0][];
 
-  private int firstFree = NONE;
+  private final IntArrayList free = new IntArrayList();
   private int everUsed;
-  private int inUse;
 
   /** For the frame in a buffer, which the log has at the address. The key was just hashed. */
   int add(ByteBuffer in, int frame, long address, KeyHash key) {
@@ -64,17 +64,16 @@ final class EntryPool {
     if (!fits(frontBytes(entry) - FrameCodec.HEADER_BYTES)) {
       longOnes[entry] = null;
     }
-    setNext(entry, firstFree);
-    firstFree = entry;
-    inUse--;
+    free.push(entry);
   }
 
   /** Gives back what a burst took. */
   void shrinkIfEmpty() {
-    if (inUse == 0 && everUsed > 0) {
+    if (everUsed > 0 && free.size() == everUsed) {
       pool = ByteBuffer.allocate(0);
       longOnes = new byte[0][];
-      firstFree = NONE;
+      free.clear();
+      free.trim();
       everUsed = 0;
     }
   }
@@ -155,11 +154,8 @@ final class EntryPool {
 
   /** The one that was freed last, which is likeliest to be in the processor's cache. */
   private int take() {
-    inUse++;
-    int entry = firstFree;
-    if (entry != NONE) {
-      firstFree = next(entry);
-      return entry;
+    if (!free.isEmpty()) {
+      return free.popInt();
     }
     if (everUsed == longOnes.length) {
       longOnes = Arrays.copyOf(longOnes, everUsed + everUsed / 2 + 4);

@@ -5,7 +5,6 @@ import io.tenure.core.store.Listed.What;
 import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 
 /**
  * Says a second time, in a later page of the log, which record each change was to. A frame that is
@@ -13,8 +12,6 @@ import java.util.List;
  * bodies of {@link RollCall}s, which earlier releases pass over, and are read as {@link Listed}.
  */
 final class Ledger {
-  private static final List<What> WHATS = List.of(What.values());
-
   // The words of a pending line.
   private static final int WHAT = 0;
   private static final int KIND = 1;
@@ -30,6 +27,7 @@ final class Ledger {
   private static final int WORDS = 11;
 
   private final States states;
+  private final Commits commits;
 
   /** The frames that no later page lists yet, in order. */
   private final LongArrayList pending = new LongArrayList();
@@ -43,8 +41,9 @@ final class Ledger {
   /** How many of the pending frames are listed in their own page. */
   private int listedNearby;
 
-  Ledger(States states) {
-    this.states = states;
+  Ledger(Shared shared) {
+    states = shared.states;
+    commits = shared.commits;
   }
 
   /** After the state has applied it. Frames of other kinds have only their {@link Echo}. */
@@ -74,7 +73,7 @@ final class Ledger {
       ShardEntry.Kind kind,
       long position) {
     state.commitIsUnnoted = false;
-    pending.add(what.ordinal());
+    pending.add(what.code);
     pending.add(kind.getNumber());
     pending.add(state.slot);
     pending.add(state.id);
@@ -121,8 +120,9 @@ final class Ledger {
     for (int line = 0; line < due; line++) {
       list(line);
       int slot = (int) word(line, SLOT);
-      if (word(line, WHAT) == What.APPEND.ordinal()
-          && states.hasCommitted(slot, word(line, REPLICA), word(line, POSITION))) {
+      if (word(line, WHAT) == What.APPEND.code
+          && commits.include(
+              word(line, ADDRESS), slot, word(line, REPLICA), word(line, POSITION))) {
         // It gets no echo, and all that tells of its commit so far may be in its own page.
         committed(states.at(slot));
       }
@@ -152,7 +152,7 @@ final class Ledger {
   }
 
   private void list(int line) {
-    What what = WHATS.get((int) word(line, WHAT));
+    What what = What.of((int) word(line, WHAT));
     long committed = word(line, COMMITTED);
     begin(
         what,

@@ -47,6 +47,10 @@ record Listed(
       this.code = code;
     }
 
+    static What of(int code) {
+      return BY_CODE.get(code);
+    }
+
     boolean hasEntry() {
       return this == APPEND || this == MERGE;
     }
@@ -70,7 +74,7 @@ record Listed(
 
   private static Listed read(CodedInputStream in, long before) throws IOException {
     int code = in.readUInt32();
-    What what = What.BY_CODE.get(code >> 2);
+    What what = What.of(code >> 2);
     long replica = in.readUInt64();
     long address = before + in.readSInt64();
     long previous = address - in.readUInt64();

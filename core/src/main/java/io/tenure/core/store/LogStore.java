@@ -70,8 +70,8 @@ public final class LogStore implements Store {
     Mark mark = markFiles.recover(LogWriter.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     shared = new Shared(ports.scheduler(), segments);
-    log = new Log(ports, segments, new Echoes(shared.states));
-    rollCall = new RollCall(log, markFiles, shared.states);
+    log = new Log(ports, segments, new Echoes(shared.commits));
+    rollCall = new RollCall(log, markFiles, shared);
     vouches = new Vouches(log, rollCall, shared.states);
     writer = new LogWriter(ports, log, markFiles, rollCall, mark == null ? 0 : mark.end());
     compactor = new Compactor(ports, work, log, rollCall, writer, segments, replicas.values());

@@ -36,6 +36,12 @@ final class ReplicaState {
   private int last = EntryPool.NONE;
   private int tailSize;
 
+  /** So many entries before the tail have committed, and are still linked to it. */
+  private int unapplied;
+
+  /** Whether an entry of the tail may bring damage when it commits. */
+  private boolean mayLoseBody;
+
   ReplicaState(long id, KeyHash hash, Shared shared, Runnable onDamage) {
     this.id = id;
     this.hash = hash;
@@ -98,7 +104,7 @@ final class ReplicaState {
 
   List<Logged> tail() {
     var tail = new ArrayList<Logged>(tailSize);
-    for (int entry = first; entry != EntryPool.NONE; entry = shared.entries.next(entry)) {
+    for (int entry = oldest(); entry != EntryPool.NONE; entry = shared.entries.next(entry)) {
       tail.add(shared.entries.logged(entry));
     }
     return tail;
@@ -112,13 +118,40 @@ final class ReplicaState {
 
   /** The entry that commits next. */
   int oldest() {
+    shared.commits.apply();
     return first;
   }
 
+  /** It may be one of this turn's {@link Commits}. */
+  int firstAsItLies() {
+    return first;
+  }
+
+  /** For {@link Commits}. Says whether the next has committed too. */
+  boolean applyFirst() {
+    int entry = takeFirst();
+    index.apply(shared.entries, entry);
+    shared.entries.free(entry);
+    return --unapplied > 0;
+  }
+
+  /** Of an entry in the tail, whose body has just been read. */
+  void setBodyLost(int entry, boolean lost) {
+    shared.entries.setBodyLost(entry, lost);
+    mayLoseBody |= lost;
+  }
+
   void commit(long position) {
-    while (committed < position && first != EntryPool.NONE) {
-      committed++;
-      shared.commits.add(this, takeFromTail());
+    int count = Math.clamp(position - committed, 0, tailSize);
+    committed += count;
+    tailSize -= count;
+    unapplied += count;
+    if (count > 0 && unapplied == count) {
+      shared.commits.add(this);
+    }
+    if (mayLoseBody) {
+      shared.commits.apply();
+      mayLoseBody = tailSize > 0;
     }
   }
 
@@ -209,9 +242,10 @@ final class ReplicaState {
   private void reset(ByteString newMeta, long newCommitted, List<Logged> newTail) {
     setMeta(newMeta);
     committed = newCommitted;
-    while (first != EntryPool.NONE) {
-      shared.entries.free(takeFromTail());
+    while (oldest() != EntryPool.NONE) {
+      shared.entries.free(takeFirst());
     }
+    tailSize = 0;
     newTail.forEach(logged -> addToTail(entry(logged)));
   }
 
@@ -223,7 +257,9 @@ final class ReplicaState {
 
   private void addToTail(int entry) {
     shared.segments.chargeTail(shared.entries.bytes(entry));
-    if (tailSize++ == 0) {
+    mayLoseBody |= shared.entries.bodyLost(entry);
+    tailSize++;
+    if (first == EntryPool.NONE) {
       first = entry;
     } else {
       shared.entries.setNext(last, entry);
@@ -231,11 +267,10 @@ final class ReplicaState {
     last = entry;
   }
 
-  private int takeFromTail() {
+  private int takeFirst() {
     int oldest = first;
     shared.segments.chargeTail(-shared.entries.bytes(oldest));
     first = shared.entries.next(oldest);
-    tailSize--;
     return oldest;
   }
 

@@ -42,8 +42,8 @@ final class RollCall {
   private long callsEnd;
   private int proofsOwed;
 
-  RollCall(Log log, MarkFiles marks, States states) {
-    ledger = new Ledger(states);
+  RollCall(Log log, MarkFiles marks, Shared shared) {
+    ledger = new Ledger(shared);
     this.log = log;
     this.marks = marks;
   }

@@ -24,11 +24,6 @@ record Row(Digest key, long position, long headAt, long bodyAt, int headBytes, i
     return new Row(key, in.getLong(), in.getLong(), in.getLong(), in.getInt(), in.getInt());
   }
 
-  void writeTo(ByteBuffer out) {
-    out.putLong(key.high()).putLong(key.low()).putLong(position);
-    out.putLong(headAt).putLong(bodyAt).putInt(headBytes).putInt(bodyBytes);
-  }
-
   boolean isTombstone() {
     return bodyAt == NONE;
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.store;
 
 import io.tenure.core.store.KeyHash.Digest;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -75,6 +76,13 @@ final class RowTable {
         page[at + BODY_AT],
         (int) (page[at + SIZES] >> 32),
         (int) page[at + SIZES]);
+  }
+
+  /** As {@link Row#read} takes it. */
+  void writeTo(ByteBuffer out, int row) {
+    for (int field = HIGH; field <= SIZES; field++) {
+      out.putLong(word(row, field));
+    }
   }
 
   long position(int row) {

@@ -37,10 +37,4 @@ final class States {
   @Nullable ReplicaState find(int slot) {
     return slot == NO_SLOT ? null : bySlot.get(slot);
   }
-
-  /** False if that replica no longer has the slot. */
-  boolean hasCommitted(int slot, long id, long position) {
-    ReplicaState state = find(slot);
-    return state != null && state.id == id && position <= state.committed();
-  }
 }

@@ -66,7 +66,7 @@ final class TailReader implements Store.Tail {
 
   private @Nullable ByteString read(int saved) {
     ByteString body = log.body(pool.logged(saved));
-    pool.setBodyLost(saved, body == null);
+    state.setBodyLost(saved, body == null);
     return body;
   }
 
