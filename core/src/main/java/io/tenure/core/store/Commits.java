@@ -25,11 +25,6 @@ final class Commits {
   private final int[] entries = new int[GROUP];
   private final int[] rows = new int[GROUP];
   private final long[] hashes = new long[GROUP];
-  private final Runnable applyLater =
-      () -> {
-        scheduled = false;
-        apply();
-      };
   private int count;
   private boolean scheduled;
   private long highestAddress;
@@ -47,7 +42,11 @@ final class Commits {
       apply();
     } else if (!scheduled) {
       scheduled = true;
-      scheduler.soon(applyLater);
+      scheduler.soon(
+          () -> {
+            scheduled = false;
+            apply();
+          });
     }
   }
 

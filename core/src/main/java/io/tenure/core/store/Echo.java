@@ -49,26 +49,25 @@ final class Echo {
     return frame.op() == Frame.Op.MOVED && frame.entry().getPosition() == 0;
   }
 
-  /** A bad stretch also takes the rest of the fronts at both of its ends. */
+  /**
+   * The most that a fold needs: a bad stretch also takes the rest of the fronts at both of its
+   * ends.
+   */
   static int widthFor(int longestFront) {
     return STRETCH_BYTES + 2 * longestFront;
   }
 
   /** Of the chosen fronts. Its body is a view of the buffer, which has room for them all. */
   static Frame of(Fronts fronts, IntList chosen, ByteBuffer out) {
-    int sum = 0;
-    int longest = 0;
     out.clear().putInt(chosen.size());
     for (int i = 0; i < chosen.size(); i++) {
       int front = chosen.getInt(i);
       int bytes = fronts.length(front);
       out.putLong(fronts.address(front)).putInt(bytes);
       out.putInt(fronts.bytes().getInt(Fronts.frameOf(front) + FrameCodec.CHECKSUM));
-      sum += bytes - FOLDED_FROM;
-      longest = Math.max(longest, bytes - FOLDED_FROM);
     }
     int fold = out.position();
-    int width = Math.min(sum, widthFor(longest));
+    int width = width(fronts, chosen);
     Arrays.fill(out.array(), fold, fold + width, (byte) 0);
     for (int i = 0, to = 0; i < chosen.size(); i++) {
       int front = chosen.getInt(i);
@@ -76,6 +75,31 @@ final class Echo {
     }
     ByteString body = UnsafeByteOperations.unsafeWrap(out.array(), 0, fold + width);
     return Frame.loose(Frame.Op.MOVED, 0, ShardEntry.newBuilder().setBody(body).build());
+  }
+
+  /** No less than one bad stretch can take of them, so that no two of those overlap. */
+  private static int width(Fronts fronts, IntList chosen) {
+    int all = 0;
+    int inStretch = 0;
+    int most = 0;
+    int longest = 0;
+    boolean inOrder = true;
+    long before = 0;
+    for (int last = 0, first = 0; last < chosen.size(); last++) {
+      long address = fronts.address(chosen.getInt(last));
+      int bytes = fronts.length(chosen.getInt(last)) - FOLDED_FROM;
+      inOrder &= address > before;
+      before = address;
+      all += bytes;
+      longest = Math.max(longest, bytes);
+      inStretch += bytes;
+      while (fronts.endAddress(chosen.getInt(first)) + STRETCH_BYTES <= address) {
+        inStretch -= fronts.length(chosen.getInt(first++)) - FOLDED_FROM;
+      }
+      most = Math.max(most, inStretch);
+    }
+    // The frames of a copied tail come late.
+    return Math.min(all, inOrder ? Math.max(STRETCH_BYTES, most) : widthFor(longest));
   }
 
   /** The most that the body of an echo of them can take. */

@@ -45,6 +45,10 @@ final class Fronts {
     return bytes.getLong(front + ADDRESS);
   }
 
+  long endAddress(int front) {
+    return address(front) + length(front);
+  }
+
   /** Its replica's, if it is an entry. */
   int slot(int front) {
     return bytes.getInt(front + SLOT);
@@ -62,7 +66,7 @@ final class Fronts {
   }
 
   boolean isDueAt(int front, long address) {
-    return Segment.endsInPageBefore(address(front) + length(front), address);
+    return Segment.endsInPageBefore(endAddress(front), address);
   }
 
   void echoed(int front) {

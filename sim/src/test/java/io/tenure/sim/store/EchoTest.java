@@ -66,6 +66,32 @@ class EchoTest {
     assertAllAreRead(records);
   }
 
+  /** A fold is only as wide as the fronts in four pages, and those may be long. */
+  @Test
+  void anyFourBadPagesOfALargeWriteCostNoReplica() {
+    rig.put(1, 1, 10);
+    for (int key = 0; key < 600; key++) {
+      Store.Replica replica = rig.replica(2 + key % 7);
+      int bodyBytes = key % 100 < 40 ? 0 : rig.random.nextInt(1_000);
+      ShardEntry entry = rig.entry(Kind.PUT, replica.last() + 1, Rig.key(key), bodyBytes);
+      replica.append(entry.toBuilder().setHead(rig.bytes(key % 100 == 20 ? 15_000 : 16)).build());
+    }
+    rig.sync();
+    rig.put(1, 1, 20_000);
+    rig.rest();
+    rig.machine.kill();
+    SimDisk.Snapshot sound = disk.snapshot();
+    int echo = LogBytes.frames(disk, 0, LogBytes.ECHO).getFirst().offset();
+    for (int at = PAGE; at + 4 * PAGE <= echo; at += PAGE) {
+      disk.restore(sound);
+      disk.spoil("log-1", at, 4 * PAGE, SimDisk.Spoiling.GARBLED);
+      rig.machine.start();
+      assertThat(rig.store().replicas()).as("from %d", at).hasSize(8);
+      rig.machine.kill();
+    }
+    assertThat(rig.world.probe("store_frames_restored")).isGreaterThan(40);
+  }
+
   @Test
   void rowsThatACrashLeftWithNoEchoAreNotNeeded() {
     List<ShardEntry> records =

@@ -1,0 +1,42 @@
+# A mark shares its log's flush, and stays in its own file
+
+**Problem.** No write is answered before a [commit mark](../docs/storage.md#the-last-write) has synced too. Each file had its own thread and `fdatasync`, so a small write cost two flushes and four wake-ups on a backup, and more on a primary.
+At a light load marks were 23% of all CPU, and an activation made 18 flushes.
+
+**The plan that was dropped** put two marks inside the segment's file. That needs a new format, and such marks are lost with that file. Today a newest segment that is deleted, zeroed or put back costs only the replicas that changed in it, since the mark names them.
+
+A flush belongs to the device, not to the file. So the question was what it costs to send another file's pages down before it. One small write, in C (`experiments/store-alone/flushes.c`), on ext4 and a virtual disk; medians of nine laps:
+
+| Way | CPU, µs | Wait, µs | Sleeps |
+|---|---|---|---|
+| The log alone, which is the floor | 53 | 130 | 2 |
+| Log and mark, an `fdatasync` each | 102 | 267 | 4.1 |
+| The mark by `O_DIRECT`, then the log's sync | 74 | 186 | 3 |
+| The same, with the log's pages started first | 59 | 148 | 2 |
+| **The mark by `sync_file_range`, then the log's sync** | **60** | **144** | **2** |
+| The mark inside the log's file | 61 | 150 | 2 |
+
+So the new format would have gained nothing. `O_DIRECT` is as good, but needs aligned buffers and the same call for the log.
+
+**Why it is safe.** `sync_file_range` waits until the device has taken the pages. The log's `fdatasync` then flushes the device's whole cache: a file system cannot know which direct writes it has to cover, so it always does.
+What that leaves out is the mark file's own metadata. So a mark rides only over blocks that this process has already written and synced, and only on ext4, which overwrites in place.
+XFS does not, once `cp` has made a reflink of the file; nor do Btrfs and ZFS. There, and if the call fails, each file has its own sync as before.
+
+**Rounds.** Up to 16 batches used to queue at the disk, so that no sync waited for the core's turn. Since marks came, that had bought nothing: the next mark waited for the core anyway, and a queued batch took a flush without one.
+Now there is one round at a time: a batch with its mark, or a large batch with the mark of the one before. The mark and its roll call are made when the round begins, and not at each request for a sync.
+The parity of queued batches went with the queue. Replay still reads logs that had one. The controller's log shares its flush in the same way.
+
+**The primary's second mark still takes a round**, unless the next batch comes first. Writing both at once lets a crash tear both, so it needs a third file that holds an older mark.
+Two bad marks beside a sound older one would then be what a crash leaves. Today two bad marks are known to be damage, and the log must prove its own end. So that would notice less, and was not built.
+
+**Gain.** Six hosts at 133 activations a second each, one run each on a crowded machine:
+
+| For an activation | Before | After |
+|---|---|---|
+| CPU of the disk threads, µs | 1,271 | 887 |
+| Wake-ups | 62 | 38 |
+| Median grant; write, ms | 8.3; 16.5 | 7.2; 14.1 |
+
+[The store alone](flat-store.md) has figures from a quiet one. Flat out it gains nothing.
+
+**Not tested.** No test cuts a real device's power, so the order of write and flush rests on how Linux is known to work.
