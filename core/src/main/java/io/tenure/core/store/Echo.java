@@ -57,9 +57,9 @@ final class Echo {
     return STRETCH_BYTES + 2 * longestFront;
   }
 
-  /** Of the chosen fronts. Its body is a view of the buffer, which has room for them all. */
-  static Frame of(Fronts fronts, IntList chosen, ByteBuffer out) {
-    out.clear().putInt(chosen.size());
+  /** Of the chosen fronts. Its body is a view of the array, which has room for them all. */
+  static Frame of(Fronts fronts, IntList chosen, byte[] room) {
+    ByteBuffer out = ByteBuffer.wrap(room).putInt(chosen.size());
     for (int i = 0; i < chosen.size(); i++) {
       int front = chosen.getInt(i);
       int bytes = fronts.length(front);
@@ -68,12 +68,12 @@ final class Echo {
     }
     int fold = out.position();
     int width = width(fronts, chosen);
-    Arrays.fill(out.array(), fold, fold + width, (byte) 0);
+    Arrays.fill(room, fold, fold + width, (byte) 0);
     for (int i = 0, to = 0; i < chosen.size(); i++) {
       int front = chosen.getInt(i);
-      to = foldIn(fronts.bytes(), Fronts.frameOf(front), out.array(), fold, width, to);
+      to = foldIn(fronts.bytes(), Fronts.frameOf(front), room, fold, width, to);
     }
-    ByteString body = UnsafeByteOperations.unsafeWrap(out.array(), 0, fold + width);
+    ByteString body = UnsafeByteOperations.unsafeWrap(room, 0, fold + width);
     return Frame.loose(Frame.Op.MOVED, 0, ShardEntry.newBuilder().setBody(body).build());
   }
 
@@ -149,8 +149,9 @@ final class Echo {
   private static int foldIn(ByteBuffer in, int at, byte[] out, int fold, int width, int to) {
     int bytes = (int) FrameCodec.frontBytesAt(in, at) - FOLDED_FROM;
     int before = Math.min(bytes, width - to);
-    Parity.xor(in.array(), at + FOLDED_FROM, out, fold + to, before);
-    Parity.xor(in.array(), at + FOLDED_FROM + before, out, fold, bytes - before);
+    int from = in.arrayOffset() + at + FOLDED_FROM;
+    Parity.xor(in.array(), from, out, fold + to, before);
+    Parity.xor(in.array(), from + before, out, fold, bytes - before);
     return to + before == width ? bytes - before : to + bytes;
   }
 }

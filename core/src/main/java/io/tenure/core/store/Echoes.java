@@ -21,7 +21,7 @@ final class Echoes {
   private final Fronts rows = new Fronts();
 
   private final IntArrayList chosen = new IntArrayList();
-  private ByteBuffer body = ByteBuffer.allocate(0);
+  private byte[] body = new byte[0];
   private long rowsEchoedAtBytes;
 
   /** In a replay: the frames that only a compaction replaces, and whose echo has yet to come. */
@@ -101,7 +101,7 @@ final class Echoes {
   void shrink() {
     urgent.shrink();
     rows.shrink();
-    body = ByteBuffer.allocate(0);
+    body = new byte[0];
   }
 
   private void writeRows(Log log, boolean resting) {
@@ -123,7 +123,7 @@ final class Echoes {
     Frame echo = null;
     if (!chosen.isEmpty()) {
       int most = Echo.mostBytes(pending, chosen);
-      body = body.capacity() < most ? ByteBuffer.allocate(most + most / 2) : body;
+      body = body.length < most ? new byte[most + most / 2] : body;
       echo = Echo.of(pending, chosen, body);
     }
     pending.removeDueAt(address);

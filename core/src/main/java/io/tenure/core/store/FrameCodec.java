@@ -216,7 +216,8 @@ final class FrameCodec {
 
   /** Of the frame at the start of a buffer that will never change. */
   static ByteString viewOfBody(ByteBuffer in) {
-    return UnsafeByteOperations.unsafeWrap(in.array(), (int) frontBytesAt(in, 0), bodyBytes(in, 0));
+    int from = in.arrayOffset() + (int) frontBytesAt(in, 0);
+    return UnsafeByteOperations.unsafeWrap(in.array(), from, bodyBytes(in, 0));
   }
 
   /** The frame, given what {@link #body} made of its body. */

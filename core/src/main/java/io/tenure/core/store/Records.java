@@ -241,9 +241,10 @@ final class Records {
   }
 
   private static void requireKey(ByteBuffer frame, ByteBuffer key, int length) {
-    int from = FrameCodec.HEADER_BYTES;
+    int from = frame.arrayOffset() + FrameCodec.HEADER_BYTES;
     int to = from + FrameCodec.keyBytes(frame, 0);
-    if (!Arrays.equals(frame.array(), from, to, key.array(), 0, length)) {
+    int keyAt = key.arrayOffset();
+    if (!Arrays.equals(frame.array(), from, to, key.array(), keyAt, keyAt + length)) {
       throw new IllegalStateException("The index points at another key's record");
     }
   }

@@ -118,7 +118,7 @@ class VouchesTest {
 
   private void run(int calls) {
     for (int call = 0; call < calls; call++) {
-      long id = 1 + rig.random.nextInt(6);
+      long id = rig.random.nextInt(1, 7);
       int pick = rig.random.nextInt(100);
       if (pick < 45) {
         rig.put(id, rig.random.nextInt(20), rig.random.nextInt(1_000));
