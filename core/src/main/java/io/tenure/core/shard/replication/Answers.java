@@ -28,6 +28,7 @@ final class Answers {
   @SuppressWarnings("ArrayRecordComponent")
   record Taken(Address from, long id, long atNanos, int[] tables, RunRemark[] remarks) {}
 
+  final boolean readsFlat;
   private final Ports ports;
   private final Messenger messenger;
   private final Store store;
@@ -40,6 +41,7 @@ final class Answers {
 
   Answers(Ports ports, Messenger messenger, Store store, PlacementCheck placementCheck) {
     this.ports = ports;
+    readsFlat = ports.release().atLeast(Release.V0_4);
     this.messenger = messenger;
     this.store = store;
     this.placementCheck = placementCheck;
@@ -76,7 +78,7 @@ final class Answers {
         ShardBatchAck.newBuilder()
             .setId(batch.id())
             .setMarkingNanos(markingNanos)
-            .setReadsFlat(ports.release().atLeast(Release.V0_4));
+            .setReadsFlat(readsFlat);
     MemoryState memory = placementCheck.memory();
     for (int run = 0; run < batch.tables().length; run++) {
       RunRemark remark = batch.remarks()[run];

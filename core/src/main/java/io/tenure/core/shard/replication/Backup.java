@@ -58,7 +58,9 @@ public final class Backup {
 
     this.onJoined = onJoined;
     answers = new Answers(ports, messenger, store, placementCheck);
-    messenger.onFlat(this::receive);
+    if (answers.readsFlat) {
+      messenger.onFlat(this::receive);
+    }
     messenger.on(
         ShardBatch.class,
         Messenger.Scope.CLUSTER,
