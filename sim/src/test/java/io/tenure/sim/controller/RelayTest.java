@@ -13,6 +13,7 @@ import io.tenure.core.wire.CountersignRequest;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -78,10 +79,20 @@ class RelayTest {
   @Test
   void aRelayGetsNoSignatureForAHostThatWasDeclaredLost() {
     form(9);
+    long frozenAt = world.nowNanos();
     asker.pause();
     world.runFor(ofSeconds(3));
     world.await(rig.leader().get().controller().recover(List.of(asker.name()), false));
-    asker.resumeUnaware(ofSeconds(3));
+    asker.resumeUnaware(Duration.ofNanos(world.nowNanos() - frozenAt));
+    var named = new ArrayList<String>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof CountersignRequest question) {
+                question.getAskersList().forEach(each -> named.add(each.getName()));
+              }
+            });
     world.runFor(ofMillis(10));
     // So that the two are in one round.
     var _ = sign(relay);
@@ -90,6 +101,7 @@ class RelayTest {
     Async<Done> member = sign(rig.spares().getFirst());
     world.runUntil(lost::isDone);
 
+    assertThat(named).contains(asker.name());
     assertThat(lost.succeeded()).isFalse();
     assertThat(member.succeeded()).isTrue();
   }
