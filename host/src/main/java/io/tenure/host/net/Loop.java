@@ -194,7 +194,10 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     thread.execute(() -> guard(task));
   }
 
-  /** Netty logs an exception and carries on, which a core in an unknown state must not do. */
+  /**
+   * Netty logs an exception and carries on, which a core in an unknown state must not do. A task
+   * that takes input from another thread as it goes must then read {@link #freshNanos}.
+   */
   public void guard(Runnable task) {
     Thread outer = inTask;
     inTask = Thread.currentThread();

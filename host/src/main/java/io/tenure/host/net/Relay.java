@@ -72,6 +72,8 @@ public final class Relay {
       sent = new ArrayList<>();
       sentBytes = 0;
     }
+    // Some may have come since this task read the clock, and must not be judged by that time.
+    to.freshNanos();
     tasks.forEach(Runnable::run);
   }
 }
