@@ -1,0 +1,50 @@
+# Resting a loop
+
+## The problem
+
+At the target's 133 activations a second on each host, a host is woken for nearly every packet and sync. A profile of 15 such hosts put half of their CPU in the kernel,
+and most of the rest in code that had gone cold since the last wake-up. [An earlier try](gathering.md) at resting lost, since it slowed callers that wait for each answer.
+
+## The race
+
+[One build](../experiments/resting-loop/README.md) changed its option every 3 s, on a quiet machine of 32 EPYC cores with one disk. Each row is the median of one or two turns of one lab, so a tenth is noise.
+CPU leaves the compilers out. The request path was still that of 0.3.1.
+
+| 15 hosts, 2,000 activations a second | CPU, µs | Packets | Local p50, ms | p99 |
+|---|---|---|---|---|
+| Nothing waits | 5,225 | 55.6 | 6.2 | 14.2 |
+| Turns 0.3 ms apart | 4,589 | 54.5 | 5.9 | 13.0 |
+| **0.6 ms** | **4,112** | 52.2 | 6.3 | 13.2 |
+| 1 ms | 3,954 | 50.2 | 7.5 | 14.3 |
+| 2 ms | 3,228 | 43.8 | 10.8 | 21.7 |
+| Syncs 2 ms apart | 5,304 | 55.3 | 6.3 | 15.9 |
+| Sockets on `io_uring`, in another lab | 5,192 | 54.9 | 5.4 | 13.2 |
+
+| Turns apart, ms | 0 | 0.3 to 0.5 | 1 | 2 |
+|---|---|---|---|---|
+| Nine hosts at 12,000 a second: CPU, µs; local p50, ms | 805; 9.0 | 785; 10.5 | 741; 9.7 | 674; 12.2 |
+| Three hosts, 150 cycles in flight: cycles a second | 10,300 | 9,800 | 6,400 | |
+| A lone caller: cycles a second | 200 | 122 | | |
+
+## The choice
+
+Turns begin 0.6 ms apart, which is the most that no wait showed. The p99 matters more than the CPU, so the 2 ms that saves 38% stays out.
+
+A lone caller loses two fifths by any rest, and neither the rate of wake-ups nor the busy share tells it from a crowd. The changes under way do. A host rests only for 20 ms after a call has found two or more
+uncommitted, which a lone caller never causes, nor rivals for one object. The price is paid by a few dozen callers that each wait for their answer: by the table, 5 to 35% of their rate.
+
+A rest ends at the next timer. The first form did not, but late timers are how the work scheduler tells a busy host, and repair would have got one slice of 0.1 ms in each turn.
+
+`io_uring` gains nothing for sockets, since a packet's cost is TCP and the receiver's wake-up, and not the system call. It was not tried for the disk: it runs `fdatasync` on a kernel thread, which is the same hand-over,
+and writes that need no such thread bypass the page cache that grants read from.
+
+## Flat out
+
+| Change | Effect |
+|---|---|
+| The clock stands still within a task | A cycle read it about 50 times, at 45 ns and 32 bytes each: 2 µs and 1.5 KB. The profiler blamed it for 9 µs, but most of that was neighbouring code's waits for memory |
+| Starting 512 or 2,048 calls in a turn, and not 128 | A quarter fewer packets, and the same CPU: 81, 84 and 80 µs on a busy machine. Not kept |
+| Reading calls without the generated parser | Not built. Parsing and writing them, states' copies included, are 2.4% of the CPU |
+
+A clock that stands still is safe because the task is then one that took no time and whose output was late, as in the simulator. That holds only if its input came before the reading. A model that reviewed it found that
+`Relay` read the clock before it took the other thread's calls; `RelayTest.noTaskSeesATimeFromBeforeItWasPassed` shows it.
