@@ -1,6 +1,5 @@
 package io.tenure.core.store;
 
-import io.tenure.core.port.Prefetcher;
 import io.tenure.core.port.Scheduler;
 
 /**
@@ -11,19 +10,15 @@ import io.tenure.core.port.Scheduler;
 final class Commits {
   private static final int GROUP = 64;
 
-  /** Nine keys of ten are among the first so many of their bucket. */
-  private static final int ROWS_AHEAD = 3;
-
   private final Scheduler scheduler;
   private final EntryPool pool;
   private final States states;
-  private final Prefetcher fetch = new Prefetcher();
+  private final RowLookahead lookahead = new RowLookahead();
 
   /** The replicas whose tails begin with entries that have committed. */
   private final int[] slots = new int[GROUP];
 
   private final int[] entries = new int[GROUP];
-  private final int[] rows = new int[GROUP];
   private final long[] hashes = new long[GROUP];
   private int count;
   private boolean scheduled;
@@ -77,31 +72,12 @@ final class Commits {
       highestAddress = Math.max(highestAddress, pool.address(entries[i]));
     }
     if (replicas.length > 1) {
-      lookAhead(replicas);
+      lookahead.rows(replicas, hashes);
     }
     count = 0;
     for (ReplicaState replica : replicas) {
       if (replica.applyFirst()) {
         slots[count++] = replica.slot;
-      }
-    }
-  }
-
-  /** As a {@link Prefetcher} asks: one step for all of them, and then the next. */
-  private void lookAhead(ReplicaState[] replicas) {
-    var tables = new RowTable[replicas.length];
-    for (int i = 0; i < tables.length; i++) {
-      tables[i] = replicas[i].indexAsItLies().table();
-    }
-    for (RowTable table : tables) {
-      fetch.read(table.pageCount());
-    }
-    for (int i = 0; i < tables.length; i++) {
-      rows[i] = tables[i].firstFor(hashes[i]);
-    }
-    for (int round = 0; round < ROWS_AHEAD; round++) {
-      for (int i = 0; i < tables.length; i++) {
-        rows[i] = tables[i].toward(hashes[i], rows[i]);
       }
     }
   }

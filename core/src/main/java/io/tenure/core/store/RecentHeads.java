@@ -28,7 +28,7 @@ final class RecentHeads {
   private int added;
 
   @Nullable ByteString get(KeyHash key, long address) {
-    int at = slot(key);
+    int at = slot(key.low());
     return slots.getLong(at + ADDRESS) == address
         ? ByteString.copyFrom(slots.array(), at + HEAD, slots.get(at + LENGTH))
         : null;
@@ -46,7 +46,7 @@ final class RecentHeads {
 
   /** Follows a change to a key that is here. Until that commits, the old head is read again. */
   void update(KeyHash key, long address, ByteBuffer in, int frame) {
-    if (slots.getLong(slot(key) + HALF_DIGEST) == key.high()) {
+    if (slots.getLong(slot(key.low()) + HALF_DIGEST) == key.high()) {
       set(key, address, in, frame);
     }
   }
@@ -54,7 +54,7 @@ final class RecentHeads {
   private void set(KeyHash key, long address, ByteBuffer in, int frame) {
     int length = in.getInt(frame + FrameCodec.HEAD_LENGTH);
     if (length <= SLOT_BYTES - HEAD) {
-      int at = slot(key);
+      int at = slot(key.low());
       slots.putLong(at + HALF_DIGEST, key.high());
       slots.putLong(at + ADDRESS, address);
       slots.put(at + LENGTH, (byte) length);
@@ -63,7 +63,12 @@ final class RecentHeads {
     }
   }
 
-  private int slot(KeyHash key) {
-    return ((int) key.low() & (slotCount - 1)) * SLOT_BYTES;
+  /** For {@link RowLookahead}: both ends of a slot. */
+  long peek(long low) {
+    return slots.getLong(slot(low)) + slots.get(slot(low) + SLOT_BYTES - 1);
+  }
+
+  private int slot(long low) {
+    return ((int) low & (slotCount - 1)) * SLOT_BYTES;
   }
 }
