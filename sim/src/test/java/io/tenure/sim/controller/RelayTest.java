@@ -13,7 +13,6 @@ import io.tenure.core.wire.CountersignRequest;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -79,11 +78,10 @@ class RelayTest {
   @Test
   void aRelayGetsNoSignatureForAHostThatWasDeclaredLost() {
     form(9);
-    long frozenAt = world.nowNanos();
-    asker.pause();
+    SimNetwork.Fault cut = world.network().cut(List.of(asker), rig.without(List.of(asker)));
     world.runFor(ofSeconds(3));
     world.await(rig.leader().get().controller().recover(List.of(asker.name()), false));
-    asker.resumeUnaware(Duration.ofNanos(world.nowNanos() - frozenAt));
+    cut.heal();
     var named = new ArrayList<String>();
     world
         .network()
