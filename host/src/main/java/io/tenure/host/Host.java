@@ -36,6 +36,7 @@ import io.tenure.host.net.Loop;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
+import io.tenure.host.tls.LimitedGateway;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
 import java.io.IOException;
@@ -219,7 +220,8 @@ public final class Host implements AutoCloseable {
       node.messenger().nameGroup(spec.group());
     }
 
-    Gateway gateway = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
+    Gateway metered = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
+    Gateway gateway = guard.encrypts() ? new LimitedGateway(metered) : metered;
     new SessionRoutes().addTo(router, gateway, new Origins(node.group()::view));
     new ObjectRoutes().addTo(router, gateway);
     new TransferRoutes().addTo(router, gateway);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -24,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -31,8 +33,10 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CRLConverter;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -44,6 +48,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class Authority {
   public static final String CERTIFICATE = "authority.pem";
   static final String KEY = "authority.key";
+  static final String REVOKED = "revoked.pem";
 
   /** So that a machine whose clock is behind accepts a new certificate. */
   private static final Duration BACKDATING = Duration.ofHours(1);
@@ -115,7 +120,7 @@ public final class Authority {
     Instant end = expiry.isBefore(Credentials.expiry(own)) ? expiry : Credentials.expiry(own);
     try {
       KeyPair pair = newKey();
-      var subject = new X500Principal("CN=" + holder.name() + ", OU=" + holder.kind());
+      var subject = new X500Principal(holder.subject());
       // Only a host may be a server, so no other holder can pose as one to a client.
       KeyPurposeId[] purposes =
           holder.kind() == Identity.Kind.HOST
@@ -137,6 +142,54 @@ public final class Authority {
       return pem;
     } catch (GeneralSecurityException | IOException failed) {
       throw CommandFailure.refused("cannot make a certificate for " + holder + ": " + failed);
+    }
+  }
+
+  /** The revocations so far, which a host's file needs. */
+  static Pem revoked(Path folder) {
+    try {
+      return Files.exists(folder.resolve(REVOKED))
+          ? Pem.read(folder.resolve(REVOKED))
+          : new Pem("");
+    } catch (IOException unreadable) {
+      throw CommandFailure.badInput(String.valueOf(unreadable.getMessage()));
+    }
+  }
+
+  /** Adds the first certificate of a file to the folder's revocations, and gives what was added. */
+  Pem revoke(Path file, Path folder) {
+    try {
+      List<X509Certificate> all = Pem.read(file).certificates();
+      X509Certificate own = trusted.getFirst();
+      if (all.isEmpty()
+          || all.getFirst().getBasicConstraints() >= 0
+          || !all.getFirst().getIssuerX500Principal().equals(own.getSubjectX500Principal())) {
+        throw CommandFailure.badInput(
+            file
+                + " does not begin with a certificate that the authority in "
+                + folder
+                + " has issued");
+      }
+      Date now = Date.from(Instant.now());
+      var list =
+          new JcaX509v2CRLBuilder(own, now)
+              .addCRLEntry(all.getFirst().getSerialNumber(), now, CRLReason.unspecified);
+      Pem added =
+          Pem.of(
+              new JcaX509CRLConverter()
+                  .getCRL(list.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))));
+      Files.writeString(
+          folder.resolve(REVOKED),
+          added.text(),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND,
+          StandardOpenOption.SYNC);
+      return added;
+    } catch (GeneralSecurityException
+        | IOException
+        | OperatorCreationException
+        | IllegalArgumentException failed) {
+      throw CommandFailure.badInput("cannot revoke " + file + ": " + failed.getMessage());
     }
   }
 

@@ -10,6 +10,7 @@ import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Identity.Kind;
 import io.tenure.protocol.tls.Pem;
+import io.tenure.protocol.tls.Rights;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,8 +59,13 @@ public final class CertsCommand implements Subcommand {
     }
 
     Pem issue(Kind kind, List<String> addresses) {
-      return Authority.open(folder.path)
-          .issue(holder(kind), addresses, Instant.now().plus(checked(life)));
+      return issue(holder(kind), addresses);
+    }
+
+    Pem issue(Identity holder, List<String> addresses) {
+      Pem issued =
+          Authority.open(folder.path).issue(holder, addresses, Instant.now().plus(checked(life)));
+      return holder.kind() == Kind.HOST ? issued.plus(Authority.revoked(folder.path)) : issued;
     }
 
     private Identity holder(Kind kind) {
@@ -85,17 +92,20 @@ public final class CertsCommand implements Subcommand {
       String expires,
       List<String> addresses,
       List<String> authorities,
+      @Nullable String may,
+      int revocations,
       @Nullable Browser browser) {
-
     String text() {
       return "%s: %s %s%s, until %s, trusting %s%s"
           .formatted(
               file,
               role,
               name,
-              addresses.isEmpty() ? "" : " at " + String.join(", ", addresses),
+              (addresses.isEmpty() ? "" : " at " + String.join(", ", addresses))
+                  + (may == null ? "" : ", may " + may),
               expires,
-              String.join(" and ", authorities),
+              String.join(" and ", authorities)
+                  + (revocations == 0 ? "" : ", less " + revocations + " revoked"),
               browser == null
                   ? ""
                   : "\n%s: the same for a browser. Its password, shown only now: %s"
@@ -163,6 +173,46 @@ public final class CertsCommand implements Subcommand {
     make(Kind.READER, List.of(), order, output);
   }
 
+  @Command(
+      description = "Make a certificate for a game server or shop that may do only some things.")
+  void limited(
+      @Mixin Order order,
+      @Option(
+              names = "--may",
+              required = true,
+              split = ",",
+              paramLabel = "USE",
+              description = "Any of own, look and post.")
+          List<Rights.Use> uses,
+      @Option(
+              names = "--class",
+              split = ",",
+              paramLabel = "CLASS",
+              description = "Only in these classes. Default: all.")
+          @Nullable List<String> classes,
+      @Mixin Output output) {
+    Rights rights;
+    try {
+      rights = new Rights(Set.copyOf(uses), classes == null ? Set.of() : Set.copyOf(classes));
+    } catch (IllegalArgumentException bad) {
+      throw CommandFailure.badInput("--class takes the names of classes, such as inventory,guild");
+    }
+    var holder = new Identity(Kind.LIMITED, order.holder(Kind.LIMITED).name(), rights);
+    SecretFiles.create(order.file(Kind.LIMITED), order.issue(holder, List.of()));
+    print(order.file(Kind.LIMITED), null, output);
+  }
+
+  @Command(description = "Revoke one certificate. Append what this prints to every host's file.")
+  void revoke(
+      @Parameters(paramLabel = "FILE") Path file, @Mixin Folder folder, @Mixin Output output) {
+    Pem added = Authority.open(folder.path).revoke(file, folder.path);
+    output.progress(
+        "Hosts refuse "
+            + file
+            + " once this is appended to their own files. Those made from now on have it");
+    output.print(added, () -> added.text().strip());
+  }
+
   @Command(description = "Check a certificate file, and say whose it is and when it expires.")
   void show(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) {
     print(file, null, output);
@@ -184,6 +234,8 @@ public final class CertsCommand implements Subcommand {
               read.expiry().toString(),
               CertificateWatch.addresses(read.certificate()),
               read.authorities().stream().map(a -> a.getSubjectX500Principal().getName()).toList(),
+              read.identity().kind() == Kind.LIMITED ? read.identity().rights().toString() : null,
+              read.revocations().size(),
               browser);
       output.print(shown, shown::text);
     } catch (IOException unfit) {

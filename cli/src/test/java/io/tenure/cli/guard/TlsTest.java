@@ -29,6 +29,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
@@ -63,7 +64,9 @@ class TlsTest {
             "operator ann",
             "game-server one",
             "game-server two",
-            "reader help")) {
+            "reader help",
+            "limited shop --may post,look --class inventory",
+            "limited guilds --may own --class guild")) {
       assertThat(tenure((Object[]) ("certs " + order + " --dir " + folder).split(" ", -1)).status())
           .isZero();
     }
@@ -101,6 +104,12 @@ class TlsTest {
     "reader-help, POST /v1/sessions, 403",
     "reader-help, GET /v1/status, 403",
     "game-server-one, GET /v1/sessions, 403",
+    "limited-shop, GET /v1/objects/inventory/nobody/look, 404",
+    "limited-shop, GET /v1/objects/guild/nobody/look, 403",
+    "limited-shop, GET /v1/objects/inventory/nobody, 403",
+    "limited-shop, GET /v1/catalog/inventory, 403",
+    "limited-shop, GET /v1/status, 403",
+    "limited-guilds, GET /v1/objects/inventory/nobody/look, 403",
     "host-all, POST /v1/sessions, 403",
     "host-all, POST /v1/config, 403",
     "anonymous, GET /v1/status, 403",
@@ -124,6 +133,50 @@ class TlsTest {
   void aPageCannotBorrowTheOperatorsCertificate(String call, String header, int status)
       throws Exception {
     assertThat(http("operator-ann", call, header + "\r\n")).startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void aLimitedCertificateMakesOnlyItsOwnCallsInItsOwnClasses() throws IOException {
+    try (var game = Tenure.connect(options(), context("game-server-one"));
+        var shop = Tenure.connect(options(), context("limited-shop"));
+        var guilds = Tenure.connect(options(), context("limited-guilds"));
+        Owned buyer = game.activate("inventory", "buyer", Claim.FAIL.orCreate())) {
+      assertThat(shop.post("inventory", "buyer", "order", Instant.now(), new byte[1])).isTrue();
+      assertThat(shop.look("inventory", "buyer").getVersion()).isZero();
+      for (Tenure limited : List.of(shop, guilds)) {
+        assertThatThrownBy(() -> limited.activate("inventory", "buyer", Claim.TAKE))
+            .hasMessageContaining("FORBIDDEN: this certificate may only");
+        assertThatThrownBy(() -> limited.mint("inventory")).hasMessageContaining("FORBIDDEN");
+      }
+      assertThatThrownBy(() -> guilds.post("inventory", "buyer", "k", Instant.now(), new byte[1]))
+          .hasMessageContaining("may only own in guild");
+      assertThat(buyer.inbox()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRevokedCertificateLosesItsConnectionsAndNoOtherDoes() throws Exception {
+    for (String name : List.of("leaked", "fresh")) {
+      tenure("certs", "game-server", "same", "--dir", folder, "--out", file(name));
+    }
+    try (Socket open = connect("leaked", httpPort())) {
+      assertThat(http("leaked", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
+      ((SSLSocket) open).startHandshake();
+      assertThat(tenure("certs", "revoke", file("leaked"), "--dir", folder).output())
+          .contains("BEGIN X509 CRL");
+      Files.writeString(
+          file("host-all"),
+          Files.readString(folder.resolve("revoked.pem")),
+          StandardOpenOption.APPEND);
+      open.setSoTimeout(20_000);
+      assertThat(open.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThatThrownBy(() -> http("leaked", "POST /v1/sessions", ""))
+        .isInstanceOf(IOException.class);
+    assertThat(http("fresh", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
+    assertThat(tenure("certs", "host", "later", "--dir", folder).output())
+        .contains("less 1 revoked");
+    assertThat(tenure("certs", "revoke", file("authority"), "--dir", folder).status()).isEqualTo(2);
   }
 
   @Test

@@ -27,7 +27,7 @@ record Access(Guard guard, Channel channel) {
       Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
   private static final Set<Kind> MEMBERS = Set.of(Kind.HOST, Kind.OPERATOR, Kind.GAME_SERVER);
   private static final Set<Kind> READERS = Set.of(Kind.READER, Kind.OPERATOR);
-  private static final Set<Kind> OWNERS = Set.of(Kind.GAME_SERVER, Kind.OPERATOR);
+  private static final Set<Kind> OWNERS = Set.of(Kind.GAME_SERVER, Kind.OPERATOR, Kind.LIMITED);
   private static final Set<Kind> OPERATORS = Set.of(Kind.OPERATOR);
 
   /** Returns the caller's principal, or throws the refusal. */

@@ -72,7 +72,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
           case ClientConnection.FORMAT -> {
             Listener.of(context.channel()).requireRoom();
             String principal =
-                guard.admit(context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR));
+                guard.admit(
+                    context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR, Kind.LIMITED));
             welcomed = true;
             clientListener.welcome(
                 context.channel(), principal, () -> context.pipeline().remove(this));

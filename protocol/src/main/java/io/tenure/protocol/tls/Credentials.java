@@ -8,6 +8,7 @@ import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +23,7 @@ public record Credentials(
     Identity identity,
     X509Certificate certificate,
     List<X509Certificate> authorities,
+    List<X509CRL> revocations,
     X509TrustManager trust,
     SSLContext context) {
 
@@ -46,6 +48,8 @@ public record Credentials(
     var checks = new PKIXBuilderParameters(store, null);
     checks.setRevocationEnabled(false);
     checks.addCertPathChecker(new ChainDates(authorities));
+    List<X509CRL> revocations = pem.revocations();
+    checks.addCertPathChecker(new Revocations(revocations));
     var trusted = TrustManagerFactory.getInstance("PKIX");
     trusted.init(new CertPathTrustManagerParameters(checks));
     var trust = (X509TrustManager) trusted.getTrustManagers()[0];
@@ -59,14 +63,19 @@ public record Credentials(
 
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
-    var credentials = new Credentials(Identity.of(own), own, authorities, trust, context);
+    var credentials =
+        new Credentials(Identity.of(own), own, authorities, revocations, trust, context);
     credentials.vouchFor(own);
     return credentials;
   }
 
-  /** Throws the reason unless the certificate is in date and signed by one of the authorities. */
+  /**
+   * Throws the reason unless the certificate is in date, not revoked, and signed by one of the
+   * authorities.
+   */
   public void vouchFor(X509Certificate other) throws CertificateException {
     new ChainDates(authorities).requireInDate(other);
+    new Revocations(revocations).requireUnrevoked(other);
     try {
       trust.checkClientTrusted(new X509Certificate[] {other}, other.getPublicKey().getAlgorithm());
     } catch (CertificateException untrusted) {

@@ -7,15 +7,26 @@ import java.util.Locale;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import org.jspecify.annotations.Nullable;
 
 /** Who a certificate says its holder is: the subject's OU is the kind, and its CN the name. */
-public record Identity(Kind kind, String name) {
+public record Identity(Kind kind, String name, Rights rights) {
+  private static final String LIMITED_PREFIX = Kind.LIMITED + ":";
+
+  public Identity(Kind kind, String name) {
+    this(kind, name, Rights.ALL);
+  }
+
   /** The roles. */
   public enum Kind {
     HOST,
     OPERATOR,
     GAME_SERVER,
-    READER;
+    READER,
+    /**
+     * A game server with fewer {@link Rights}. A role of its own, so that older hosts refuse it.
+     */
+    LIMITED;
 
     /** As in a subject, a file's name and the {@code certs} command. */
     @Override
@@ -37,7 +48,12 @@ public record Identity(Kind kind, String name) {
       if (units.equals(List.of(kind.toString()))
           && names.size() == 1
           && names.get(0).matches("[^\\p{Cc}:]{1,64}")) {
-        return new Identity(kind, names.get(0));
+        return new Identity(
+            kind,
+            names.get(0),
+            kind == Kind.LIMITED
+                ? Rights.of(values(subject, "L"), values(subject, "O"))
+                : Rights.ALL);
       }
     }
     throw new IllegalArgumentException(
@@ -47,7 +63,28 @@ public record Identity(Kind kind, String name) {
 
   /** What sessions belong to and changes are signed with. No two roles share one. */
   public String principal() {
-    return kind == Kind.OPERATOR ? name : kind + ":" + name;
+    return switch (kind) {
+      case OPERATOR -> name;
+      case LIMITED -> LIMITED_PREFIX + name + ":" + rights;
+      case HOST, GAME_SERVER, READER -> kind + ":" + name;
+    };
+  }
+
+  /** Null unless the principal is a limited certificate's. No name has a colon. */
+  public static @Nullable Rights limitsOf(String principal) {
+    return principal.startsWith(LIMITED_PREFIX)
+        ? Rights.parse(principal.substring(principal.lastIndexOf(':') + 1))
+        : null;
+  }
+
+  /** As a certificate states it. */
+  public String subject() {
+    var subject = new StringBuilder("CN=" + name + ", OU=" + kind);
+    if (kind == Kind.LIMITED) {
+      rights.uses().forEach(use -> subject.append(", L=").append(use));
+      rights.classes().forEach(className -> subject.append(", O=").append(className));
+    }
+    return subject.toString();
   }
 
   @Override
@@ -59,6 +96,10 @@ public record Identity(Kind kind, String name) {
     var values = new ArrayList<String>();
     try {
       for (Rdn part : new LdapName(subject).getRdns()) {
+        // Only its first attribute would be seen, and a class that is missed allows every class.
+        if (part.size() > 1 && type.equals("O")) {
+          throw new IllegalArgumentException("the subject " + subject + " joins attributes with +");
+        }
         if (part.getType().equals(type)) {
           values.add(part.getValue().toString());
         }

@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.regex.Pattern;
 public record Pem(String text) {
   private static final int MAX_BYTES = 64 << 10;
   private static final String CERTIFICATE = "CERTIFICATE";
+  private static final String REVOCATIONS = "X509 CRL";
   private static final String KEY = "PRIVATE KEY";
 
   public static Pem read(Path file) throws IOException {
@@ -44,6 +46,19 @@ public record Pem(String text) {
 
   public static Pem of(X509Certificate certificate) throws GeneralSecurityException {
     return block(CERTIFICATE, certificate.getEncoded());
+  }
+
+  public static Pem of(X509CRL revocations) throws GeneralSecurityException {
+    return block(REVOCATIONS, revocations.getEncoded());
+  }
+
+  public List<X509CRL> revocations() throws GeneralSecurityException {
+    var factory = CertificateFactory.getInstance("X.509");
+    var lists = new ArrayList<X509CRL>();
+    for (byte[] bytes : blocks(REVOCATIONS)) {
+      lists.add((X509CRL) factory.generateCRL(new ByteArrayInputStream(bytes)));
+    }
+    return lists;
   }
 
   public Pem plus(Pem more) {

@@ -1,0 +1,65 @@
+package io.tenure.protocol.tls;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a limited certificate allows. Its subject has an L for each use, and an O for each class.
+ *
+ * @param classes empty for every class
+ */
+public record Rights(Set<Use> uses, Set<String> classes) {
+  public static final Rights ALL = new Rights(EnumSet.allOf(Use.class), Set.of());
+
+  /** The kinds of call. */
+  public enum Use {
+    /** Claims, and all that an owner does, which includes sending letters. */
+    OWN,
+    LOOK,
+    POST;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Rights {
+    if (uses.isEmpty() || !classes.stream().allMatch(name -> name.matches("[\\w.-]{1,64}"))) {
+      throw new IllegalArgumentException(
+          "a limited certificate needs one of own, look and post, and may name classes");
+    }
+    uses = Collections.unmodifiableSet(EnumSet.copyOf(uses));
+    classes = Collections.unmodifiableSet(new TreeSet<>(classes));
+  }
+
+  static Rights of(List<String> uses, List<String> classes) {
+    var known = EnumSet.noneOf(Use.class);
+    Stream.of(Use.values()).filter(use -> uses.contains(use.toString())).forEach(known::add);
+    return new Rights(known, Set.copyOf(classes));
+  }
+
+  /** The opposite of {@link #toString}. */
+  static Rights parse(String text) {
+    List<String> words = List.of(text.split(" ", -1));
+    List<String> classes = words.size() > 1 ? List.of(words.get(2).split(",", -1)) : List.of();
+    return of(List.of(words.get(0).split(",", -1)), classes);
+  }
+
+  public boolean allow(Use use, String className) {
+    return uses.contains(use) && (classes.isEmpty() || classes.contains(className));
+  }
+
+  /** Such as {@code look,post in guild,inventory}. */
+  @Override
+  public String toString() {
+    String may = uses.stream().map(Use::toString).collect(Collectors.joining(","));
+    return classes.isEmpty() ? may : may + " in " + String.join(",", classes);
+  }
+}
