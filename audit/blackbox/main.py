@@ -25,6 +25,7 @@ from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
 from .drills.libraries import Java, Native
 from .drills.log import Log
+from .drills.market import Market
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
@@ -57,6 +58,7 @@ PARTS: dict[str, type[Stage]] = {
     "native": Native,
     "backup": Backup,
     "cut": Cut,
+    "market": Market,
     "parcels": Parcels,
     "data": Data,
     "cascade": Cascade,

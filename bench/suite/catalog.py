@@ -49,6 +49,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "regions-announced": regions.announced,
     "regions-misannounced": regions.misannounced,
     "recipes": regions.recipes,
+    "transfers": regions.transfers,
     "change": change.planned,
     "change-announced": change.announced,
     "outage": change.outage,

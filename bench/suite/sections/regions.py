@@ -74,6 +74,33 @@ def recipes(bench: Bench) -> Json:
         return {"-".join(pair): each for pair, each in zip(pairs, figures, strict=True)}
 
 
+def transfers(bench: Bench) -> Json:
+    """Each call of docs/transfers.md in ms, beside its round trips, and one busy object's rate."""
+    regions = ["use", "deu", "jpn"]
+    trips = world.round_trips()
+    near, far = (sorted(trips[at][other] for other in regions)[1] for at in regions[:2])
+    between = trips["use"]["deu"]
+
+    def measure(survive: str, here: float, there: float) -> Json:
+        with group(bench, world.topology(bench, regions, survive)) as lab:
+            waits = bench.java_tool("TransferBench", *(lab.hosts(at)[0].address for at in regions))
+        needed = {
+            "write": here,
+            "atomicWrite": 2 * here,
+            "look": 0,
+            "lookAway": between,
+            "send": here,
+            "letterArrives": 2 * here + 3 * there + 1.5 * between,
+            "post": here,
+            "postAway": between + here,
+            "partyAway": here + between + there,
+        }
+        timed = {name: {"ms": waits[name], "tripsMs": ms} for name, ms in needed.items()}
+        return timed | {"lettersPerSecond": waits["lettersPerSecond"]}
+
+    return {"rack": measure("rack", 0, 0), "cluster": measure("cluster", near, far)}
+
+
 def ask_all(bench: Bench) -> Json:
     """The same, on experiments/ask-all."""
     modules = ["-Pextras", "-pl", "experiments/ask-all", "-am"]

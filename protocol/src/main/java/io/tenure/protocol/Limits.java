@@ -24,7 +24,7 @@ public final class Limits {
   public static final int TRANSACTION_BYTES = STATE_BYTES + (32 << 10);
 
   public static final int LETTER_BYTES = 16 << 10;
-  public static final int INBOX_LETTERS = 1024;
+  public static final int INBOX_LETTERS = 2048;
   public static final int INBOX_BYTES = 256 << 10;
   public static final int OUTBOX_LETTERS = 128;
   public static final int OUTBOX_BYTES = 96 << 10;
