@@ -87,6 +87,27 @@ So the retirements are no better, and the large one is worse. The next section h
 Six single hosts on eight cores gave 1.11 for an add and 1.36 for a retirement, with its heir at 1.95, in one run of `d613fd88`.
 With 100,000 objects, or a dark cluster, their seconds were up to about 2.5 times steady, the compilers took up to two cores and the core threads hardly more than before. Other work on the machine spoilt the end of both runs.
 
+## Previews on the core's thread
+
+Release 0.3.1 began to check that a change stops no saves, and its add went from 1.2 to 1.5. A profile by four-second spans showed why: the core threads did only 3% more in an add, but one piece of it
+was a plan of every shard, about 20 ms in one task, on one host of every cluster. Each survey also had every leader go through its shards, for about 6 ms, and `--wait` makes five a second.
+Both now run on another thread. They were timed only together.
+
+`causes.py 34 12:add 22:retire`, on a quiet machine of 32 cores, in turns. The worst 5 s over steady, in the clusters that stay:
+
+| | Before, `d471c9d6` | After, `83d00fa9` |
+|---|---|---|
+| Steady, ms | 23, 16, 12 | 12, 13, 13 |
+| With no event | 1.25, 1.08, 1.14 | 1.06, 1.19, 1.05 |
+| An add | 1.47, 1.27, 1.37 | **1.24, 1.03, 1.11** |
+| p99 in its first second, outside the heir, ms | 45, 28, 26 | 19, 16, 16 |
+| A live retirement | 1.92, 1.93, 11.6 | 1.77, 1.82, 4.35 |
+| Its heir alone | 2.5, 3.1, 20.8 | 2.2, 3.5, 7.7 |
+
+The first two runs before had the most waiting for the machine's processors. An add is now about as good as no event. **A retirement still misses 1.2**, and is no better beyond the noise.
+For its 7 s the core threads do a quarter more, and the heir's half more; the compilers take 5 to 8 cores where they took 2 or 3; and a second's longest pause is often 15 to 28 ms where it was 4.
+Most of its bad seconds have such a pause, but not all. Why the pauses grow was not traced.
+
 ## A retired cluster stays gentle
 
 At first a host was gentle for only 2 s after its last claim. So a retired cluster sent as fast as it could to an heir that took its time, and the parcels waited in the heir's heap.

@@ -22,6 +22,7 @@ More than half must say that they were not asked for a whole lease. Each of thre
 A grantor that was rebuilt since does not answer for its lost hosts. That has no test.
 
 Hosts learn the verdict with their next lease, within 1.25 s, and a refused claim now comes back after 250 ms and not 2 s. In the simulator the first grant came within 2 s of the retirement, where it took 22.
+On nine real hosts of a busy machine, one run each: 1.4 s after a minute of darkness; and 21.8 s, which was 4.3 s after the owner's standing ended, when one cluster had gone on giving it.
 
 ## A paused host in another cluster
 
@@ -33,6 +34,8 @@ Previews and `status` now use the calls that the votes use, which try a second d
 |---|---|
 | A follower | 0.43 s |
 | The leader | 1.35 s, which is its election |
+
+On real hosts `class apply` took 0.34 s with no fault, and 1.26, 0.95 and 0.15 s with each host of another cluster paused in turn.
 
 Going on without that cluster was not built. Standbys, heirs and the warning about stranded objects depend on whether it answers, and a wrong guess lasts.
 
