@@ -105,9 +105,12 @@ final class StoreAlone implements Scheduler {
       }
     }
     Arrays.stream(laps).forEach(Arrays::sort);
+    long began = threads.getCurrentThreadCpuTime();
+    new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
+    long replayMillis = (threads.getCurrentThreadCpuTime() - began) / 1_000_000;
     System.out.printf(
-        "A cycle on one host: core %.0f ns, process %.0f ns, garbage %.0f B, written %.0f B%n",
-        laps[0][4], laps[1][4], laps[2][4], laps[3][4]);
+        "A cycle: core %.0f ns, process %.0f ns, garbage %.0f B, written %.0f B. Replay: %d ms%n",
+        laps[0][4], laps[1][4], laps[2][4], laps[3][4], replayMillis);
   }
 
   private static long written() throws Exception {

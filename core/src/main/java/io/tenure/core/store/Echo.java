@@ -45,8 +45,8 @@ final class Echo {
     fold = ByteString.copyFrom(in);
   }
 
-  static boolean is(Frame frame) {
-    return frame.op() == Frame.Op.MOVED && frame.entry().getPosition() == 0;
+  static boolean is(ByteBuffer in, int at) {
+    return FrameCodec.op(in, at) == Frame.Op.MOVED && FrameCodec.position(in, at) == 0;
   }
 
   /**

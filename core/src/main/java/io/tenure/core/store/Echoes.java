@@ -56,16 +56,17 @@ final class Echoes {
   }
 
   /** The same in a replay, which need take up only the log's last page. */
-  void addAgain(Frame frame, long address, int slot, ByteBuffer in, int at) {
-    switch (frame.op()) {
+  void addAgain(long address, int slot, ByteBuffer in, int at, boolean bodyIsSound) {
+    Frame.Op op = FrameCodec.op(in, at);
+    switch (op) {
       case CREATE, SNAPSHOT, ROWS -> unechoed.add(address);
       default -> {}
     }
-    if (Echo.is(frame) && !unechoed.isEmpty() && !frame.bodyLost()) {
-      new Echo(frame.entry().getBody()).addresses().forEach(unechoed::remove);
+    if (Echo.is(in, at) && !unechoed.isEmpty() && bodyIsSound) {
+      new Echo(FrameCodec.uncheckedBody(in, at)).addresses().forEach(unechoed::remove);
     }
     int before = urgent.end();
-    if (frame.op() != Frame.Op.ROWS) {
+    if (op != Frame.Op.ROWS) {
       add(address, slot, in, at);
     }
     if (urgent.end() > before && urgent.isDueAt(0, address)) {

@@ -168,6 +168,14 @@ final class FrameCodec {
     return in.getLong(at + REPLICA);
   }
 
+  static long previous(ByteBuffer in, int at) {
+    return in.getLong(at + PREVIOUS);
+  }
+
+  static long committed(ByteBuffer in, int at) {
+    return in.getLong(at + COMMITTED);
+  }
+
   static long position(ByteBuffer in, int at) {
     return in.getLong(at + POSITION);
   }
@@ -233,8 +241,8 @@ final class FrameCodec {
     return new Frame(
         op(in, at),
         replica(in, at),
-        in.getLong(at + PREVIOUS),
-        in.getLong(at + COMMITTED),
+        previous(in, at),
+        committed(in, at),
         entry,
         body == null || bodyLost(in, at));
   }

@@ -5,6 +5,7 @@ import io.tenure.core.store.Listed.What;
 import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 
 /**
  * Says a second time, in a later page of the log, which record each change was to. A frame that is
@@ -51,7 +52,6 @@ final class Ledger {
     ShardEntry entry = frame.entry();
     What what =
         switch (frame.op()) {
-          case APPEND -> What.APPEND;
           case MERGE -> What.MERGE;
           case META -> What.META;
           case ROWS -> What.ROWS;
@@ -62,6 +62,18 @@ final class Ledger {
       long frontEnd = state.lastFrame() + FrameCodec.frontBytes(entry);
       add(what, state, frame.previous(), frontEnd, entry.getKind(), entry.getPosition());
     }
+  }
+
+  /** The same for the {@code APPEND} in a buffer. */
+  void addEntry(ReplicaState state, long previous, ByteBuffer in, int at) {
+    long frontEnd = state.lastFrame() + FrameCodec.frontBytesAt(in, at);
+    add(
+        What.APPEND,
+        state,
+        previous,
+        frontEnd,
+        FrameCodec.kind(in, at),
+        FrameCodec.position(in, at));
   }
 
   /** The state's last frame. If that has a key, it was the last one hashed. */

@@ -56,9 +56,8 @@ final class LedgerSearch {
   private void search(Segment searched, ByteBuffer in) {
     int at = searched.seek(in, SegmentHeader.BYTES);
     for (; at < in.limit(); at = searched.seek(in, at + FrameCodec.bytesAt(in, at))) {
-      Frame frame = FrameCodec.decode(in, at, ByteString.EMPTY);
-      boolean isCall = frame.op() == Frame.Op.ROLL_CALL;
-      ByteString body = isCall || Echo.is(frame) ? FrameCodec.body(in, at) : null;
+      boolean isCall = FrameCodec.op(in, at) == Frame.Op.ROLL_CALL;
+      ByteString body = isCall || Echo.is(in, at) ? FrameCodec.body(in, at) : null;
       if (body != null && isCall) {
         Listed.decode(body).stream()
             .filter(line -> line.what() != Listed.What.COMMIT && isUnreadable(line.address()))

@@ -96,9 +96,7 @@ final class LogReplica implements Store.Replica {
     long address = log.append(frames, at, previous, state.committed(), state.slot);
     state.append(frames, at, address);
     rollCall.changed(state);
-    long frontEnd = address + FrameCodec.frontBytesAt(frames, at);
-    rollCall.ledger.add(
-        Listed.What.APPEND, state, previous, frontEnd, FrameCodec.kind(frames, at), position);
+    rollCall.ledger.addEntry(state, previous, frames, at);
   }
 
   @Override

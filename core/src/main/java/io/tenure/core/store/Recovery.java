@@ -6,6 +6,7 @@ import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -151,14 +152,13 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   @Override
-  public int frame(Frame frame, long address) {
+  public void frame(Frame frame, long address) {
     reach(address);
     switch (frame.op()) {
       case STAGE -> {
         staged.add(Logged.of(frame, address));
-        return States.NO_SLOT;
+        return;
       }
-      case MOVED -> {}
       case VOUCHES -> {
         long frontEnd = address + FrameCodec.frontBytes(frame.entry());
         Vouches.read(frame, address).forEach(line -> vouch(line, frontEnd));
@@ -175,8 +175,29 @@ final class Recovery implements SegmentReader.Visitor {
       default -> chained(frame, address);
     }
     staged.clear();
-    ReplicaState state = frame.op() == Frame.Op.APPEND ? states.get(frame.replica()) : null;
-    return state == null ? States.NO_SLOT : state.slot;
+  }
+
+  @Override
+  public int entry(ByteBuffer in, int at, long address, boolean bodyIsSound) {
+    passed(address);
+    long previous = FrameCodec.previous(in, at);
+    ReplicaState state = follow(FrameCodec.replica(in, at), previous, address);
+    if (state == null) {
+      return States.NO_SLOT;
+    }
+    state.commit(FrameCodec.committed(in, at));
+    int entry = state.append(in, at, address);
+    if (!bodyIsSound) {
+      state.setBodyLost(entry, true);
+    }
+    ledger.addEntry(state, previous, in, at);
+    return state.slot;
+  }
+
+  @Override
+  public void passed(long address) {
+    reach(address);
+    staged.clear();
   }
 
   @Override
@@ -250,11 +271,23 @@ final class Recovery implements SegmentReader.Visitor {
     }
   }
 
+  /** The replica whose chain goes on here; null if it has not begun, or has lost a frame. */
+  private @Nullable ReplicaState follow(long id, long previous, long address) {
+    ledger.forgetPagesBefore(address);
+    ReplicaState state = states.get(id);
+    if (state != null && state.lastFrame() != previous) {
+      giveUp(id);
+      return null;
+    }
+    doubted.remove(id);
+    return state;
+  }
+
   private void chained(Frame frame, long address) {
     long id = frame.replica();
     int taken = ReplicaState.stagedFor(frame);
-    ReplicaState state = states.get(id);
-    if (state != null && (state.lastFrame() != frame.previous() || taken > staged.size())) {
+    ReplicaState state = follow(id, frame.previous(), address);
+    if (state != null && taken > staged.size()) {
       giveUp(id);
       state = null;
     }
@@ -272,9 +305,7 @@ final class Recovery implements SegmentReader.Visitor {
         partial.add(id);
       }
     }
-    doubted.remove(id);
     state.apply(frame, address, staged.subList(staged.size() - taken, staged.size()));
-    ledger.forgetPagesBefore(address);
     ledger.add(frame, state);
     switch (frame.op()) {
       case ROWS -> state.load(frame.entry().getHead());
@@ -288,15 +319,11 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   private void vouch(Vouches.Line line, long frontEnd) {
-    ReplicaState state = states.get(line.replica());
-    if (state != null && state.lastFrame() != line.previous()) {
-      giveUp(line.replica());
-    } else if (state != null) {
-      doubted.remove(line.replica());
+    ReplicaState state = follow(line.replica(), line.previous(), line.address());
+    if (state != null) {
       withoutVouch.remove(line.replica());
       state.chain(line.address(), line.committed());
       state.vouch(line.unvouchedFrom());
-      ledger.forgetPagesBefore(line.address());
       ledger.add(Listed.What.VOUCH, state, line.previous(), frontEnd, ShardEntry.Kind.PUT, 0);
     }
   }

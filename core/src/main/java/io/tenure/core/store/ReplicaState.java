@@ -162,17 +162,17 @@ final class ReplicaState {
   }
 
   /** Takes an {@code APPEND} whose front is in the buffer. Its key is then the last one hashed. */
-  void append(ByteBuffer in, int at, long address) {
+  int append(ByteBuffer in, int at, long address) {
     lastFrame = address;
     addToTail(entry(in, at, address));
+    return last;
   }
 
-  /** The same for any frame. */
+  /** Takes any other frame of its chain. */
   void apply(Frame frame, long address, List<Logged> staged) {
     chain(address, frame.committed());
     ShardEntry entry = frame.entry();
     switch (frame.op()) {
-      case APPEND -> addToTail(entry(Logged.of(frame, address)));
       case MERGE -> merge(entry(Logged.of(frame, address)));
       case META -> setMeta(entry.getHead());
       case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
@@ -184,8 +184,8 @@ final class ReplicaState {
       case FORGET -> index().removeTombstonesThrough(entry.getPosition());
       case FORGO -> index().removeAt(entry.getPosition());
       case CREATE, ROWS, SNAPSHOT_END, DROP -> {}
-      case STAGE, MOVED, ROLL_CALL, VOUCHES ->
-          throw new IllegalArgumentException(frame.op() + " is loose");
+      case APPEND, STAGE, MOVED, ROLL_CALL, VOUCHES ->
+          throw new IllegalArgumentException(frame.op() + " is not applied here");
     }
   }
 

@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class SegmentReader {
   /** Told of a segment's contents in order. */
   interface Visitor {
-    /** Returns the slot of the replica that took it as an entry of its tail, if one did. */
-    int frame(Frame frame, long address);
+    /** Any but an {@code APPEND} or a {@code MOVED}. */
+    void frame(Frame frame, long address);
+
+    /** The {@code APPEND} in a buffer. Returns the slot of the replica that took it, if one did. */
+    int entry(ByteBuffer in, int at, long address, boolean bodyIsSound);
+
+    /** A frame that tells a replay nothing. */
+    void passed(long address);
 
     /** A frame cannot be read, and this is what the {@link Ledger} has of it. A gap follows. */
     void ruined(Listed frame);
@@ -143,13 +149,12 @@ final class SegmentReader {
         visitor.corrected(address);
         sound = true;
       }
-      ByteString body = sound ? FrameCodec.body(in, at) : null;
-      if (body == null && at >= syncedEnd) {
+      boolean whole = sound && FrameCodec.hasSoundBody(in, at);
+      if (!whole && at >= syncedEnd) {
         break;
       }
       if (sound) {
-        Frame frame = FrameCodec.decode(in, at, body);
-        echoes.addAgain(frame, address, visitor.frame(frame, address), in, at);
+        echoes.addAgain(address, tell(at, address, whole), in, at, whole);
         at += FrameCodec.bytesAt(in, at);
       } else if (search == null) {
         search = new LedgerSearch(segments, segment, in);
@@ -166,6 +171,21 @@ final class SegmentReader {
       }
     }
     return at;
+  }
+
+  /** Most of a log is entries and moved records, of which nothing is copied. */
+  private int tell(int at, long address, boolean whole) {
+    switch (FrameCodec.op(in, at)) {
+      case APPEND -> {
+        return visitor.entry(in, at, address, whole);
+      }
+      case MOVED -> visitor.passed(address);
+      default -> {
+        ByteString body = whole ? FrameCodec.uncheckedBody(in, at) : null;
+        visitor.frame(FrameCodec.decode(in, at, body), address);
+      }
+    }
+    return States.NO_SLOT;
   }
 
   private void load(Segment segment) {
