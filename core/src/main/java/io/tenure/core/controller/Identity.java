@@ -25,6 +25,12 @@ final class Identity {
   /** Without an identity, the folder's shards would pass for any cluster's. */
   private static final String COPY = FILE + ".copy";
 
+  /**
+   * The format once the cluster's floor is 0.4.0. Release 0.3.1 then refuses the folder before it
+   * opens the log, which it could neither read whole nor be trusted to compact.
+   */
+  private static final int PAST_0_3_1 = 2;
+
   private static final int LEADERS_KEPT = 5;
 
   /** Later than every entry of the controller's log. */
@@ -59,7 +65,7 @@ final class Identity {
                 .setName(self.name())
                 .setDisk(ports.random().nextLong())
                 .build();
-    Formats.requireKnown(FILE, stored.getFormat());
+    Formats.requireKnown(FILE, stored.getFormat(), PAST_0_3_1);
     if (!stored.getCluster().equals(self.cluster()) || !stored.getName().equals(self.name())) {
       throw new Refusal(
           ErrorCode.INVALID,
@@ -149,7 +155,7 @@ final class Identity {
       dated.setForgotBefore(admitted);
     }
     if (floor.atLeast(Release.V0_4) && mayHaveLostReplicasUnnoted()) {
-      dated.setCopiedAtMs(ports.disk().copiedAtMillis());
+      dated.setCopiedAtMs(ports.disk().copiedAtMillis()).setFormat(PAST_0_3_1);
     }
     if (!dated.build().equals(stored)) {
       save(dated);

@@ -50,7 +50,7 @@ record Frame(
     ROLL_CALL(14),
     /** The record at the position goes. Since 0.3.1. */
     FORGO(15),
-    /** The head is lines of {@link Vouches}. Only in log format 2. */
+    /** The head is lines of {@link Vouches}. Since 0.4.0. */
     VOUCHES(16);
 
     final int code;

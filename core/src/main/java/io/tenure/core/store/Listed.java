@@ -36,7 +36,7 @@ record Listed(
      * frame, and release 0.3.1 would stop at a new code.
      */
     ROWS(3),
-    /** Not a frame, but a line of {@link Vouches}. Only in log format 2. */
+    /** Not a frame, but a line of {@link Vouches}. Since 0.4.0. */
     VOUCH(4);
 
     private static final List<What> BY_CODE = List.of(APPEND, MERGE, META, COMMIT, VOUCH);

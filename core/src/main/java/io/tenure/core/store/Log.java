@@ -38,7 +38,7 @@ final class Log {
   private @Nullable Segment active;
   private Batch.@Nullable Written lastWrite;
   private int segmentLimit;
-  private int format;
+  private boolean takesVouches;
   private long replayFrom;
   private long end;
   private long writtenEnd;
@@ -51,7 +51,6 @@ final class Log {
     this.segments = segments;
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
-    format = newest == null ? SegmentHeader.FIRST : newest.header.format();
   }
 
   /**
@@ -107,13 +106,13 @@ final class Log {
     return appended(batch);
   }
 
-  /** From the next segment on, which release 0.3.1 will refuse to read. */
-  void raiseFormat() {
-    format = SegmentHeader.WITH_VOUCHES;
+  void allowVouches() {
+    takesVouches = true;
   }
 
+  /** Not while release 0.3.1, which would stop at one, may yet read the log. */
   boolean takesVouches() {
-    return (active == null ? format : active.header.format()) >= SegmentHeader.WITH_VOUCHES;
+    return takesVouches;
   }
 
   /**
@@ -281,11 +280,7 @@ final class Log {
   private Segment beginSegment() {
     var header =
         new SegmentHeader(
-            format,
-            Segment.numberOf(end) + 1,
-            ports.random().nextInt(),
-            Segment.offsetOf(end),
-            replayFrom);
+            Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
     Segment segment = segments.begin(header, unsyncedBytes());
     active = segment;
     segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);

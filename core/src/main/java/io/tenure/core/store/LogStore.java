@@ -186,10 +186,10 @@ public final class LogStore implements Store {
     lookahead.forReads(some, keys, shared);
   }
 
-  /** No older release will run on this disk again, so the log may leave its formats behind. */
+  /** No older release will run on this disk again, so the log may use what only later ones read. */
   public void noteFloor(Release oldest) {
     if (oldest.atLeast(Release.V0_4)) {
-      log.raiseFormat();
+      log.allowVouches();
     }
   }
 

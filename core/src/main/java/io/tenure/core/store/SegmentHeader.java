@@ -12,12 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param previousEnd where the frames of the segment before this one end
  * @param replayFrom the first segment that recovery must replay
  */
-record SegmentHeader(int format, long number, int salt, int previousEnd, long replayFrom) {
-  static final int FIRST = 1;
-
-  /** The same, but that it may have {@link Vouches}. Since 0.4.0. */
-  static final int WITH_VOUCHES = 2;
-
+record SegmentHeader(long number, int salt, int previousEnd, long replayFrom) {
+  private static final int FORMAT = 1;
   private static final int COPY_BYTES = 32;
   static final int BYTES = 2 * COPY_BYTES;
 
@@ -42,7 +38,7 @@ record SegmentHeader(int format, long number, int salt, int previousEnd, long re
     var out = ByteBuffer.allocate(BYTES);
     for (int copy = 0; copy < 2; copy++) {
       int at = out.position();
-      out.putInt(format).putLong(number).putInt(salt).putInt(previousEnd).putLong(replayFrom);
+      out.putInt(FORMAT).putLong(number).putInt(salt).putInt(previousEnd).putLong(replayFrom);
       out.putInt(FrameCodec.checksum(out, at, COPY_BYTES - Integer.BYTES));
     }
     return ByteString.copyFrom(out.flip());
@@ -54,11 +50,11 @@ record SegmentHeader(int format, long number, int salt, int previousEnd, long re
       return null;
     }
     int format = in.position(at).getInt();
-    if (format < FIRST || format > WITH_VOUCHES) {
+    if (format != FORMAT) {
       throw new IllegalStateException(
-          "The file %s has log format %d, and this build reads only up to format %d. Run the build that wrote it."
-              .formatted(name, format, WITH_VOUCHES));
+          "The file %s has log format %d, and this build reads only format %d. Run the build that wrote it."
+              .formatted(name, format, FORMAT));
     }
-    return new SegmentHeader(format, in.getLong(), in.getInt(), in.getInt(), in.getLong());
+    return new SegmentHeader(in.getLong(), in.getInt(), in.getInt(), in.getLong());
   }
 }

@@ -31,24 +31,16 @@ class VouchesTest {
     ((LogStore) rig.store()).noteFloor(Release.V0_3_1);
     vouch(1, 5);
     rig.sync();
-    rig.restart();
-    vouch(1, 6);
-    // The segment that is under way says that it has the first.
-    allowLatestFormat();
-    vouch(1, 7);
-    rig.sync();
     assertThat(vouchFrames()).isEmpty();
 
     rig.restart();
     assertAllAreRight(true);
+    vouch(3, 7);
     allowLatestFormat();
     vouch(1, 8);
-    vouch(2, 9);
+    vouch(3, 9);
     rig.sync();
     assertThat(vouchFrames()).hasSize(1);
-    assertThat(List.of("log-1", "log-2", "log-3"))
-        .map(name -> rig.machine.disk().contents(name).asReadOnlyByteBuffer().getInt())
-        .containsExactly(1, 1, 2);
     rig.restart();
     assertAllAreRight(true);
   }
@@ -62,6 +54,7 @@ class VouchesTest {
         run(400);
         rig.machine.restart();
         assertAllAreRight(true);
+        allowLatestFormat();
       }
       compactions += rig.world.probe("store_swept");
     }

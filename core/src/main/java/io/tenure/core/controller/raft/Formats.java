@@ -22,11 +22,15 @@ public final class Formats {
   }
 
   public static void requireKnown(String file, int format) {
-    if (format != VERSION) {
+    requireKnown(file, format, VERSION);
+  }
+
+  public static void requireKnown(String file, int format, int latest) {
+    if (format < VERSION || format > latest) {
       throw new Refusal(
           ErrorCode.INVALID,
-          "%s has format %d, and this release reads only %d; run the release that wrote it"
-              .formatted(file, format, VERSION));
+          "%s has format %d, and this release reads only up to %d; run the release that wrote it"
+              .formatted(file, format, latest));
     }
   }
 }
