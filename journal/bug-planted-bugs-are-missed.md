@@ -46,4 +46,4 @@ The lead, a model, ran all 235 [planted bugs](../experiments/planted-bugs/README
 
 A run of all 315 missed seven. Three tests had been blunted by other fixes, and two were not yet aimed at their bugs; those five are caught again.
 `leader-counts-its-own-pause` was missed because a pause of 5 s is within the grace that a stalled leader gives itself. A case of 30 s catches it.
-`rebuilt-holder-ends-the-minute` is still missed.
+`rebuilt-holder-ends-the-minute` was missed because a rebuilt cluster now stays closed for an hour anyway. Its rule matters after a wrong `--switched-off`, and a test with that word catches it.
