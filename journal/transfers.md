@@ -49,4 +49,5 @@ drops unknown fields, and would have saved the state without its letter.
 ## Wrong guesses
 
 - The first test of a new primary passed with the sweep's hook removed: the receiver's check of its booking woke the sender's courier. Only a letter that is not yet booked depends on the sweep.
+- The housekeeper dropped a sweep that was refused, as it is after a cold start until other clusters answer. That had cost only space. Now it left letters waiting for an hour; a reading of the code found it, and 350 seeds had not.
 - In the first seeded runs every market failed, with no fault in the hosts. The client took the new answers for ones that did not fit their requests, and hung up.

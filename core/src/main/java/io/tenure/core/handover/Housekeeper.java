@@ -13,9 +13,11 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ListChain;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -34,6 +36,11 @@ public final class Housekeeper {
   private final ServedShards servedShards;
   private final Chores chores;
   private final LinkedHashSet<PrimaryHandle> due = new LinkedHashSet<>();
+
+  /**
+   * Refused, as after a cold start. Letters may wait for them, so they are tried at the next tick.
+   */
+  private final List<PrimaryHandle> putOff = new ArrayList<>();
 
   /** The superseded lists that this cluster is on, until they are seen to be finished. */
   private final Set<ConfigView.Superseded> watched = new LinkedHashSet<>();
@@ -67,6 +74,8 @@ public final class Housekeeper {
     scheduler.every(
         TICK_NANOS,
         () -> {
+          putOff.stream().filter(PrimaryHandle::serving).forEach(due::add);
+          putOff.clear();
           noticeFinishedLists();
           sweepNext();
         });
@@ -115,12 +124,13 @@ public final class Housekeeper {
     }
     sweeping = true;
     PrimaryHandle primary = due.removeFirst();
-    Async.attempt(() -> sweep(primary))
-        .always(
-            () -> {
-              sweeping = false;
-              scheduler.after(0, this::sweepNext);
-            });
+    Async<Boolean> swept = Async.attempt(() -> sweep(primary));
+    swept.whenDone(_ -> {}, notYet -> putOff.add(primary));
+    swept.always(
+        () -> {
+          sweeping = false;
+          scheduler.after(0, this::sweepNext);
+        });
   }
 
   private Async<Boolean> sweep(PrimaryHandle primary) {

@@ -144,6 +144,21 @@ class LetterTest {
   }
 
   @Test
+  void soDoesOneThatCouldNotServeItsShardAtFirst() {
+    SimNetwork.Fault lost = story.drop(step(KindCase.BOOK));
+    stage.await(story.give("a", ann, "bob"));
+    stage.killClient("a");
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    SimNetwork.Fault unconfirmed = stage.darken("a");
+    stage.group.hosts("a").forEach(Machine::start);
+    lost.heal();
+    stage.run(70);
+    unconfirmed.heal();
+    stage.run(45);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+  }
+
+  @Test
   void aDeliveryFromBeforeARestoreIsRefusedAfterIt() {
     var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
     SimNetwork.Fault unanswered = story.drop(stepAnswerTo("a"));
