@@ -5,6 +5,7 @@ import os
 import sys
 import tempfile
 import time
+from contextlib import AbstractContextManager
 from pathlib import Path
 from statistics import median
 
@@ -59,6 +60,7 @@ def main(scenario: str, rounds: str, *options: str) -> None:
     with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
         bench = Bench(ROOT, Path(scratch), True, Machine.here(), Path(java_home))
         kind, _, size = scenario.partition("@")
+        started: AbstractContextManager[Lab]
         if kind == "cycles":
             started, warmup = three_servers(bench, switches), 15
             workload = profile.FLAT_OUT | {"concurrency": int(size)}
