@@ -76,6 +76,19 @@ class CommitTest extends OnSpareHosts {
   }
 
   @Test
+  void aSaveIsSealedByItsVouchAndThatSoonAfter() {
+    cluster.save("k", "one");
+    cluster.world.runFor(Duration.ofMillis(2500));
+    var writes = new ArrayList<Integer>();
+    cluster.machine(a).disk().watch(bytes -> writes.add(bytes.remaining()));
+
+    cluster.save("k", "two");
+    assertThat(writes).as("the entry and the vouch, each with a mark").hasSize(4);
+    cluster.world.runFor(Duration.ofMillis(15));
+    assertThat(writes).as("and the other mark").hasSize(5);
+  }
+
+  @Test
   void tooMuchInFlightIsRefusedAtOnceAndTheRestCommits() {
     PrimaryHandle primary = cluster.primary();
     ByteString body = ByteString.copyFrom(new byte[4 << 20]);
