@@ -21,7 +21,7 @@ SHARE = OBJECTS * 3200 * group.REPLICAS // HOSTS  # The bytes of one host's reco
 THRESHOLD = 1024 * group.MIB
 # Neither has room for its part of the lost rack and the log's garbage. The second has until then.
 QUOTAS = {"use/h1": THRESHOLD + SHARE * 3 // 2, "use/h2": THRESHOLD + SHARE * 3}
-CALM, REPAIR = 30, 170  # Seconds. Copying begins a minute after the loss.
+CALM, REPAIR = 30, 170  # Seconds.
 WORKLOAD = {"objects": OBJECTS, "rate": RATE, "warmup": "5s", "duration": f"{CALM + REPAIR}s"}
 
 

@@ -156,7 +156,7 @@ def _lose_rack(lab: Lab, rack: str, how: signal.Signals) -> Host:
 
 
 def _repair(host: Host, meanwhile: Callable[[], None] = lambda: None) -> tuple[float, float]:
-    """When copying began, a minute after the loss, and when it ended."""
+    """When copying began, 10 s after the loss, and when it ended."""
     wait_for("a backlog", lambda: _backlog(host)[1] > 0, 30, every=0.5)
     wait_for("copying to begin", lambda: _backlog(host)[1] == 0, 120, every=0.5)
     began = time.time()

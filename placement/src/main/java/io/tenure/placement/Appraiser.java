@@ -61,7 +61,8 @@ final class Appraiser {
       return null;
     }
     // Arriving takes twice the headroom that staying does, so a copy does not bounce between hosts.
-    Site tight = site.withHeadroom(headroom * (1 + added));
+    // An older copy has its room already.
+    Site tight = site.withHeadroom(headroom * (state == Copy.State.ABSENT ? 2 : 1));
     int copying = state.price + (headroom > 0 && policy.excluding(tight) != null ? CROWDED : 0);
     copying += access == Access.AVOIDED ? AVOIDED : 0;
     Site judged = state.counted() ? site : tight;

@@ -35,6 +35,16 @@ class PlacerTest {
     }
   }
 
+  @Test
+  void anOlderCopyIsTakenBackWhereANewOneWouldNotBeSent() {
+    var placer = new Placer(ROOMY, 0.1);
+    placer.add(Site.of("substitute", Map.of()).withDisk(500, 1_000).withShards(4), 4, Access.OPEN);
+    placer.add(Site.of("back", Map.of()).withDisk(115, 1_000), 0, Access.OPEN);
+
+    assertThat(placer.relieve(List.of("substitute"), "substitute")).isNull();
+    assertThat(placer.handBack(List.of("substitute"), "back")).containsExactly("back");
+  }
+
   /** The few NVMe hosts soon hold the most, and so come last among the offers. */
   @Test
   void tangledRulesOnManyHostsTakeFewStepsAndLoseNothing() {
