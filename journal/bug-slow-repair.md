@@ -1,7 +1,11 @@
 # Repair after a rack's loss seemed to begin late and take half a minute
 
-**Still slow.** The fix below worked in the simulator, but did not shorten the repair on real hosts. With it, 0833cb66 [took 33, 33 and 42 s](cost-of-the-fixes.md#a-racks-failover-at-0833cb66),
-where 0.3.0 took 1.6, 1.6 and 1.0. The cause of that is not traced, so what follows is at most a part of it.
+**Fixed** by [copying at once for a slow host](hiding-slow-hosts.md). The first fix, below, worked in the simulator, but 0833cb66 still [took 33, 33 and 42 s](cost-of-the-fixes.md#a-racks-failover-at-0833cb66),
+where 0.3.0 took 1.6, 1.6 and 1.0. It made verdicts fewer, and left what each costs: a third of the replicas of eight hosts waited for 3 s of probation and 10 s of warming up, and a second verdict in that time began it again.
+With a local p99 of 77 ms before the loss, that machine gave verdicts often enough for the count never to reach zero.
+
+Now no replica waits for a slow host, and a repair spends the judge's budget, so brief spells give no verdict until it is over. In one run of `bench/run --quick --only rack-killed`, on twelve cores of a crowded machine,
+copying began 10.5 s after the loss and took 3.2. The old build's runs were not repeated with logs, so its 33 s are explained by the traces below and by reading.
 
 **Found by** [timing the fixes](cost-of-the-fixes.md). It was traced by a model, from the hosts' logs and `/v1/repair` in three more runs each of 26dc97f and 25aa58f3, on 32 cores that ran nothing else.
 

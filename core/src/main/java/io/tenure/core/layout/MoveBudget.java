@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
@@ -63,7 +64,7 @@ final class MoveBudget {
     for (ShardState shard : shards) {
       if (!Progress.settled(shard) && shard.getOpen().getNumber() != 0) {
         List<String> placed = shard.getPlacement().getHostsList();
-        List<String> touched = touched(Progress.hosts(shard.getOpen()), placed);
+        List<String> touched = touched(Terms.hosts(shard.getOpen()), placed);
         placed.stream()
             .filter(host -> !shard.getCompleteList().contains(host) && !touched.contains(host))
             .forEach(this::charge);

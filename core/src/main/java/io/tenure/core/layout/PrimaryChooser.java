@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ final class PrimaryChooser {
    */
   List<String> order(ShardState shard, List<String> hosts) {
     List<String> placed = shard.getPlacement().getHostsList();
-    List<String> members = Progress.hosts(shard.getOpen());
+    List<String> members = Terms.hosts(shard.getOpen());
     boolean relief =
         hosts.stream().anyMatch(h -> terrain.well(h) && shard.getCompleteList().contains(h));
     for (List<String> earlier : List.of(placed, members)) {

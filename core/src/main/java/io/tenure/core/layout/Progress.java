@@ -1,10 +1,8 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.shard.Terms;
-import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
-import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Copy;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +11,6 @@ import java.util.stream.Stream;
 /** Reads from a shard's state how far it has got toward its placement. */
 final class Progress {
   private Progress() {}
-
-  static List<String> hosts(ShardTerm term) {
-    return term.getMembersList().stream().map(ShardMember::getHost).toList();
-  }
 
   /** Whether the shard is on its placed hosts and no others, complete, and led by the first. */
   static boolean settled(ShardState shard) {
@@ -35,13 +29,15 @@ final class Progress {
 
   /** Whether the host is a member that has yet to get its copy. */
   static boolean isFilling(ShardState shard, String host) {
-    return !shard.getCompleteList().contains(host) && hosts(shard.getOpen()).contains(host);
+    return !shard.getCompleteList().contains(host) && Terms.hosts(shard.getOpen()).contains(host);
   }
 
   /** The hosts that are, or are meant to become, members. */
   static List<String> involved(ShardState shard) {
     return Stream.of(
-            shard.getPlacement().getHostsList(), hosts(shard.getOpen()), hosts(shard.getNext()))
+            shard.getPlacement().getHostsList(),
+            Terms.hosts(shard.getOpen()),
+            Terms.hosts(shard.getNext()))
         .flatMap(List::stream)
         .distinct()
         .toList();

@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.layout.ShardExplanation.Other;
 import io.tenure.core.layout.ShardExplanation.Replica;
 import io.tenure.core.layout.Tables.Table;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Explainer;
@@ -43,7 +44,7 @@ final class ShardExplainer {
 
   private Replica replica(Site site) {
     String host = site.name();
-    boolean primary = Progress.hosts(shard.getOpen()).indexOf(host) == 0;
+    boolean primary = Terms.hosts(shard.getOpen()).indexOf(host) == 0;
     String unusable = terrain.whyUnusable(host);
     if (unusable != null) {
       return new Replica(host, primary, "unreachable", unusable);

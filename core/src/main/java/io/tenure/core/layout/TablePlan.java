@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which placements of one table should change now. It sends and stores nothing. */
@@ -45,6 +44,7 @@ final class TablePlan {
   private final Absences.Outlook absent;
   private final Placer placer;
   private final TwoRacks racks;
+  private final FormerHosts former;
   private final PrimaryChooser primaries;
   private final List<ShardState> shards = new ArrayList<>();
   private final Map<Integer, ShardPlacement> changes = new TreeMap<>();
@@ -72,6 +72,7 @@ final class TablePlan {
     this.absent = absent;
     placer = terrain.placer(table);
     racks = new TwoRacks(terrain, table);
+    former = new FormerHosts(table, terrain, absent, ages);
     List<ShardState> known = terrain.shards(table.number());
     primaries = new PrimaryChooser(terrain, known, ages);
     for (int index = 0, next = 0; index < shardCount; index++) {
@@ -258,7 +259,7 @@ final class TablePlan {
     ShardPlacement now = shard.getPlacement();
     if (now.getAwaitedCount() + now.getKeepingCount() + now.getSparedCount() > 0
         || Progress.underWay(shard)) {
-      change(now, withOthers(now.toBuilder(), shard));
+      change(now, former.addTo(now.toBuilder(), shard));
     }
   }
 
@@ -441,7 +442,7 @@ final class TablePlan {
 
   /** A vacant shard stays so until it has moved, so that no pause holds its copies up. */
   private void recordMet(ShardState shard, List<String> hosts) {
-    boolean moving = !hosts.containsAll(Progress.hosts(shard.getOpen()));
+    boolean moving = !hosts.containsAll(Terms.hosts(shard.getOpen()));
     record(shard, hosts, true, Terms.isVacant(shard) && moving);
   }
 
@@ -466,7 +467,7 @@ final class TablePlan {
           racks.judge(hosts) == TwoRacks.Verdict.RELAXED
               || !policy.bent(terrain.sites(hosts)).isEmpty());
     }
-    if (change(now, withOthers(next, shard))) {
+    if (change(now, former.addTo(next, shard))) {
       terrain.moved(placed(shard), hosts);
       primaries.moved(placed(shard), hosts);
     }
@@ -478,57 +479,6 @@ final class TablePlan {
       changes.put(now.getIndex(), next);
     }
     return differs;
-  }
-
-  /** Adds what is to be said of the hosts that the shard is not placed on. */
-  private ShardPlacement withOthers(ShardPlacement.Builder next, ShardState shard) {
-    List<String> hosts = next.getHostsList();
-    next.clearAwaited().clearKeeping().clearSpared();
-    boolean whole = hosts.size() == policy.replicas() && shard.getCompleteList().containsAll(hosts);
-    for (String host : withOldCopies(shard, hosts)) {
-      if (!whole && isAwaited(shard, host)) {
-        next.addAwaited(host);
-      } else if (keepsItsCopy(shard, host)) {
-        next.addKeeping(host);
-      }
-    }
-    for (String host : shard.getCompleteList()) {
-      if (!hosts.contains(host) && (mustShed(host) || absent.overdue().contains(host))) {
-        next.addSpared(host);
-      }
-    }
-    return next.build();
-  }
-
-  /** The hosts that the shard has lost, or is losing now, and whose return would save a copy. */
-  private List<String> withOldCopies(ShardState shard, List<String> hosts) {
-    return Stream.concat(
-            Progress.absent(shard).stream(),
-            placed(shard).stream()
-                .filter(host -> shard.hasOpen() && !terrain.well(host))
-                .filter(host -> !Progress.isFilling(shard, host)))
-        .distinct()
-        .filter(host -> !(terrain.usable(host) && hosts.contains(host)))
-        .filter(host -> !terrain.gone(host) && !terrain.draining(host))
-        .toList();
-  }
-
-  /** Once copying has begun it goes on, and a host that is back in time overtakes it. */
-  private boolean isAwaited(ShardState shard, String host) {
-    return !shard.getPlacement().getKeepingList().contains(host)
-        && (terrain.well(host) ? ages.filling(host) : absent.awaited().contains(host));
-  }
-
-  private boolean keepsItsCopy(ShardState shard, String host) {
-    boolean expected =
-        terrain.well(host)
-            ? ages.warming(host) && shard.getPlacement().getKeepingList().contains(host)
-            : absent.keeping().contains(host);
-    return expected && !mustShed(host) && !terrain.wary(host);
-  }
-
-  private boolean mustShed(String host) {
-    return terrain.brimming(host, table) || terrain.exclusion(host, table) != null;
   }
 
   /** The words quote readings, which drift; they are kept until they name other rules. */
@@ -544,7 +494,7 @@ final class TablePlan {
     if (shard.getOpen().getNumber() == 0 || shard.getRecovering()) {
       return false;
     }
-    List<String> members = Progress.hosts(shard.getOpen());
+    List<String> members = Terms.hosts(shard.getOpen());
     return members.stream().noneMatch(terrain::usable) && !members.stream().allMatch(terrain::gone);
   }
 
