@@ -95,8 +95,8 @@ public final class Countersigns {
   }
 
   /**
-   * Asks the voters themselves. They disagree for a moment when one is replaced or restarts, and
-   * are then asked again without waiting for the rest, since a silent one would use up all the
+   * Asks the voters themselves. They may disagree for a moment when one is replaced or restarts,
+   * and are then asked again without waiting for the rest, since a silent one would use up all the
    * time.
    */
   private Async<CountersignByRelay> ask(Async<CountersignByRelay> round, long beganNanos) {
@@ -112,9 +112,11 @@ public final class Countersigns {
     polls
         .poll(
             CountersignRequest.getDefaultInstance(),
-            _ -> {
-              round.complete(BY_RELAY);
-              return true;
+            answers -> {
+              if (Signatory.agree(answers, _ -> true)) {
+                round.complete(BY_RELAY);
+              }
+              return round.isDone();
             },
             againIfInTime)
         .always(

@@ -14,13 +14,12 @@ import io.tenure.core.wire.VoterView;
 import io.tenure.core.work.Timings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -154,10 +153,16 @@ public final class Electorate {
       Class<A> answerType,
       Function<A, VoterView> viewOf,
       Consumer<Majority<A>> onMajority) {
-    var tally = new Tally<A>(viewOf, onMajority);
+    var alike = new HashMap<VoterView, Map<Long, A>>();
     Function<A, Async<Done>> count =
         answer -> {
-          tally.add(answer);
+          VoterView view = viewOf.apply(answer);
+          VoterView shared = view.toBuilder().clearSerial().build();
+          Map<Long, A> bySerial = alike.computeIfAbsent(shared, _ -> new LinkedHashMap<>());
+          bySerial.put(view.getSerial(), answer);
+          if (bySerial.size() >= majorityOf(view.getVotersCount())) {
+            onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
+          }
           return Async.DONE;
         };
     return Async.all(
@@ -168,50 +173,12 @@ public final class Electorate {
         .map(_ -> Done.DONE);
   }
 
-  /** The answers to one question. */
-  static final class Tally<A> {
-    private final Map<VoterView, Map<Long, A>> alike = new HashMap<>();
-    private final Function<A, VoterView> viewOf;
-    private final Consumer<Majority<A>> onMajority;
-
-    Tally(Function<A, VoterView> viewOf, Consumer<Majority<A>> onMajority) {
-      this.viewOf = viewOf;
-      this.onMajority = onMajority;
-    }
-
-    void add(A answer) {
-      VoterView view = viewOf.apply(answer);
-      VoterView shared = view.toBuilder().clearSerial().build();
-      Map<Long, A> bySerial = alike.computeIfAbsent(shared, _ -> new LinkedHashMap<>());
-      bySerial.put(view.getSerial(), answer);
-      if (bySerial.size() >= majorityOf(view.getVotersCount())) {
-        onMajority.accept(new Majority<>(shared, List.copyOf(bySerial.values())));
-      }
-    }
-
-    /**
-     * Whether two differ on who votes, so that this poll may find no majority where another would.
-     */
-    boolean hasDiscord() {
-      return alike.size() > 1;
-    }
-  }
-
   /** Answers of voters that agree on who votes, and are a majority or more. */
   public record Majority<A>(VoterView view, List<A> answers) {
     /** The most that a majority of the voters have each said. */
     public long atLeast(ToLongFunction<A> figure) {
       long[] rising = answers.stream().mapToLong(figure).sorted().toArray();
       return rising[rising.length - majorityOf(view.getVotersCount())];
-    }
-
-    /** Whether a majority of the voters have each said so. */
-    boolean says(Predicate<A> claim) {
-      int ayes = 0;
-      for (A answer : answers) {
-        ayes += claim.test(answer) ? 1 : 0;
-      }
-      return ayes >= majorityOf(view.getVotersCount());
     }
 
     /** The most that every voter has said; 0 if one has not answered. */
@@ -222,13 +189,18 @@ public final class Electorate {
     }
   }
 
+  /**
+   * A new voter's log names the voters of long ago until it has caught up, so the roster's are
+   * asked too.
+   */
   List<Address> addresses() {
-    return consensus.serial() != 0
-        ? consensus.voterAddresses()
-        : roster.voters().stream()
-            .map(roster::host)
-            .filter(Objects::nonNull)
-            .map(host -> host.peer().address())
-            .toList();
+    var all = new LinkedHashSet<>(consensus.serial() != 0 ? consensus.voterAddresses() : List.of());
+    for (String name : roster.voters()) {
+      Roster.Host host = roster.host(name);
+      if (host != null) {
+        all.add(host.peer().address());
+      }
+    }
+    return List.copyOf(all);
   }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * What a host does for others' {@link Countersigns}: it signs as a voter, and gathers as a relay.
@@ -70,7 +71,7 @@ final class Signatory {
     next = new LinkedHashMap<>();
     rounds.rest(REST_NANOS);
     polls
-        .poll(question.build(), majority -> answer(waiting, majority), () -> {})
+        .poll(question.build(), answers -> answer(waiting, answers), () -> {})
         .always(
             () ->
                 waiting.stream()
@@ -80,17 +81,21 @@ final class Signatory {
 
   /** Returns whether all have their answer. */
   private static boolean answer(
-      List<Async<CountersignByRelay>> waiting, Electorate.Majority<Countersign> majority) {
+      List<Async<CountersignByRelay>> waiting, List<Countersign> answers) {
     boolean all = true;
     for (int at = 0; at < waiting.size(); at++) {
       int asker = at;
-      if (majority.says(voter -> asker < voter.getSignedCount() && voter.getSigned(asker))) {
+      if (agree(answers, voter -> asker < voter.getSignedCount() && voter.getSigned(asker))) {
         waiting.get(asker).complete(SIGNED);
       } else {
         all = false;
       }
     }
     return all;
+  }
+
+  static boolean agree(List<Countersign> answers, Predicate<Countersign> signs) {
+    return JointMajority.isAmong(answers.stream().filter(signs).map(Countersign::getView).toList());
   }
 
   private Countersign sign(Peer from, CountersignRequest request) {

@@ -38,13 +38,11 @@ final class ThriftyPolls {
   /**
    * Completes once the question is settled, or every voter has answered or been given up.
    *
-   * @param settles given the answers so far, each time that one makes or adds to a majority
+   * @param settles given the answers so far, at each of them
    * @param onDiscord run at each answer once two differ on who votes
    */
   Async<Done> poll(
-      CountersignRequest question,
-      Predicate<Electorate.Majority<Countersign>> settles,
-      Runnable onDiscord) {
+      CountersignRequest question, Predicate<List<Countersign>> settles, Runnable onDiscord) {
     List<Address> present = controller.electorate().addresses();
     if (!present.equals(voters)) {
       voters = present;
@@ -60,27 +58,17 @@ final class ThriftyPolls {
   private final class Poll {
     private final CountersignRequest question;
     private final Runnable onDiscord;
-    private final Electorate.Tally<Countersign> tally;
+    private final Predicate<List<Countersign>> settles;
+    private final List<Countersign> answers = new ArrayList<>();
     private final Async<Done> over = new Async<>();
     private final List<Address> unasked = new ArrayList<>(line);
     private final List<Address> awaited = new ArrayList<>();
     private final long beganNanos = ports.scheduler().nowNanos();
 
-    Poll(
-        CountersignRequest question,
-        Predicate<Electorate.Majority<Countersign>> settles,
-        Runnable onDiscord) {
+    Poll(CountersignRequest question, Predicate<List<Countersign>> settles, Runnable onDiscord) {
       this.question = question;
       this.onDiscord = onDiscord;
-      tally =
-          new Electorate.Tally<>(
-              Countersign::getView,
-              majority -> {
-                if (!over.isDone() && settles.test(majority)) {
-                  patience.answeredIn(ports.scheduler().nowNanos() - beganNanos);
-                  over.complete(Done.DONE);
-                }
-              });
+      this.settles = settles;
     }
 
     Async<Done> begin() {
@@ -118,17 +106,27 @@ final class ThriftyPolls {
     private void heard(Address voter, Async<Countersign> answer) {
       awaited.remove(voter);
       if (answer.succeeded()) {
-        tally.add(answer.now());
+        answers.add(answer.now());
+        if (!over.isDone() && settles.test(answers)) {
+          patience.answeredIn(ports.scheduler().nowNanos() - beganNanos);
+          over.complete(Done.DONE);
+        }
       } else {
         demote(voter);
       }
       if (over.isDone()) {
         return;
       }
-      if (tally.hasDiscord()) {
+      boolean discord =
+          answers.stream()
+                  .map(each -> each.getView().toBuilder().clearSerial().build())
+                  .distinct()
+                  .count()
+              > 1;
+      if (discord) {
         onDiscord.run();
       }
-      if (!answer.succeeded() || tally.hasDiscord() || awaited.isEmpty()) {
+      if (!answer.succeeded() || discord || awaited.isEmpty()) {
         ask(unasked.size());
       }
     }

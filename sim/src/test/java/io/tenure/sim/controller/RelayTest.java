@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Countersign;
 import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
@@ -116,6 +117,30 @@ class RelayTest {
         world.runFor(ofSeconds(3));
       }
     }
+  }
+
+  @Test
+  void aNewVoterFindsTheOthersWhileItsLogStillNamesOnlyTheFounder() {
+    form(7);
+    List<Machine<Rig.Host>> spares = rig.spares();
+    var installed = new ArrayList<Machine<?>>();
+    world
+        .network()
+        .drop(
+            flight -> {
+              if (flight.body() instanceof RaftEnvelope raft && spares.contains(flight.to())) {
+                if (raft.hasInstall()) {
+                  installed.add(flight.to());
+                }
+                return raft.hasAppend() && installed.contains(flight.to());
+              }
+              return flight.body() instanceof CountersignByRelay;
+            });
+    rig.hosts.getFirst().kill();
+    world.runUntil(() -> !installed.isEmpty());
+    world.runFor(ofMillis(500));
+
+    spares.forEach(spare -> world.await(sign(spare)));
   }
 
   @Test

@@ -64,6 +64,26 @@ class VoterReplacementTest {
     assertThat(stage.await(save).getFailure().getMessage()).isEmpty();
   }
 
+  @Test
+  void norForThemToAgree() {
+    VoterView before = view();
+    followers.subList(2, 4).forEach(Machine::powerOff);
+    stage
+        .world
+        .network()
+        .hold(
+            flight ->
+                flight.body() instanceof RaftEnvelope
+                    && flight.to().equals(followers.getFirst())
+                    && !view().equals(before));
+    stage.world.runUntil(() -> !view().equals(before));
+
+    var signed = leader.get().controller().countersigns().signature();
+    stage.world.runFor(Duration.ofMillis(40));
+
+    assertThat(signed.succeeded()).isTrue();
+  }
+
   private VoterView view() {
     return Objects.requireNonNull(leader.get().controller().electorate().view());
   }
