@@ -38,6 +38,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [unfelt-changes](unfelt-changes.md) | Beside clients, handover keeps to a floor that grows with time; keepers help a leaver only when it shows no headway |
+| [waiting-for-the-silent](waiting-for-the-silent.md) | Time that a cluster has been dark counts toward the wait for its owners |
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
 | [parcels](parcels.md) | Hundreds of records or names go in one request and one commit; the hard cases still go alone |
 | [listing-travellers](listing-travellers.md) | One listing of a shard's moved names spares each stranded claim a survey |
@@ -52,6 +53,10 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [raft-on-the-ports](raft-on-the-ports.md) | MicroRaft runs on the host's one thread, and in the simulator |
 | [following-the-controller](following-the-controller.md) | The leader pushes its log to every host |
 | [a-thousand-hosts](a-thousand-hosts.md) | A large cluster's hosts rest between beats, and its leader learns from false verdicts |
+| [relays](relays.md) | Countersignatures, renewals and the controller's log go through relays |
+| [crowds-of-game-servers](crowds-of-game-servers.md) | Routes go as changes, and a crowd of clients keeps to a few hosts each |
+| [one-view](one-view.md) | Code that serves shards reads one immutable view of its cluster |
+| [commit-machine](commit-machine.md) | The commit rule is one pure machine, and backups are sent the log's own frames |
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
@@ -62,6 +67,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [failover](failover.md) | One plan and one commit replace a lost host, and the new terms open without a second |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
+| [hiding-slow-hosts](hiding-slow-hosts.md) | Remedies for slow hosts, raced; shards are made whole at once |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [values-by-meaning](values-by-meaning.md) | Rules and tags compare a canonical form, and keep the text that was written |
@@ -79,8 +85,11 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 |---|---|
 | [store](store.md) | One log with an index in memory, raced against RocksDB |
 | [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back; a last write is mended from parity |
+| [shared-flush](shared-flush.md) | The log is written in rounds, and a commit mark shares its flush |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
+| [one-way-into-a-record](one-way-into-a-record.md) | A call passes named stages, and the type of its access picks the checks |
+| [resting-a-loop](resting-a-loop.md) | Turns are 0.6 ms apart while callers have company; io_uring gains nothing |
 | [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |
 | [one-scheduler](one-scheduler.md) | Background work gets one short slice a turn, claims an even rate under overload, and the heap one account |
 | [names](names.md) | A name is looked up afresh, whatever the JVM's cache keeps |
@@ -108,8 +117,10 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [client](client.md) | One state machine; an owner keeps its object through an unknown write; hosts remember ended activations |
 | [write-and-release](write-and-release.md) | A hold's last write releases it, and a lease says when every host knows that |
 | [native-client](native-client.md) | One C++ library behind a C interface, polled from the game's loop |
+| [csharp-and-openapi](csharp-and-openapi.md) | C# is a layer over that library; the API's description is made from its routes |
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
+| [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 
 ## Checking
 
