@@ -13,7 +13,7 @@ constexpr size_t kMaxLabelBytes = 256;
 constexpr size_t kMaxAtomicObjects = 8;
 constexpr size_t kMaxTransactionBytes = kMaxStateBytes + (size_t{32} << 10);
 constexpr size_t kMaxLetterBytes = size_t{16} << 10;
-constexpr size_t kMaxInboxLetters = 1024;
+constexpr size_t kMaxInboxLetters = 2048;
 constexpr size_t kMaxOutboxLetters = 128;
 /// Claimants queued for one object.
 constexpr size_t kMaxWaiters = 256;
