@@ -35,12 +35,9 @@ public record Wrapped(Envelope envelope, ByteString state) {
   /** From a line of a backup or an export, which anyone may have edited. */
   public static Wrapped imported(ByteString envelope, ByteString state) {
     Refusals.checkState(state.size());
-    if (envelope.size() + state.size() > Limits.STATE_BYTES + Limits.ENVELOPE_BYTES) {
-      throw new Refusal(ErrorCode.TOO_LARGE, "the envelope is larger than any that hosts make");
-    }
     try {
       Envelope parsed = DiscardUnknownFieldsParser.wrap(Envelope.parser()).parseFrom(envelope);
-      if (parsed.getSerializedSize() == envelope.size()) {
+      if (parsed.getSerializedSize() == envelope.size() && couldBeMade(parsed, state)) {
         return new Wrapped(parsed, state);
       }
     } catch (InvalidProtocolBufferException malformed) {
@@ -48,6 +45,15 @@ public record Wrapped(Envelope envelope, ByteString state) {
     }
     throw new Refusal(
         ErrorCode.INVALID, "the envelope is damaged or of a later release; take the line anew");
+  }
+
+  /** Ticket zero is what an object with no ticket has, so it would match every one. */
+  private static boolean couldBeMade(Envelope envelope, ByteString state) {
+    int secondState = envelope.getPrepared().getState().size();
+    return state.size() + secondState <= Limits.STATE_BYTES
+        && envelope.getSerializedSize() - secondState <= Limits.ENVELOPE_BYTES
+        && envelope.hasPrepared() == (envelope.getPrepared().getTicket() != 0)
+        && envelope.hasDecided() == (envelope.getDecided().getTicket() != 0);
   }
 
   /** The envelope for such a line, without what matters only to the present owner. Often empty. */
