@@ -44,7 +44,21 @@ that the object took, which needs no clock. A lost object has no tombstone to tr
 **The inbox is not in the grant.** Released clients hang up on a frame past 4 MiB + 64 KiB, so a grant has only a count. For the same reason `transact` is a new call and not new fields of `write`: an older host
 drops unknown fields, and would have saved the state without its letter.
 
-**The inbox has 1,024 places, not 256.** A letter holds its place from booking until it is consumed, so places over that time bound the rate.
+## What it costs, and the roofline
+
+Each call is within 1.3 times [its round trips](../docs/transfers.md#speed), but for a party of `rack` objects at 1.4. A face-to-face trade went from 14 calls to one of two commits.
+
+One busy object takes as many letters a second as its inbox has places, over the time that each holds one: from booking until a write has consumed it. With a standby 95 ms away and senders in three regions that is 1.7 to 2 s, as the
+object's steps, its owner's writes and its inbox's reads take turns at one commit each. Without steps that share a commit, the bound would be a third of ten commits a second.
+
+| Inbox | `survive: rack` | `survive: cluster` | |
+|---|---|---|---|
+| 256 places, as first designed | | About 150 | Computed, not run |
+| 1,024 | 2,667 | 618 | One run, on a busy machine |
+| 2,048 | 2,958 | 1,016 | The same |
+
+The benchmark's senders hold back when that many are under way. Real ones would find the inbox full, and their couriers try again after half a second and more, which is slower.
+Next would be to let the owner's write share the steps' commit. What an object with no envelope pays was not measured apart: by the code it is one comparison at each grant and call, and no stored byte.
 
 ## Wrong guesses
 
