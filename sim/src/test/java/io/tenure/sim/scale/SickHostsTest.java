@@ -126,7 +126,8 @@ class SickHostsTest {
     start(12, 4);
     world.await(witness().layout().pause(true));
     Sickness.LATE.afflict(group.hosts().get(5));
-    play(2);
+    // An eighth of the shards are short, which uses up the savings in 2 s.
+    play(4);
     Machine<Node> brief = group.hosts().get(6);
     Machine<Node> lasting = group.hosts().get(7);
 
