@@ -27,15 +27,28 @@ shares mean anything, and they were taken once each, while other layers were cha
 | Before | 10.4%, of which the chain of `Async`s after a commit was a sixth, and the key locks a ninth |
 | `ObjectCall`, `RecordTurn`, one table of locks, one object for each `map` | 9.8% |
 
-The parts were not measured apart. **The guess that the 42 frames were the cost was wrong.** They were about a fifth of this layer. The rest is
+On a quiet EPYC machine it was 8.4 to 9.8% in three runs, or about 7 µs a cycle against a budget of 3; parsing heads was the most, at 1%.
+The parts were not measured apart, and the first row has 0.7% for reading leases, which the cluster's view took out. So **no gain is shown**. **The guess that the 42 frames were the cost was wrong.** They were about a fifth of this layer. The rest is
 first touches: the request, the shard's handle, the lock's slot, the ended activations, and after the commit the call's own objects. A miss that is taken
 out of one method mostly turns up in the next that reads the same object.
 
 | Not built | Why |
 |---|---|
-| A flat head in place of `Head` | Parsing and building heads is about 1% of a cycle, and 46 files read them. A second form for the usual calls would be a second copy of the rules |
-| A ceiling on each session's ended request numbers, so that a new claim reads no table | At most 0.6%, inside the rule against late copies |
+| A flat head in place of `Head` | Parsing and building heads is about 1.5% of a cycle, and 46 files read them. A second form for the usual calls would be a second copy of the rules |
+| A ceiling on each session's ended request numbers, so that a new claim reads no table | About 0.6%, inside the rule against late copies |
 | Leaving a standby's confirmation to the record's next change | It would save a third of the commits at home with `survive: cluster`. But after a failover every such record would need a standby before it could be shown |
+
+## Prefetching for calls, again
+
+Since first touches are the cost, [32 waiting calls took each step together](../experiments/call-lookahead/README.md). Each slice of calls drew one of three ways at
+random, and the table has the median time to start a call. The rows were touched by an earlier form of the patch's code.
+
+| µs | None | The request and the shard's objects | The index row and recent head too |
+|---|---|---|---|
+| Busy machine, one run | 5.65 | 5.47 | 5.25 |
+| Quiet machine, three runs | 6.08; 5.11; 4.98 | 6.31; 5.27; 5.18 | 6.44; 5.30; 5.25 |
+
+It gains 7% of a start where other work empties the shared cache, and **loses 4 to 6% on a quiet machine**. Dropped for the third time.
 
 ## A grant behind a save
 
