@@ -1,6 +1,5 @@
 package io.tenure.core.store;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -44,7 +43,7 @@ public final class LogStore implements Store {
   private final Log log;
   private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
   private final Shared shared;
-  private final RowLookahead lookahead = new RowLookahead();
+
   private final Vouches vouches;
   private final Compactor compactor;
   private final RollCall rollCall;
@@ -179,11 +178,6 @@ public final class LogStore implements Store {
   public void observe(ReplicaObserver next) {
     observer = next;
     replicas.values().forEach(replica -> replica.observer = next);
-  }
-
-  @Override
-  public void prefetchReads(List<Replica> some, List<ByteString> keys) {
-    lookahead.forReads(some, keys, shared);
   }
 
   /** No older release will run on this disk again, so the log may use what only later ones read. */

@@ -63,11 +63,6 @@ final class RecentHeads {
     }
   }
 
-  /** For {@link RowLookahead}: both ends of a slot. */
-  long peek(long low) {
-    return slots.getLong(slot(low)) + slots.get(slot(low) + SLOT_BYTES - 1);
-  }
-
   private int slot(long low) {
     return ((int) low & (slotCount - 1)) * SLOT_BYTES;
   }

@@ -135,9 +135,6 @@ public interface Store {
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);
 
-  /** A hint that each key is about to be read from its replica, which changes nothing. */
-  default void prefetchReads(List<Replica> replicas, List<ByteString> keys) {}
-
   /**
    * Committed records, each with the position of its latest change, and a tail of entries that may
    * yet be replaced. Reads throw an {@code UNAVAILABLE} refusal when they meet damage.
