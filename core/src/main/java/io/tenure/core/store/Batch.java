@@ -16,6 +16,7 @@ final class Batch {
   static final int FULL_BYTES = 4 << 20;
 
   private static final int SMALL_BYTES = 32 << 10;
+  private static final int MOST_OVERLAPPING_BYTES = 256 << 10;
   private static final int AHEAD_BYTES = 256 << 10;
 
   /** The log's last write, and the address at which the last one with entries ended. */
@@ -152,6 +153,22 @@ final class Batch {
   void follow(Written before) {
     if (hasMeta && !hasEntries && end() - before.entriesEnd() < SMALL_BYTES) {
       parity = before.parity();
+    }
+  }
+
+  /**
+   * Has its parity cover the write before too, which was under way while it gathered. So a busy log
+   * can mend all that a crash may have caught. That one's is carried on until it covers too much.
+   */
+  void overlap(Batch before) {
+    if (before.segment != segment || before.bytes() + bytes() >= MOST_OVERLAPPING_BYTES) {
+      return;
+    }
+    if (before.offset - before.parity.from() < SMALL_BYTES) {
+      parity = before.parity;
+    } else {
+      parity = new Parity(before.offset);
+      parity.add(before.buffer, 0, before.bytes());
     }
   }
 

@@ -324,6 +324,9 @@ final class Log {
     atDisk = null;
     syncedEnd = batch.end();
     lastPage.add(batch.offset, batch.buffer(), batch.bytes());
+    if (!unwritten.isEmpty() && ports.scheduler().spacingNanos() == 0) {
+      unwritten.getFirst().overlap(batch);
+    }
     if (spareBuffers.size() < SPARE_BUFFERS) {
       spareBuffers.push(batch.buffer());
     }

@@ -78,6 +78,24 @@ class StoreDamageTest {
   }
 
   @Test
+  void aWriteIsMendedThoughAnotherWasQueuedBehindIt() {
+    for (int writes = 3; writes < 60; writes++) {
+      var each = new Rig(writes, 1L << 30);
+      var records = new ArrayList<ShardEntry>();
+      while (records.size() < writes) {
+        records.add(each.put(1, records.size(), 2_000));
+        each.store().sync(() -> {});
+        each.world.runFor(Duration.ofNanos(records.size() == 1 ? 1_000_000 : 150_000));
+      }
+      each.sync();
+      ShardEntry hit = records.get(writes - 2);
+      each.flip(hit.getBody());
+      each.restart();
+      assertThat(each.replica(1).body(hit.getKey())).isEqualTo(hit.getBody());
+    }
+  }
+
+  @Test
   void whenSyncsComeFasterThanTheDiskTheLastWriteIsMendedAndNoEarlierOneIsForgotten() {
     for (int writes = 3; writes < 60; writes++) {
       var each = new Rig(writes, 1L << 30);
