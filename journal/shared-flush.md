@@ -24,7 +24,8 @@ XFS does not, once `cp` has made a reflink of the file; nor do Btrfs and ZFS. Th
 
 **Rounds.** Up to 16 batches used to queue at the disk, so that no sync waited for the core's turn. Since marks came, that had bought nothing: the next mark waited for the core anyway, and a queued batch took a flush without one.
 Now there is one round at a time: a batch with its mark, or a large batch with the mark of the one before. The mark and its roll call are made when the round begins, and not at each request for a sync.
-The parity of queued batches went with the queue. Replay still reads logs that had one. The controller's log shares its flush in the same way.
+Queued batches had shared their parity, and dropping that was a mistake: with syncs 150 µs apart, a wrong bit in the fourth record from the end was mended 15 times of 33, and not always.
+A batch that gathers during a write now carries that one's parity on. Replay still reads logs that had a queue. The controller's log shares its flush in the same way.
 
 **The primary's second mark still takes a round**, unless the next batch comes first. Writing both at once lets a crash tear both, so it needs a third file that holds an older mark.
 Two bad marks beside a sound older one would then be what a crash leaves. Today two bad marks are known to be damage, and the log must prove its own end. So that would notice less, and was not built.
