@@ -36,17 +36,26 @@ def race(folder: Path, hosts: int, cores: int, loops: int) -> str:
     (folder / "lab.json").write_text(json.dumps(topology))
     times = {"warmup": "15s", "duration": f"{SECONDS}s"}
     (folder / "load.json").write_text(json.dumps(workload | times))
-    lab = ["--dir", folder / "lab"]
+    lab = ["--dir", str(folder / "lab")]
     try:
         subprocess.run(
-            [TENURE, "lab", "up", folder / "lab.json", *lab], check=True, capture_output=True
+            [TENURE, "lab", "up", str(folder / "lab.json"), *lab], check=True, capture_output=True
         )
         pids = [host["pid"] for host in json.loads((folder / "lab/hosts.json").read_text())]
         for number, pid in enumerate(pids):
             own = f"{number * cores}-{(number + 1) * cores - 1}"
             subprocess.run(["taskset", "-acp", own, str(pid)], check=True, capture_output=True)
         rest = ["taskset", "-c", f"{hosts * cores}-{len(os.sched_getaffinity(0)) - 1}"]
-        command = [*rest, TENURE, "load", folder / "load.json", *lab, "--json", "--threads", "12"]
+        command = [
+            *rest,
+            TENURE,
+            "load",
+            str(folder / "load.json"),
+            *lab,
+            "--json",
+            "--threads",
+            "12",
+        ]
         with (folder / "progress").open("w") as progress:
             java = os.environ | {"TENURE_JAVA_OPTS": "-Xms6g"}
             load = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=progress, env=java)
