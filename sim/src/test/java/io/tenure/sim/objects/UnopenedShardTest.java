@@ -178,6 +178,18 @@ class UnopenedShardTest {
     stage.awaitHandover("b");
   }
 
+  @Test
+  void anyChangeGivesThemToAClusterThatHasBecomeAble() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", "p", "letter");
+    stage.retire("b", "a", "b");
+    giveSsds("c");
+
+    var same = new ConfigChange.Inject(List.of("b", "c"), false, null);
+    assertThat(stage.group.change("b", same).summary()).isEqualTo("the mail objects of a go to c");
+    assertThat(stage.get("c", "mail", "p")).isEqualTo("letter");
+  }
+
   /** The rebuild forgets that the object left, and is not one of the seat's line of heirs. */
   @Test
   void aClusterThatGotThemInsteadIsVerifiedAfterItsRebuild() {

@@ -276,13 +276,14 @@ public final class NextConfiguration {
             .setTable(chain.getTable())
             .setHeir(heir.getId())
             .setList(chain.getListsList().getLast().getIndex()));
-    entry.setSummary(
-        "%s; the %s objects of %s go to %s"
+    String moved =
+        "the %s objects of %s go to %s"
             .formatted(
-                entry.getSummary(),
                 next.getClasses(chain.getTable() - 1).getName(),
                 seat.getCluster(),
-                heir.getCluster()));
+                heir.getCluster());
+    entry.setSummary(
+        entry.getSummary().equals(NO_CHANGE) ? moved : entry.getSummary() + "; " + moved);
   }
 
   private static void requireNothingStranded(Configuration next, Surroundings world) {
