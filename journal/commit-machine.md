@@ -34,6 +34,10 @@ rebuilding landed between the two builds, so whole cycles say nothing of this ch
 Of the first step, building metadata was 2.7 to 3.3 µs and receipts about 0.7. Parsing and serializing count for the network's layer, and fell from 6.5 to 2.3 µs
 there, together with other work on it. With 8 shards nothing was gained in this layer: the frame's copy is now its own, and not the store's or the network's.
 
+**Large states are not shown to be as cheap as they were.** Their primary now copies one about six times, where it did three. Cycles a core-second for the whole product,
+in turn with 0.3.1 on a very busy machine: at 256 KiB 171 and 135 against 173 and 153; at 4 MiB 20.3 and 15.1 against 17.6 and 20.0. Framing straight into the log's and the
+links' buffers would take those copies back.
+
 ## The roofline, and why progress is still kept for each shard
 
 With 8 shards, runs hold many entries and every object is in the cache. So **4 µs is what this code costs, and 6 are first touches** of 1,024 shards' objects.
