@@ -24,6 +24,9 @@ A grantor that was rebuilt since does not answer for its lost hosts. That has no
 Hosts learn the verdict with their next lease, within 1.25 s, and a refused claim now comes back after 250 ms and not 2 s. In the simulator the first grant came within 2 s of the retirement, where it took 22.
 On nine real hosts of a busy machine, one run each: 1.4 s after a minute of darkness; and 21.8 s, which was 4.3 s after the owner's standing ended, when one cluster had gone on giving it.
 
+The end of a parting was also found only at a leader's next tick, up to 2 s late. That put three stories of `MinuteToSaveTest` at the edge of their 35 s, and a shift in timing pushed them over on seven seeds of eight.
+A leader now asks again at the moment when an answer would do, and all eight pass.
+
 ## A paused host in another cluster
 
 An operator's change took 1.3 to 5 s. Its preview went to one contact, with 4 s of patience. And a call that a door had passed to a paused leader timed out, so that the cluster counted as dark.

@@ -104,22 +104,34 @@ final class PartingLeases {
     if (pastStanding >= Settings.outwaitNanos(Parting.extraTime(seat, parts.settings()))) {
       parted.add(seat.getId());
     } else if (pastStanding >= 0) {
-      long sent = parts.nowNanos();
-      // Each answers at its own time, and all must have been quiet for a lease before this one.
-      Predicate<PartingReply> quiet =
-          reply ->
-              reply.getQuietNanos()
-                  >= Settings.outwaitNanos(standing().plusNanos(parts.nowNanos() - sent));
-      List<Async<PartingReply>> answers =
-          ask(configuration, seat, PartingRequest.newBuilder(), quiet);
-      Async.first(answers.size() - half(answers) + 1, answers)
-          .whenDone(
-              enough -> {
-                parts.count("parting_ended_early");
-                parted.add(seat.getId());
-              },
-              askedAgainAtTheNextTick -> {});
+      askIfQuiet(configuration, seat, true);
     }
+  }
+
+  /**
+   * @param onTick whether to ask again once an answer would do, if that is before the next tick
+   */
+  private void askIfQuiet(Configuration configuration, Seat seat, boolean onTick) {
+    long sent = parts.nowNanos();
+    // Each answers at its own time, and all must have been quiet for a lease before this one.
+    Predicate<PartingReply> quiet =
+        reply -> {
+          long enough = Settings.outwaitNanos(standing().plusNanos(parts.nowNanos() - sent));
+          long lacking = enough - reply.getQuietNanos();
+          if (onTick && lacking > 0 && lacking < parts.renewalNanos()) {
+            parts.scheduler().after(lacking, () -> askIfQuiet(configuration, seat, false));
+          }
+          return lacking <= 0;
+        };
+    List<Async<PartingReply>> answers =
+        ask(configuration, seat, PartingRequest.newBuilder(), quiet);
+    Async.first(answers.size() - half(answers) + 1, answers)
+        .whenDone(
+            enough -> {
+              parts.count("parting_ended_early");
+              parted.add(seat.getId());
+            },
+            askedAgainAtTheNextTick -> {});
   }
 
   private List<Async<PartingReply>> ask(
