@@ -23,14 +23,14 @@ Each figure is one run's median of nine laps, and each row adds to the one above
 
 | | Core's thread, µs | Garbage, KB | Written, KB | Replay, s |
 |---|---|---|---|---|
-| Before | 9.7, 10.9, 12.9 | 7.5 | 2.24 | 0.4, 0.5 |
+| Before | 9.7 to 12.9 in six runs; median 11.5 | 7.5 | 2.24 | 0.4 to 0.9 |
 | [Rounds](shared-flush.md) | 12.9, beside that 12.9 | 7.5 | 2.23 | |
 | Flat appends, tails, ledger, echoes, roll call and reads | 7.9, 8.9, 9.7 | 2.7 | 2.23 | 0.8, 1.0 |
 | Vouches in one frame | 7.2, 8.1, 9.3 | 1.5 to 1.9 | 2.18 | 0.8 |
-| Commits that touch no entry; narrower echoes; replay in place | 6.9, 6.9, 8.3 | 1.2 to 1.8 | 2.09 | 0.5 to 0.8 |
+| Commits that touch no entry; narrower echoes; replay in place | 6.9 to 10.1 in six runs; median 7.7 | 1.2 to 1.8 | 2.09 | 0.4 to 0.8 |
 
 So garbage fell to a fifth, and time by only about a third. The vouch frame's time is within the noise here; its larger gain is in the replica, which no longer builds its metadata.
-At one cycle a sync, garbage went from 45 KB to 10. Flat appends at first doubled the replay, which decoded each entry only to encode it again.
+At one cycle a sync, garbage went from 45 KB to 10, the core's thread from 73 to 182 µs to 57 to 67, and the process from 362 to 562 µs to 250 to 362 (four runs each). Flat appends at first doubled the replay, which decoded each entry only to encode it again.
 
 **What is left** has no peak. Of the process's time, the kernel's writes and flushes are 22%, reads 14%, commits 8%, appends 9%, second copies and parity 9%, and compaction 5%. Most samples sit on the first touch of a row, a frame or a replica.
 The log is still half as large again as its changes: per cycle about 160 bytes of ledger, 160 of echoes, 130 of roll calls and marks, and 200 of compaction *(est.)*.

@@ -38,6 +38,6 @@ Two bad marks beside a sound older one would then be what a crash leaves. Today 
 | Wake-ups | 62 | 38 |
 | Median grant; write, ms | 8.3; 16.5 | 7.2; 14.1 |
 
-[The store alone](flat-store.md) has figures from a quiet one. Flat out it gains nothing.
+[The store alone](flat-store.md) has more figures. Flat out it gains nothing.
 
 **Not tested.** No test cuts a real device's power, so the order of write and flush rests on how Linux is known to work.
