@@ -48,3 +48,18 @@ and writes that need no such thread bypass the page cache that grants read from.
 
 A clock that stands still is safe because the task is then one that took no time and whose output was late, as in the simulator. That holds only if its input came before the reading. A model that reviewed it found that
 `Relay` read the clock before it took the other thread's calls; `RelayTest.noTaskSeesATimeFromBeforeItWasPassed` shows it.
+
+## With the flat path
+
+Commit b5af8b88 and release 0.3.1, by `bench/run --quick`, one run each on the quiet machine, with no ahead-of-time cache. CPU includes the compilers, a tenth of it.
+
+| `light-load`, for an activation | CPU, µs | Packets | Flushes | Wake-ups | Local p50; p99, ms | The generator's lag, p99 |
+|---|---|---|---|---|---|---|
+| Release 0.3.1 | 5,682 | 67 | 11.6 | 61 | 4.9; 11.6 | 1.5 |
+| Now | 3,553 | 51 | 6.7 | 35 | 3.9; 9.7 | 1.6 |
+| Goal | 1,000 | 30 | 5 | | | |
+
+`capacity` gave 13,400 activations a second on nine hosts, or 1,560 for each core. Release 0.3.1 was not run beside it.
+
+Four labs side by side on one disk could not rank the Java options, so none was changed. In two rounds, cycles for each core-second were 6,200 and 10,000 with two threads, 11,000 and 10,600 with one,
+and 12,300 and 11,000 with two and `-Xms1g`. So a larger first heap and a single thread are the next things to race, one lab at a time. The runs with the parallel collector failed, for a cause that was not traced.
