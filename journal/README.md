@@ -86,6 +86,8 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [store](store.md) | One log with an index in memory, raced against RocksDB |
 | [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back; a last write is mended from parity |
 | [shared-flush](shared-flush.md) | The log is written in rounds, and a commit mark shares its flush |
+| [flat-store](flat-store.md) | The store's bookkeeping is in flat arrays, and a sync's vouches share a frame |
+| [shard-loops](shard-loops.md) | Six shard loops gave 3.1 to 3.6 times one; they are not yet in the product |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
 | [one-way-into-a-record](one-way-into-a-record.md) | A call passes named stages, and the type of its access picks the checks |

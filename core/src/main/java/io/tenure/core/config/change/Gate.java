@@ -21,7 +21,10 @@ public final class Gate {
 
   /** Whether an older host made the version: it copies the fields that it does not know. */
   public static boolean wasPassedBy(Configuration proposed) {
-    return Stream.of(proposed.getUpgradedVersion(), proposed.getGateVersion())
+    return Stream.of(
+            proposed.getUpgradedVersion(),
+            proposed.getGateVersion(),
+            proposed.getClassHeirsVersion())
         .anyMatch(version -> version != 0 && version != proposed.getVersion());
   }
 
@@ -50,6 +53,9 @@ public final class Gate {
   static void openIfDue(Configuration.Builder next, Surroundings world) {
     if (isOpen(next) || keptShutBy(next, world).isEmpty()) {
       next.setGateVersion(next.getVersion());
+    }
+    if (next.getSeatsList().stream().anyMatch(seat -> seat.getClassHeirsCount() > 0)) {
+      next.setClassHeirsVersion(next.getVersion());
     }
   }
 }
