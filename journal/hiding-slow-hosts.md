@@ -61,7 +61,7 @@ These runs shared a 32-core machine whose load was 70 to 120, so their waits say
 | 20 noisy hosts, two runs | 1.1 and 1.3% of shards not conforming, which counts those that are being handed back too. None had one copy, and nothing was refused. The second had a local p99 of 80 ms, against 28 in calm, and 342 at worst. Both miss the goal |
 | A rack of four is killed | Whole 14 s later |
 | The audit's `repair` | Passed, with nothing refused. Whole 56 s after the loss |
-| The audit's `sick`, three runs | In the first, a starved host was not set aside within 10 s; its logs were not kept. In the other two that took 2.6 s, which fits a budget spent by a silent host just before. So the budget may be the cause |
+| The audit's `sick`, three runs | In the first, a starved host was not set aside within 10 s; its logs were not kept. In the other two that took 2.6 s, which fits a budget spent by a silent host just before. So the budget may have been the cause. The leader now probes a spared host after 2 s, and does not wait for a second complaint |
 
 ## Not built
 

@@ -47,8 +47,9 @@ public final class Balancer {
     for (int shard = 0; shard < layouts.size(); shard++) {
       for (String host : layouts.get(shard)) {
         int load = placer.load(host);
-        if (exceeds(load, least)
-            || (load > least && exceeds(placer.site(host).shards(), leastHeld))) {
+        if (placer.has(host)
+            && (exceeds(load, least)
+                || (load > least && exceeds(placer.site(host).shards(), leastHeld)))) {
           shardsOf.computeIfAbsent(host, _ -> new ArrayDeque<>()).add(shard);
         }
       }

@@ -45,6 +45,17 @@ class PlacerTest {
     assertThat(placer.handBack(List.of("substitute"), "back")).containsExactly("back");
   }
 
+  /** Counting on returns can take a load below the nothing that a lost host has. */
+  @Test
+  void aLostHostIsNoDonor() {
+    var placer = new Placer(BY_RACK, 0);
+    placer.add(Site.of("a", Map.of("rack", "r1")).withShards(1), 1, Access.OPEN);
+    placer.weighDown("a", -2);
+
+    assertThat(Balancer.sweep(placer, List.of(List.of("a", "lost", "gone")), 100, (_, _) -> true))
+        .isFalse();
+  }
+
   /** The few NVMe hosts soon hold the most, and so come last among the offers. */
   @Test
   void tangledRulesOnManyHostsTakeFewStepsAndLoseNothing() {

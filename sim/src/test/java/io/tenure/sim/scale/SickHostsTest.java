@@ -144,6 +144,21 @@ class SickHostsTest {
   }
 
   @Test
+  void aHostThatWasSparedGoesThoughNobodyComplainsAgain() {
+    start(12, 4);
+    world.await(witness().layout().pause(true));
+    Sickness.LATE.afflict(group.hosts().get(5));
+    play(4);
+    Machine<Node> sick = group.hosts().get(7);
+    Sickness.LATE.afflict(sick);
+    playUntil(() -> world.probe("shard_slow_host_spared") > 0);
+
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(verdicts()).containsKey(sick.name());
+  }
+
+  @Test
   void aHiccupMovesNothing() {
     start(12, 4);
     for (Machine<Node> host : group.hosts()) {

@@ -68,7 +68,7 @@ public final class Judge {
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
     prober = new Prober(ports.scheduler(), messenger, roster);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
-    slowHosts = new SlowHosts(ports, quarantine, map);
+    slowHosts = new SlowHosts(ports, quarantine, map, this::retry);
     slow = slowHosts.testimony;
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
@@ -169,6 +169,18 @@ public final class Judge {
             .filter(host -> !host.equals(accused) && !host.equals(ports.self()))
             .toList();
     return others.isEmpty() ? null : others.get(ports.random().nextInt(others.size()));
+  }
+
+  private void retry(Peer accused, PeerComplaint charge, Runnable ifSlow) {
+    Peer control = anotherThan(accused);
+    if (control == null || !controller.leading() || !quarantine.well(accused.name()) || crowded()) {
+      return;
+    }
+    if (secondOpinion.isBusy()) {
+      ports.scheduler().after(Lateness.TICK_NANOS, () -> retry(accused, charge, ifSlow));
+    } else {
+      secondOpinion.seek(control, accused, charge, ifSlow);
+    }
   }
 
   /** Shards are waiting for it: they have found no substitute, or it is their primary. */

@@ -35,6 +35,10 @@ final class SecondOpinion {
     }
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   private record Trial(
       Peer witness, Peer accused, long usualNanos, Suspicion suspicion, Runnable ifSlow) {}
 

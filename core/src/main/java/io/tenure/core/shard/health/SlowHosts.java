@@ -46,10 +46,17 @@ final class SlowHosts {
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
   private final Map<String, Long> sparedAtNanos = new HashMap<>();
   private final CopyBudget budget;
+  private final Retrial retrial;
   private long countedNanos;
   private long busyUntilNanos;
 
-  SlowHosts(Ports ports, Quarantine quarantine, ShardMap map) {
+  /** Probes a host, to see whether a charge still holds. */
+  interface Retrial {
+    void hold(Peer accused, PeerComplaint charge, Runnable ifSlow);
+  }
+
+  SlowHosts(Ports ports, Quarantine quarantine, ShardMap map, Retrial retrial) {
+    this.retrial = retrial;
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
@@ -73,7 +80,7 @@ final class SlowHosts {
   void weigh(String host) {
     Set<String> witnesses = testimony.witnesses(host);
     Peer process = quarantine.running(host);
-    if (process == null || witnesses.size() < quorum(host) || isSpared(host)) {
+    if (process == null || witnesses.size() < quorum(host)) {
       return;
     }
     PeerComplaint middle =
@@ -82,7 +89,13 @@ final class SlowHosts {
             .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
             .get((witnesses.size() - 1) / 2);
-    boolean leads = host.equals(ports.self().name());
+    if (!isSpared(process, middle)) {
+      convict(process, middle);
+    }
+  }
+
+  private void convict(Peer process, PeerComplaint middle) {
+    boolean leads = process.equals(ports.self());
     boolean busy = leads && ports.scheduler().nowNanos() - busyUntilNanos < 0;
     if (!(leads && quarantine.newInOffice()) || middle.getSeverity() >= NEW_LEADERS_ALLOWANCE) {
       quarantine.setAside(
@@ -98,17 +111,24 @@ final class SlowHosts {
     }
   }
 
-  /** Most spells pass sooner than the copies that a verdict begins. */
-  private boolean isSpared(String host) {
-    if (!budget.isSpent()) {
+  /**
+   * Most spells pass sooner than the copies that a verdict begins. Witnesses may be silent for
+   * long, so the leader looks again by itself. It cannot probe itself, and so is never spared.
+   */
+  private boolean isSpared(Peer process, PeerComplaint charge) {
+    if (!budget.isSpent() || process.equals(ports.self())) {
       return false;
     }
     long now = ports.scheduler().nowNanos();
     sparedAtNanos.values().removeIf(then -> now - then >= FORGIVEN_NANOS);
-    if (sparedAtNanos.putIfAbsent(host, now) == null) {
+    if (sparedAtNanos.putIfAbsent(process.name(), now) == null) {
       ports.probe().count("shard_slow_host_spared");
+      ports
+          .scheduler()
+          .after(
+              LASTING_NANOS, () -> retrial.hold(process, charge, () -> convict(process, charge)));
     }
-    return now - sparedAtNanos.getOrDefault(host, now) < LASTING_NANOS;
+    return now - sparedAtNanos.getOrDefault(process.name(), now) < LASTING_NANOS;
   }
 
   /** A quarter of the hosts that are placed to see it: those that it is a backup for. */
