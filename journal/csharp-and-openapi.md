@@ -16,6 +16,14 @@ A client in pure C# would be the fourth copy of the duties that duplicate items 
 
 The audit's part `native` runs the Java client's drill on it, through the same lines. Its first run, with TLS and seed 52001, kept every rule in 23,646 checks of the client.
 
+An independent test traded numbered items among six C# servers on eight hosts, through 68 kills and pauses: 9,459 atomic writes and 9,016 letters, with none lost or doubled. But it found three faults in the layer itself, each now with a test:
+
+| Fault | Cause |
+|---|---|
+| `WriteAsync(null)` wiped the state | C# turns a null array into an empty span without a word |
+| Two traders both got the sword | `Save` kept the caller's array, to spare a copy, and the game reused its buffer |
+| `await Mail` hung after a loss | Nothing ended a notice that could no longer come |
+
 ## OpenAPI
 
 | Option | Verdict |

@@ -53,10 +53,10 @@ internal sealed class Adapter(Client client)
         ["read", var id] => Encoding.UTF8.GetString((await held[id].ReadAsync()).State),
         ["release", var id] => await Nothing(held[id].ReleaseAsync()),
         ["delete", var id] => await Nothing(held[id].DeleteAsync()),
-        ["status", var id] => !held[id].IsOwned ? "gone" : held[id].Wanted.IsCompleted ? "wanted" : "owned",
+        ["status", var id] => !held[id].IsOwned ? "gone" : held[id].Wanted.IsCompletedSuccessfully ? "wanted" : "owned",
         ["send", var id, var state, var type, var to, var body] =>
             (await held[id].Saving(Bytes(state)).Send(type, to, Bytes(body)).WriteAsync()).Version,
-        ["mail", var id] => held[id].Mail.IsCompleted ? "true" : "false",
+        ["mail", var id] => held[id].Mail.IsCompletedSuccessfully ? "true" : "false",
         ["inbox", var id] => string.Join(' ', (await held[id].InboxAsync()).Select(letter => Encoding.UTF8.GetString(letter.Body))),
         ["consume", var id, var state] =>
             (await (await held[id].InboxAsync()).Aggregate(held[id].Saving(Bytes(state)), (save, letter) => save.Consume(letter)).WriteAsync()).Version,

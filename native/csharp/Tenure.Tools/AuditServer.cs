@@ -33,7 +33,7 @@ internal sealed class AuditServer(Client client)
 
     private static async Task<string> Use(Owned owned, string[] words) => words switch
     {
-        [_, "glance", _] => $"{(owned.IsOwned ? "true" : "false")}\t{(owned.Lost.IsCompleted ? Words.Name(await owned.Lost) : "")}",
+        [_, "glance", _] => $"{(owned.IsOwned ? "true" : "false")}\t{(owned.Lost.IsCompletedSuccessfully ? Words.Name(await owned.Lost) : "")}",
         [_, "write", _, var state] => await After(owned.WriteAsync(Convert.FromBase64String(state)), owned),
         [_, "write-and-release", _, var state] => await After(owned.WriteAndReleaseAsync(Convert.FromBase64String(state)), owned),
         [_, "read", _] => Show(owned, await owned.ReadAsync()),

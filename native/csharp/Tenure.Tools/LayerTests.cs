@@ -20,6 +20,7 @@ internal sealed class LayerTests(string hosts)
         await tests.ACollectionReleasesNothing();
         await tests.WhatWasDisposedOfGivesErrors();
         await tests.EachLetterIsHeardOfAndOneForNobodyReturns();
+        await tests.ASaveKeepsWhatItWasGiven();
         await tests.BadSavesGiveErrors();
         await tests.BadArgumentsGiveErrors();
     }
@@ -90,7 +91,8 @@ internal sealed class LayerTests(string hosts)
         Check(refusal is { Code: ErrorCode.Owned, OwnerLabel: "C# tests" });
         using var second = await other.ActivateAsync(Class, first.Id, Claim.Take);
         Check(!first.IsOwned && second.Epoch > first.Epoch && second.Snapshot().State.SequenceEqual(Sword));
-        Check(await first.Lost == Loss.Taken && first.Wanted.IsCompleted);
+        Check(await first.Lost == Loss.Taken && first.Wanted.IsCompletedSuccessfully);
+        await Thrown<OperationCanceledException>(() => first.Mail);
     }
 
     private async Task ACancelledClaimLeavesTheObjectFree()
@@ -113,7 +115,7 @@ internal sealed class LayerTests(string hosts)
         using var first = await one.MintAsync(Class);
         var write = first.WriteAsync(Sword);
         one.Dispose();
-        Check(write.IsCompletedSuccessfully && !first.IsOwned);
+        Check(write.IsCompletedSuccessfully && !first.IsOwned && first.Mail.IsCanceled && first.Wanted.IsCanceled);
         await using var other = Connect();
         using var second = await other.ActivateAsync(Class, first.Id, Claim.Wait);
         Check(second.Snapshot().State.SequenceEqual(Sword));
@@ -172,11 +174,24 @@ internal sealed class LayerTests(string hosts)
         }
     }
 
+    private async Task ASaveKeepsWhatItWasGiven()
+    {
+        await using var client = Connect();
+        using Owned ann = await client.MintAsync(Class), bob = await client.MintAsync(Class);
+        byte[] buffer = [1];
+        var first = ann.Saving(buffer);
+        buffer[0] = 2;
+        await client.WriteAllAsync(first, bob.Saving(buffer));
+        Check((await ann.ReadAsync()).State is [1] && (await bob.ReadAsync()).State is [2]);
+    }
+
     private async Task BadSavesGiveErrors()
     {
         await using Client one = Connect(), other = Connect();
         using Owned ann = await one.MintAsync(Class), bob = await one.MintAsync(Class);
-        Check(await Refusal(() => one.WriteAllAsync()) == ErrorCode.Invalid);
+        await Thrown<ArgumentException>(() => one.WriteAllAsync(ann.Saving(Sword)));
+        await Thrown<ArgumentNullException>(() => ann.WriteAsync(null!));
+        await Thrown<ArgumentNullException>(() => ann.WriteAndReleaseAsync(null!));
         Check(await Refusal(() => one.WriteAllAsync(ann.Saving(Sword), ann.Saving(Sword))) == ErrorCode.Invalid);
         Check(await Refusal(() => one.WriteAllAsync(ann.Saving(new byte[3 << 20]), bob.Saving(new byte[3 << 20]))) == ErrorCode.TooLarge);
         Check(await Refusal(() => ann.Saving(Sword).Send(Class, bob.Id, new byte[17 << 10]).WriteAsync()) == ErrorCode.TooLarge);

@@ -11,6 +11,11 @@ namespace Tenure
 
         internal static byte[] Utf8(string text) => Strict.GetBytes(text);
 
+        /// <summary>As a span, null would pass for an empty state, and wipe the object.</summary>
+        internal static byte[] Given(byte[] bytes) => bytes ?? throw new ArgumentNullException(nameof(bytes));
+
+        internal static byte[] Copy(byte[] bytes) => (byte[])Given(bytes).Clone();
+
         internal static byte[]? Terminated(string? text) =>
             text == null ? null
             : text.Contains('\0') ? throw new ArgumentException("An option has a NUL character; take it out.")

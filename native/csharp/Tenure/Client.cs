@@ -106,11 +106,15 @@ namespace Tenure
         }
 
         /// <summary>
-        /// Saves up to eight of this client's objects, all or none. They may consume letters, but send none. After
+        /// Saves two to eight of this client's objects, all or none. They may consume letters, but send none. After
         /// <see cref="ErrorCode.Unknown"/> all are given up, and activating them again shows what was saved.
         /// </summary>
         public Task WriteAllAsync(params Save[] saves)
         {
+            if (saves.Length < 2)
+            {
+                throw new ArgumentException("An atomic write names two objects or more; write one by itself.");
+            }
             if (!Array.TrueForAll(saves, save => save.Owned.IsOf(dispatcher)))
             {
                 throw new ArgumentException("One client must own all objects of an atomic write; send a letter to any other.");
@@ -128,7 +132,7 @@ namespace Tenure
         public Task<bool> PostAsync(string className, string id, string key, DateTimeOffset issuedAt, byte[] body)
         {
             using var pins = new Pins();
-            var (type, name, once, letter) = (pins.Text(className), pins.Text(id), pins.Text(key), pins.Bytes(body));
+            var (type, name, once, letter) = (pins.Text(className), pins.Text(id), pins.Text(key), pins.Bytes(Arguments.Given(body)));
             var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => (done.Flags & Native.Repeat) == 0);
             return dispatcher.Started(call, Native.Post(handle, type, name, once, (ulong)issuedAt.ToUnixTimeMilliseconds(), letter, call.Tag));
         }
@@ -210,6 +214,7 @@ namespace Tenure
                     if (Native.Poll(handle, waitMs, ref next) != ErrorCode.Ok)
                     {
                         Native.Destroy(handle, 0);
+                        dispatcher.End();
                         ended.TrySetResult(true);
                         return false;
                     }

@@ -54,6 +54,15 @@ namespace Tenure
 
         internal void Forget(ulong handle) => objects.TryRemove(handle, out _);
 
+        /// <summary>No event will come any more.</summary>
+        internal void End()
+        {
+            foreach (var owned in objects.Values)
+            {
+                owned.Dispose();
+            }
+        }
+
         internal void Dispatch(in Native.Event polled)
         {
             if (polled.Kind == Native.EventKind.Done && calls.TryRemove(polled.Tag, out var call))

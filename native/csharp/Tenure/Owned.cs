@@ -16,6 +16,7 @@ namespace Tenure
         private readonly TaskCompletionSource<Loss> lost;
         private readonly uint flags;
         private TaskCompletionSource<bool> mail;
+        private volatile bool over;
 
         internal Owned(Dispatcher dispatcher, ulong handle)
         {
@@ -51,13 +52,18 @@ namespace Tenure
         /// </summary>
         public bool IsOwned => Native.IsOwned(Handle) != 0;
 
-        /// <summary>Ends if someone waits for the object while it is owned. Save and release, within 2 s.</summary>
+        /// <summary>
+        /// Ends if someone waits for the object. Save and release, within 2 s. It is cancelled when ownership ends.
+        /// </summary>
         public Task Wanted => wanted.Task;
 
-        /// <summary>Ends if ownership ends unasked.</summary>
+        /// <summary>Ends if ownership ends unasked. It is cancelled when this is disposed of.</summary>
         public Task<Loss> Lost => lost.Task;
 
-        /// <summary>Ends when the inbox may have a new letter. <see cref="InboxAsync"/> begins the next wait.</summary>
+        /// <summary>
+        /// Ends when the inbox may have a new letter, and <see cref="InboxAsync"/> begins the next wait. It is cancelled
+        /// when ownership ends.
+        /// </summary>
         public Task Mail => Volatile.Read(ref mail).Task;
 
         internal ulong Handle { get; }
@@ -76,8 +82,14 @@ namespace Tenure
         /// </summary>
         public Task<Saved> WriteAsync(ReadOnlySpan<byte> state) => Write(state, 0);
 
+        /// <inheritdoc cref="WriteAsync(ReadOnlySpan{byte})"/>
+        public Task<Saved> WriteAsync(byte[] state) => Write(Arguments.Given(state), 0);
+
         /// <summary>Saves a last state and lets go, in one commit. Ownership ends at once, however it fails.</summary>
         public Task<Saved> WriteAndReleaseAsync(ReadOnlySpan<byte> state) => Write(state, Native.ThenRelease);
+
+        /// <inheritdoc cref="WriteAndReleaseAsync(ReadOnlySpan{byte})"/>
+        public Task<Saved> WriteAndReleaseAsync(byte[] state) => Write(Arguments.Given(state), Native.ThenRelease);
 
         /// <summary>Begins a write that sends or consumes letters, or is part of <see cref="Client.WriteAllAsync"/>.</summary>
         public Save Saving(byte[] state) => new Save(this, state);
@@ -89,6 +101,10 @@ namespace Tenure
             if (heard.Task.IsCompleted)
             {
                 Interlocked.CompareExchange(ref mail, dispatcher.Notice<bool>(), heard);
+                if (over)
+                {
+                    EndNotices();
+                }
             }
             var call = dispatcher.Expect<Letter[]>(Letter.AllOf);
             return dispatcher.Started(call, Native.Inbox(Handle, call.Tag));
@@ -105,21 +121,21 @@ namespace Tenure
         public Task ReleaseAsync()
         {
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.Release(Handle, call.Tag));
+            return Parting(dispatcher.Started(call, Native.Release(Handle, call.Tag)));
         }
 
         /// <summary>Deletes the object, unless it has letters. Ownership ends at once, however it fails.</summary>
         public Task DeleteAsync()
         {
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.Delete(Handle, call.Tag));
+            return Parting(dispatcher.Started(call, Native.Delete(Handle, call.Tag)));
         }
 
         /// <summary>The same, and destroys the letters in its inbox or on their way there.</summary>
         public Task DeleteWithLettersAsync()
         {
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.DeleteWithLetters(Handle, call.Tag));
+            return Parting(dispatcher.Started(call, Native.DeleteWithLetters(Handle, call.Tag)));
         }
 
         /// <summary>Releases the object after its calls, if it is still owned. It does not wait.</summary>
@@ -127,6 +143,8 @@ namespace Tenure
         {
             Native.Free(Handle);
             dispatcher.Forget(Handle);
+            EndNotices();
+            lost.TrySetCanceled();
         }
 
         internal void Hear(in Native.Event notice)
@@ -134,6 +152,7 @@ namespace Tenure
             if (notice.Kind == Native.EventKind.Lost)
             {
                 lost.TrySetResult(notice.Loss);
+                EndNotices();
             }
             // A game that polls late is not asked to save what it no longer owns.
             else if (notice.Kind == Native.EventKind.Wanted && IsOwned)
@@ -149,7 +168,8 @@ namespace Tenure
         internal Task<Saved> Write(Native.Part part, uint how)
         {
             var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => new Saved(done.Version, (done.Flags & Native.Relaxed) != 0));
-            return dispatcher.Started(call, Native.Save(&part, (UIntPtr)1, how, call.Tag));
+            var write = dispatcher.Started(call, Native.Save(&part, (UIntPtr)1, how, call.Tag));
+            return how == Native.ThenRelease ? Parting(write) : write;
         }
 
         internal bool IsOf(Dispatcher clients) => dispatcher == clients;
@@ -160,6 +180,20 @@ namespace Tenure
             {
                 return Write(new Native.Part { Object = Handle, State = new Native.Bytes(data, state.Length) }, how);
             }
+        }
+
+        private Task<T> Parting<T>(Task<T> call)
+        {
+            EndNotices();
+            return call;
+        }
+
+        private void EndNotices()
+        {
+            over = true;
+            Interlocked.MemoryBarrier();
+            wanted.TrySetCanceled();
+            Volatile.Read(ref mail).TrySetCanceled();
         }
 
         private Native.ObjectInfo Describe()

@@ -8,7 +8,7 @@ namespace Tenure
 {
     /// <summary>
     /// One object's next write, with the letters that it sends and consumes. All of that takes effect in one commit, or
-    /// none of it does. Its arrays are copied only when it is written.
+    /// none of it does. It copies the arrays that it is given.
     /// </summary>
     public sealed class Save
     {
@@ -17,7 +17,7 @@ namespace Tenure
         private readonly List<ulong> consumed = new List<ulong>();
 
         internal Save(Owned owned, byte[] state) =>
-            (Owned, this.state) = (owned, state ?? throw new ArgumentNullException(nameof(state)));
+            (Owned, this.state) = (owned, Arguments.Copy(state));
 
         internal Owned Owned { get; }
 
@@ -28,7 +28,7 @@ namespace Tenure
         public Save Send(string className, string id, byte[] body, TimeSpan? returnAfter = null)
         {
             ulong waitMs = returnAfter is TimeSpan wait ? (ulong)Math.Max(1, wait.TotalMilliseconds) : 0;
-            sent.Add(new Sending(Arguments.Utf8(className), Arguments.Utf8(id), body ?? throw new ArgumentNullException(nameof(body)), waitMs));
+            sent.Add(new Sending(Arguments.Utf8(className), Arguments.Utf8(id), Arguments.Copy(body), waitMs));
             return this;
         }
 
@@ -39,7 +39,7 @@ namespace Tenure
             return this;
         }
 
-        /// <summary>As <see cref="Tenure.Owned.WriteAsync"/>. A repeat needs the same letters too.</summary>
+        /// <summary>As <see cref="Tenure.Owned.WriteAsync(byte[])"/>. A repeat needs the same letters too.</summary>
         public Task<Saved> WriteAsync() => Write(0);
 
         public Task<Saved> WriteAndReleaseAsync() => Write(Native.ThenRelease);

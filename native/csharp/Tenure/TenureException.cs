@@ -8,7 +8,7 @@ namespace Tenure
     public enum ErrorCode
     {
         Ok,
-        /// <summary>The call may have taken effect. See <see cref="Owned.WriteAsync"/>.</summary>
+        /// <summary>The call may have taken effect. See <see cref="Tenure.Owned.WriteAsync(byte[])"/>.</summary>
         Unknown,
         Owned,
         /// <summary>The object is no longer owned. Activate it again.</summary>

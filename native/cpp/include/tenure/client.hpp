@@ -100,8 +100,9 @@ class Client {
         [](const tenure_event& event) { return Prefetched{(event.flags & TENURE_ACCEPTED) != 0}; });
   }
 
-  /// Saves up to eight of this client's objects, all or none. They may consume letters, but send
+  /// Saves two to eight of this client's objects, all or none. They may consume letters, but send
   /// none. After TENURE_UNKNOWN all are given up, and activating them again shows what was saved.
+  /// With one object it is Owned::write.
   void write_all(const std::vector<std::pair<const Owned&, Save>>& saves, Callback<> done) {
     std::vector<std::vector<tenure_outgoing>> letters(saves.size());
     std::vector<tenure_part> parts;
