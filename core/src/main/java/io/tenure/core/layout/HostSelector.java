@@ -4,6 +4,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The hosts that an operator means: one by name, a rack, or all with some tag's value. */
@@ -18,17 +19,17 @@ record HostSelector(String tag, String value) {
   /**
    * Reads {@code h3}, {@code use/h3}, {@code r1} or {@code rack=r1}.
    *
-   * @param drained targets that stay nameable after their hosts are gone
+   * @param nameable whether a target may be named though it has no host
    */
   static HostSelector resolve(
-      String text, String cluster, List<Site> sites, List<HostSelector> drained) {
+      String text, String cluster, List<Site> sites, Predicate<HostSelector> nameable) {
     String local = text.startsWith(cluster + "/") ? text.substring(cluster.length() + 1) : text;
     Stream<HostSelector> readings =
         local.contains("=")
             ? Stream.of(decode(local))
             : Stream.of(new HostSelector(Site.HOST, local), new HostSelector(RACK, local));
     List<HostSelector> found =
-        readings.filter(t -> drained.contains(t) || sites.stream().anyMatch(t::covers)).toList();
+        readings.filter(t -> nameable.test(t) || sites.stream().anyMatch(t::covers)).toList();
     if (found.size() > 1) {
       throw new Refusal(
           ErrorCode.INVALID,

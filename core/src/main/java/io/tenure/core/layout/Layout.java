@@ -162,7 +162,8 @@ public final class Layout {
     return rollCall()
         .then(
             now -> {
-              HostSelector target = resolve(now, text);
+              HostSelector target =
+                  HostSelector.resolve(text, cluster, now.sites(), this::isOrWasDrainable);
               if (!orders.drained().contains(target)) {
                 refuseIfDrainedOtherwise(now, target);
               }
@@ -229,7 +230,13 @@ public final class Layout {
   }
 
   private HostSelector resolve(Terrain now, String target) {
-    return HostSelector.resolve(target, cluster, now.sites(), orders.drained());
+    return HostSelector.resolve(target, cluster, now.sites(), orders.drained()::contains);
+  }
+
+  /** A drain ends with its host, but a script that replaces the host may still undo it. */
+  private boolean isOrWasDrainable(HostSelector target) {
+    return orders.drained().contains(target)
+        || (target.tag().equals(Site.HOST) && roster.lost(target.value()));
   }
 
   private RepairPace pace() {

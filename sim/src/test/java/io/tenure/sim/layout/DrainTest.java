@@ -29,6 +29,20 @@ class DrainTest {
   }
 
   @Test
+  void aRemovedHostMayStillBeUndrainedButNotOneThatNeverWas() {
+    Rig rig = Rig.of(6, 6, 16, BY_RACK);
+    rig.ask(layout -> layout.drain("h6"));
+    rig.settle().host("h6").powerOff();
+    rig.world.runFor(ofSeconds(10));
+    rig.world.await(rig.group.node("use").controller().recover(List.of("h6"), false));
+    rig.world.runFor(ofSeconds(10));
+
+    assertThat(rig.ask(layout -> layout.undrain("h6")).draining()).isFalse();
+    assertThatThrownBy(() -> rig.ask(layout -> layout.undrain("h66")))
+        .hasMessageContaining("no host or rack");
+  }
+
+  @Test
   void aDrainedRackIsEmptyAcrossRestartsUntilItIsUndrained() {
     Rig rig = Rig.of(8, 4, 128, BY_RACK).populate(32, 1_000).settle();
 
