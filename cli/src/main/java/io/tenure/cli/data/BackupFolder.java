@@ -140,6 +140,9 @@ final class BackupFolder {
     void appendAbsent(List<BackupRoutes.Absent> lines) {
       var text = new ByteArrayOutputStream();
       for (BackupRoutes.Absent line : lines) {
+        if (line.postsAfterMs() != null) {
+          hasEnvelopes = true;
+        }
         text.writeBytes(Json.write(line));
         text.write('\n');
       }

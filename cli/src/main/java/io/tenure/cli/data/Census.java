@@ -225,7 +225,8 @@ final class Census {
   }
 
   private void lookUp(String id, Consumer<ObjectInfo> each) {
-    String path = "/v1/objects/%s/%s?state=%b".formatted(className, HostClient.encode(id), states);
+    String path =
+        "/v1/objects/%s/%s?envelopes&state=%b".formatted(className, HostClient.encode(id), states);
     try {
       // Once one is missing the census has failed, and waiting for each other would take hours.
       each.accept(

@@ -182,9 +182,7 @@ final class PartReader {
       }
       absent.accept(
           pages.get(i).getAbsencesList().stream()
-              .map(
-                  each ->
-                      new BackupRoutes.Absent(reading.className(), each.getId(), each.getLost()))
+              .map(each -> BackupRoutes.Absent.of(reading.className(), each))
               .toList());
       shard.token = pages.get(i).getNext();
       if (shard.token == 0) {

@@ -22,6 +22,9 @@ final class SavedLosses {
 
   private boolean named;
 
+  /** False if every line is only there for the posts that its id took. */
+  private boolean namesLosses;
+
   /**
    * Checks the file.
    *
@@ -39,25 +42,30 @@ final class SavedLosses {
     forEach(
         absent -> {
           named = true;
+          namesLosses |= absent.lost() || absent.postsAfterMs() == null;
           unnamed.remove(absent.className() + "/" + absent.id());
         });
     for (String name : unnamed) {
       String[] parts = name.split("/", 2);
       if (ids().anyMatch(lost -> lost.className().equals(parts[0]) && lost.covers(parts[1]))) {
-        implied.add(new Absent(parts[0], parts[1], true));
+        implied.add(new Absent(parts[0], parts[1], true, null));
       }
     }
   }
 
   boolean any() {
-    return named || !implied.isEmpty() || !ofWholeClasses().isEmpty();
+    return named || anyLost();
+  }
+
+  private boolean anyLost() {
+    return namesLosses || !implied.isEmpty() || !ofWholeClasses().isEmpty();
   }
 
   /** Null if the backup does not say. */
   Restores.@Nullable Losses toRestore() {
     List<String> inPart =
         selection.ids().keySet().stream().filter(each -> !selection.hasWhole(each)).toList();
-    return saved == null ? null : new Restores.Losses(any(), ofWholeClasses(), inPart);
+    return saved == null ? null : new Restores.Losses(anyLost(), ofWholeClasses(), inPart);
   }
 
   private List<LostIds> ofWholeClasses() {

@@ -14,6 +14,7 @@ import io.tenure.core.catalog.Pages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +51,24 @@ class LettersTest {
       players.save("inventory", "bob", "shield");
       host = lab.host("use/h1").client();
       tradeAndSend();
+      players.save("inventory", "cat", "");
+      try (var tenure = players.connect()) {
+        tenure.post("inventory", "cat", "order", Instant.ofEpochMilli(1234), bytes("coins"));
+        tenure.activate("inventory", "cat", Claim.WAIT).deleteWithLetters();
+      }
 
       terminal.run("backup " + folder.resolve("backup"));
       terminal.run("export inventory " + folder.resolve("export.jsonl"));
       assertThat(folder.resolve("backup/backup.json")).content().containsPattern("\"format\" ?: 3");
+      assertThat(folder.resolve("backup/absent.jsonl")).content().contains("\"postsAfterMs\":1234");
       String page =
           "/v1/catalog/inventory/page?seat=1&hash=0&cursor=0&rereads&states&end=" + Pages.HASH_END;
       assertThatThrownBy(() -> host.get(page, JsonNode.class))
           .hasMessageContaining("command before 0.4.0");
+      String lookUp = "/v1/objects/inventory/bob?state";
+      assertThatThrownBy(() -> host.get(lookUp + "=true", JsonNode.class))
+          .hasMessageContaining("command before 0.4.0");
+      assertThat(host.get(lookUp, JsonNode.class).has("envelope")).isTrue();
 
       terminal.run("import copy " + folder.resolve("export.jsonl"));
       try (var tenure = players.connect()) {

@@ -309,12 +309,24 @@ public final class Restores {
   public Async<Done> put(long restore, String className, List<Absence> absences) {
     return group
         .catchUp(restore)
+        .then(caughtUp -> group.operator().savers())
         .then(
-            caughtUp -> {
+            saves -> {
               rewriter.requireLoading(restore);
-              int table = configView.objectClass(className).getTable();
+              ObjectClass type = configView.objectClass(className);
+              int home =
+                  Stream.concat(
+                          Stream.of(configView.seat(configView.ownSeat())),
+                          configView.joined().stream())
+                      .filter(seat -> saves.test(seat, type))
+                      .map(Seat::getId)
+                      .findFirst()
+                      .orElse(configView.ownSeat());
               return new Slices<Absence, Done>(
-                      work, Work.BULK, _ -> 0, absence -> rewriter.put(restore, table, absence))
+                      work,
+                      Work.BULK,
+                      _ -> 0,
+                      absence -> rewriter.put(restore, type.getTable(), home, absence))
                   .run(absences, WorkScheduler.NO_DEADLINE);
             })
         .then(Async::all)

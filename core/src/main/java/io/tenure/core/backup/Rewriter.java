@@ -104,14 +104,19 @@ final class Rewriter {
   }
 
   /** Safe to repeat. Leaves a tombstone where a search for the id ends. */
-  Async<Done> put(long restore, int table, Absence absence) {
+  Async<Done> put(long restore, int table, int home, Absence absence) {
     String id = absence.getId();
     Refusals.checkId(id);
-    Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setLost(absence.getLost()).build();
+    Rewrite rewrite =
+        Rewrite.newBuilder()
+            .setRestore(restore)
+            .setLost(absence.getLost())
+            .setPostsAfterMs(absence.getPostsAfterMs())
+            .build();
     int first = firstHomeIfMinted(id);
     return first == 0
         ? directory
-            .resolve(Directory.name(table, id), configView.ownSeat())
+            .resolve(Directory.name(table, id), home)
             .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
         : ask(table, first, id, rewrite).map(made -> Done.DONE);
   }
@@ -140,7 +145,7 @@ final class Rewriter {
   }
 
   Async<Done> delete(SeatRecord record) {
-    return bury(record, wasLostUnlessNamed(record));
+    return bury(record, wasLostUnlessNamed(record), 0);
   }
 
   /** Whether the backup has the id as lost if it has no word of it. */
@@ -158,9 +163,11 @@ final class Rewriter {
     return configView.group().configuration().getRestore();
   }
 
-  private Async<Done> bury(SeatRecord record, boolean lost) {
+  private Async<Done> bury(SeatRecord record, boolean lost, long postsAfterMs) {
     return record.change(
-        head(Head.Kind.DELETED).setLost(lost).setPostsAfterMs(record.head().getPostsAfterMs()),
+        head(Head.Kind.DELETED)
+            .setLost(lost)
+            .setPostsAfterMs(Math.max(postsAfterMs, record.head().getPostsAfterMs())),
         ByteString.EMPTY);
   }
 
@@ -267,7 +274,7 @@ final class Rewriter {
           case POINT_TO ->
               record.change(
                   head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
-          case LOST -> bury(record, rewrite.getLost());
+          case LOST -> bury(record, rewrite.getLost(), rewrite.getPostsAfterMs());
           case TARGET_NOT_SET -> delete(record);
         };
     return changed.map(done -> ClusterRpc.DONE);

@@ -142,7 +142,7 @@ final class ShardReading {
     Head head =
         ServedShard.parse(
             isImage ? served.primary().head(place) : found.head(), Head.getDefaultInstance());
-    if (mayTellOfALoss(key.id(), head)) {
+    if (mayTellOfALoss(key.id(), head) || barsPosts(head)) {
       draft.addAbsences(Absence.newBuilder().setId(key.id()).setGeneration(head.getGeneration()));
     }
     if (head.getKind() != Head.Kind.HELD && head.getCarrying() != Head.Kind.HELD) {
@@ -164,6 +164,12 @@ final class ShardReading {
             .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())
             .setGeneration(head.getGeneration()));
     return bytes;
+  }
+
+  /** Whether it is a tombstone that keeps old posts from the next object of its name. */
+  static boolean barsPosts(Head head) {
+    return head.getPostsAfterMs() > 0
+        && (head.getKind() == Head.Kind.DELETED || head.getCarrying() == Head.Kind.DELETED);
   }
 
   /** The {@link Sieve} finds out. */

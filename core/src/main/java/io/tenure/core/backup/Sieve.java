@@ -127,8 +127,15 @@ final class Sieve {
               boolean lost = latest.getKind() == Head.Kind.NONE || fate(id, latest) == Fate.LOST;
               boolean exists =
                   latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
-              return lost || (!exists && configView.losses().isLostUnlessRecorded(table, id))
-                  ? Optional.of(Absence.newBuilder().setId(id).setLost(lost).build())
+              return lost
+                      || ShardReading.barsPosts(latest)
+                      || (!exists && configView.losses().isLostUnlessRecorded(table, id))
+                  ? Optional.of(
+                      Absence.newBuilder()
+                          .setId(id)
+                          .setLost(lost)
+                          .setPostsAfterMs(latest.getPostsAfterMs())
+                          .build())
                   : Optional.empty();
             });
   }

@@ -19,6 +19,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HeadOrBuilder;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
@@ -186,9 +187,18 @@ public final class Grants {
     Head.Builder fresh = fresh(tombstone);
     if (isLost(tombstone, claim) && configView.groupRuns(Release.V0_4)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
-      fresh.setPostsAfterMs(Math.max(fresh.getPostsAfterMs(), clock.wallMillis()));
+      fresh.setPostsAfterMs(Math.max(fresh.getPostsAfterMs(), latestIssueOfALostPost()));
     }
     return install(record, fresh.build(), ByteString.EMPTY, claim);
+  }
+
+  /**
+   * Every loss is decided by a configuration, so none is later than the present one. A post may
+   * have been ahead of the host that took it, and that host ahead of the one that dated this.
+   */
+  private long latestIssueOfALostPost() {
+    long decidedMs = configView.group().configuration().getTimestampMs();
+    return Math.max(clock.wallMillis(), decidedMs + 2 * Limits.CLOCK_SLACK_MS);
   }
 
   /** The head of a new object, where there was this tombstone or blank. */

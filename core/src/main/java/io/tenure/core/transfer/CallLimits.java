@@ -18,7 +18,6 @@ import java.util.List;
 
 /** Refuses a call that is malformed or past a limit, before it touches anything. */
 final class CallLimits {
-  private static final long CLOCK_SLACK_MS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_RETURN_MS = Duration.ofDays(365).toMillis();
 
   private CallLimits() {}
@@ -75,7 +74,7 @@ final class CallLimits {
         ErrorCode.TOO_LARGE,
         "a key is at most 256 bytes of UTF-8");
     require(
-        post.getIssuedAtMs() > 0 && post.getIssuedAtMs() <= nowMs + CLOCK_SLACK_MS,
+        post.getIssuedAtMs() > 0 && post.getIssuedAtMs() <= nowMs + Limits.CLOCK_SLACK_MS,
         ErrorCode.INVALID,
         "issuedAt is in milliseconds since 1970, and at most five minutes ahead of this host's clock");
   }

@@ -35,7 +35,8 @@ final class Posts {
       throw new Refusal(
           ErrorCode.TOO_OLD,
           "the receiver has forgotten the keys of that time, so this post may have been delivered;"
-              + " if you know that it was not, post it with a later issuedAt");
+              + " if you know that it was not, post it with an issuedAt after "
+              + forgottenThrough(draft));
     }
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
     envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));

@@ -45,8 +45,26 @@ public final class BackupRoutes implements RouteSet {
     }
   }
 
-  /** An id that was lost, or else deleted, as it is sent and as a line of a backup's file. */
-  public record Absent(String className, String id, boolean lost) {}
+  /**
+   * An id that was lost, or else deleted, as it is sent and as a line of a backup's file.
+   *
+   * @param postsAfterMs when the latest post that it took was issued, if it took any
+   */
+  public record Absent(String className, String id, boolean lost, @Nullable Long postsAfterMs) {
+    public static Absent of(String className, Absence absence) {
+      long afterMs = absence.getPostsAfterMs();
+      return new Absent(
+          className, absence.getId(), absence.getLost(), afterMs == 0 ? null : afterMs);
+    }
+
+    Absence absence() {
+      return Absence.newBuilder()
+          .setId(id)
+          .setLost(lost)
+          .setPostsAfterMs(postsAfterMs == null ? 0 : postsAfterMs)
+          .build();
+    }
+  }
 
   /**
    * A cut, with the configuration that it was made under.
@@ -256,9 +274,7 @@ public final class BackupRoutes implements RouteSet {
     var byClass = new TreeMap<String, List<Absence>>();
     for (Absent absent : batch(body.ids())) {
       Refusals.checkId(absent.id());
-      byClass
-          .computeIfAbsent(absent.className(), _ -> new ArrayList<>())
-          .add(Absence.newBuilder().setId(absent.id()).setLost(absent.lost()).build());
+      byClass.computeIfAbsent(absent.className(), _ -> new ArrayList<>()).add(absent.absence());
     }
     var parts = new ArrayList<Async<Done>>();
     byClass.forEach((name, absences) -> parts.add(restores.put(body.restore(), name, absences)));

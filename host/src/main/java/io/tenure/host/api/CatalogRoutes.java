@@ -23,6 +23,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -104,17 +105,7 @@ public final class CatalogRoutes implements RouteSet {
   public void addTo(Router router, Node node) {
     Memory memory = node.work().memory();
     router
-        .get(
-            "/v1/objects/{class}/{id}",
-            Role.READER,
-            call ->
-                node.objects()
-                    .inspector()
-                    .show(
-                        call.path("class"),
-                        call.path("id"),
-                        call.flag("state"),
-                        call.flag("placement")))
+        .get("/v1/objects/{class}/{id}", Role.READER, call -> show(node, call))
         .describe(
             "showObject",
             ObjectInfo.class,
@@ -135,6 +126,19 @@ public final class CatalogRoutes implements RouteSet {
                 memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)))
         .describe(
             "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
+  }
+
+  private static Async<ObjectInfo> show(Node node, Call call) {
+    // Only this spelling tells the export of 0.3.1, as it asks for an object that has just moved.
+    boolean isOldExport = call.parameters().equals(Map.of("state", "true"));
+    return node.objects()
+        .inspector()
+        .show(call.path("class"), call.path("id"), call.flag("state"), call.flag("placement"))
+        .map(
+            object -> {
+              requireEnvelopesKept(call, isOldExport && object.envelope() != null);
+              return object;
+            });
   }
 
   private static Async<?> page(Node node, Call call) {
@@ -167,7 +171,7 @@ public final class CatalogRoutes implements RouteSet {
     if (any && !call.flag("envelopes")) {
       throw new Refusal(
           ErrorCode.INVALID,
-          "a tenure command before 0.4.0 cannot save objects' letters; use a later one");
+          "a tenure command before 0.4.0 cannot save objects' letters; use a later one. A program that keeps `envelope` adds &envelopes");
     }
   }
 

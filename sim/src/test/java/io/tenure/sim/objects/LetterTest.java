@@ -253,7 +253,7 @@ class LetterTest {
     story.consumeAll("b", bob, "");
     stage.await(stage.client("b").delete(bob));
     stage.put("c", RACK, "bob", "new");
-    var keeper = new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+    Keeper keeper = keeper(stage);
     assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
     keeper.restore(keeper.backup());
     assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
@@ -270,6 +270,38 @@ class LetterTest {
     assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("LOST");
     stage.await(stage.client("a").activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
     assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  void norIfThePostWasAheadAndTheHostThatStartsItAgainIsBehind() {
+    long ahead = stage.world.wallMillis() + Duration.ofMinutes(4).toMillis();
+    assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("new");
+    stage.darken("b");
+    stage.retire("a", "b", "c");
+    stage.abandon("a", "b");
+    stage.group.hosts("c").forEach(host -> host.stepWallClock(Duration.ofHours(-1)));
+    stage.await(stage.client("c").activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
+    assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("TOO_OLD");
+    stage.group.hosts("a").forEach(host -> host.stepWallClock(Duration.ofMinutes(10)));
+    long later = stage.world.wallMillis() + Duration.ofMinutes(10).toMillis();
+    assertThat(story.post("a", RACK, "bob", "gems", later)).isEqualTo("new");
+  }
+
+  @Test
+  void norByTheNextObjectOfItsNameInAnotherGroup() {
+    long now = stage.world.wallMillis();
+    story.post("a", RACK, "bob", "coins", now);
+    story.consumeAll("b", bob, "");
+    stage.await(stage.client("b").delete(bob));
+    var other = new Stage(new World(2), 3, List.of("a", "b", "c"));
+    keeper(other).restore(keeper(stage).backup());
+    other.put("c", RACK, "bob", "new");
+    assertThat(new Exchanges(other).post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
+    assertThat(new Exchanges(other).post("a", RACK, "bob", "gems", now + 1)).isEqualTo("new");
+  }
+
+  private static Keeper keeper(Stage stage) {
+    return new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
   }
 
   @Test
