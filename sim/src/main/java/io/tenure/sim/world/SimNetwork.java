@@ -33,12 +33,14 @@ public final class SimNetwork {
   public static final class Flight {
     private final Machine<?> from;
     private final Machine<?> to;
+    private final Message sent;
     private Message body;
 
     private Flight(Machine<?> from, Machine<?> to, Message body) {
       this.from = from;
       this.to = to;
       this.body = body;
+      sent = body;
     }
 
     public Machine<?> from() {
@@ -47,6 +49,11 @@ public final class SimNetwork {
 
     public Machine<?> to() {
       return to;
+    }
+
+    /** Of the message in the form in which it travels. */
+    public int bytes() {
+      return sent.getSerializedSize();
     }
 
     /** In place of a flat message, the one that says the same. */

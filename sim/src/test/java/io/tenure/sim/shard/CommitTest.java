@@ -66,9 +66,13 @@ class CommitTest extends OnSpareHosts {
   @Test
   void aNewHeadTravelsWithoutTheBodyToCompleteMembers() {
     cluster.save("k", "x".repeat(10_000));
-    List<ShardBatch> batches = watchBatches();
+    var sizes = new ArrayList<Integer>();
+    cluster
+        .world
+        .network()
+        .drop(flight -> flight.body() instanceof ShardBatch && !sizes.add(flight.bytes()));
     cluster.world.await(cluster.primary().commit(new Change.Amend(bytes("k"), bytes("granted"))));
-    assertThat(batches).hasSize(2).allMatch(batch -> batch.getSerializedSize() < 100);
+    assertThat(sizes).hasSize(2).allMatch(bytes -> bytes < 100);
 
     cluster.machine(a).kill();
     assertThat(cluster.read("k")).hasSize(10_000);

@@ -58,10 +58,7 @@ final class LargeTailTest extends OnSpareHosts {
     cluster
         .world
         .network()
-        .watch(
-            flight ->
-                sentBytes[0] +=
-                    flight.body() instanceof ShardBatch batch ? batch.getSerializedSize() : 0);
+        .watch(flight -> sentBytes[0] += flight.body() instanceof ShardBatch ? flight.bytes() : 0);
     List.of(a, b, c).forEach(name -> cluster.machine(name).start());
     watch(a, b, c);
 

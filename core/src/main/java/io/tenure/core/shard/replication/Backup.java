@@ -16,6 +16,7 @@ import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.ShardState;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /**
@@ -84,16 +85,17 @@ public final class Backup {
   }
 
   private void receive(Peer from, BatchReader batch) {
-    var tables = new int[batch.runs()];
-    var remarks = new RunRemark[batch.runs()];
+    int count = batch.runs().size();
+    var tables = new int[count];
+    var remarks = new RunRemark[count];
     // An empty batch asks whether earlier ones were lost, so its answer must not overtake theirs.
-    boolean needsSync = batch.runs() == 0;
-    for (int index = 0; batch.next(); index++) {
-      lookahead.forFollowing(batch, index, replicas);
-      ShardRun rare = batch.rareFields();
-      needsSync |= rare.hasStart() || batch.hasEntries() || batch.unvouchedFrom() > 0;
-      remarks[index] = take(batch, rare);
-      tables[index] = ShardId.unpack(batch.shard()).table();
+    boolean needsSync = count == 0;
+    for (int index = 0; index < count; index++) {
+      lookahead.forFollowing(batch.runs(), index, replicas);
+      BatchReader.Run run = batch.runs().get(index);
+      needsSync |= run.rareFields().hasStart() || run.hasEntries() || run.unvouchedFrom() > 0;
+      remarks[index] = take(run, batch.in());
+      tables[index] = ShardId.unpack(run.shard()).table();
     }
     var taken =
         new Answers.Taken(
@@ -105,7 +107,8 @@ public final class Backup {
     }
   }
 
-  private RunRemark take(BatchReader run, ShardRun rare) {
+  private RunRemark take(BatchReader.Run run, ByteBuffer in) {
+    ShardRun rare = run.rareFields();
     Replica replica = replicas.find(run.shard());
     long promised = replica == null ? 0 : replica.promised();
     if (run.term() < Math.max(promised, views.current().sealedBelow())) {
@@ -122,18 +125,19 @@ public final class Backup {
       replica = replicas.findOrCreate(run.shard());
       replica.startJoining(run.term(), rare.getStart());
     }
-    return append(replica, run, rare);
+    return append(replica, run, in);
   }
 
   /** A dropped replica no longer remembers that it was sealed, but the map does. */
-  private boolean passed(BatchReader run) {
+  private boolean passed(BatchReader.Run run) {
     ShardState state = views.current().shard(run.shard());
     return state != null && run.term() < state.getOpen().getNumber();
   }
 
-  private RunRemark append(Replica replica, BatchReader run, ShardRun rare) {
+  private RunRemark append(Replica replica, BatchReader.Run run, ByteBuffer in) {
+    ShardRun rare = run.rareFields();
     Store.Replica disk = replica.disk();
-    if (run.hasEntries() && Frames.position(run.in, run.framesAt()) > disk.last() + 1) {
+    if (run.hasEntries() && Frames.position(in, run.framesAt()) > disk.last() + 1) {
       return turnAway(Verdict.EARLY);
     }
     if (run.end() - run.framesAt() > SMALL_RUN_BYTES && store.isSwamped()) {
@@ -141,14 +145,14 @@ public final class Backup {
       ports.probe().count("shard_run_put_off");
       return RunRemark.newBuilder().setVerdict(Verdict.EARLY).build();
     }
-    for (int at = run.framesAt(); at < run.end(); at += Frames.bytesAt(run.in, at)) {
-      if (Frames.position(run.in, at) <= disk.last()) {
+    for (int at = run.framesAt(); at < run.end(); at += Frames.bytesAt(in, at)) {
+      if (Frames.position(in, at) <= disk.last()) {
         continue;
       }
-      if (Frames.bodyLost(run.in, at)) {
-        disk.append(withoutState(replica, Frames.entry(run.in, at)));
+      if (Frames.bodyLost(in, at)) {
+        disk.append(withoutState(replica, Frames.entry(in, at)));
       } else {
-        disk.append(run.in, at);
+        disk.append(in, at);
       }
     }
     if (replica.finishJoining()) {

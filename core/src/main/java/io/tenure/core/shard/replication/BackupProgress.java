@@ -185,14 +185,15 @@ final class BackupProgress {
     toldCommitted = tail.committed();
     long word = isOwedWord() ? machine.vouch() : 0;
     toldUnvouched = Math.max(toldUnvouched, word);
-    batch.beginRun(primary.shard, term, toldCommitted, word);
+    ShardRun rare = ShardRun.getDefaultInstance();
     boolean starts = !started;
     if (starts || owesHorizon) {
       toldHorizon = primary.replica.coverage().horizon();
-      addRareFields(batch, starts);
+      rare = rareFields(starts);
       started = true;
       owesHorizon = false;
     }
+    batch.beginRun(primary.shard, term, toldCommitted, word, rare);
     long after = sent;
     long last = asksFirst && synced() < 0 ? after : tail.last();
     int from = batch.size();
@@ -210,11 +211,15 @@ final class BackupProgress {
   /** A link keeps no entries while it waits, or a host's many links could fill its heap. */
   void writeAgain(BatchWriter batch, Sent earlier) {
     if (earlier.isVoid()) {
-      batch.beginRun(primary.shard, term, 0, 0);
+      batch.beginRun(primary.shard, term, 0, 0, ShardRun.getDefaultInstance());
       return;
     }
-    batch.beginRun(primary.shard, term, primary.tail.committed(), earlier.unvouchedFrom());
-    addRareFields(batch, earlier.starts());
+    batch.beginRun(
+        primary.shard,
+        term,
+        primary.tail.committed(),
+        earlier.unvouchedFrom(),
+        rareFields(earlier.starts()));
     long after = Math.max(earlier.after(), synced());
     long reached =
         addEntries(batch, after, earlier.through(), earlier.toComplete(), Integer.MAX_VALUE);
@@ -227,9 +232,9 @@ final class BackupProgress {
     }
   }
 
-  private void addRareFields(BatchWriter batch, boolean starts) {
+  private ShardRun rareFields(boolean starts) {
     ShardRun.Builder fields = ShardRun.newBuilder().setHorizon(toldHorizon);
-    batch.addRareFields((starts ? fields.setStart(start) : fields).build());
+    return (starts ? fields.setStart(start) : fields).build();
   }
 
   /**

@@ -15,15 +15,15 @@ public final class BatchMessages {
   public static ShardBatch toMessage(byte[] flat, int length) {
     BatchReader batch = Objects.requireNonNull(BatchReader.open(flat, 0, length));
     var message = ShardBatch.newBuilder().setId(batch.id()).setToIncarnation(batch.toIncarnation());
-    while (batch.next()) {
+    for (BatchReader.Run each : batch.runs()) {
       ShardRun.Builder run =
-          batch.rareFields().toBuilder()
-              .setShard(batch.shard())
-              .setTerm(batch.term())
-              .setCommitted(batch.committed())
-              .setUnvouchedFrom(batch.unvouchedFrom());
-      for (int at = batch.framesAt(); at < batch.end(); at += Frames.bytesAt(batch.in, at)) {
-        run.addEntries(Frames.entry(batch.in, at));
+          each.rareFields().toBuilder()
+              .setShard(each.shard())
+              .setTerm(each.term())
+              .setCommitted(each.committed())
+              .setUnvouchedFrom(each.unvouchedFrom());
+      for (int at = each.framesAt(); at < each.end(); at += Frames.bytesAt(batch.in(), at)) {
+        run.addEntries(Frames.entry(batch.in(), at));
       }
       message.addRuns(run);
     }
@@ -33,17 +33,14 @@ public final class BatchMessages {
   static void write(ShardBatch message, BatchWriter out) {
     out.begin(message.getId(), message.getToIncarnation());
     for (ShardRun run : message.getRunsList()) {
-      out.beginRun(run.getShard(), run.getTerm(), run.getCommitted(), run.getUnvouchedFrom());
-      if (run.hasStart() || run.getHorizon() > 0) {
-        out.addRareFields(
-            run.toBuilder()
-                .clearShard()
-                .clearTerm()
-                .clearCommitted()
-                .clearUnvouchedFrom()
-                .clearEntries()
-                .build());
-      }
+      ShardRun.Builder rare =
+          run.toBuilder().clearShard().clearTerm().clearCommitted().clearUnvouchedFrom();
+      out.beginRun(
+          run.getShard(),
+          run.getTerm(),
+          run.getCommitted(),
+          run.getUnvouchedFrom(),
+          rare.clearEntries().build());
       run.getEntriesList().forEach(out::add);
     }
   }

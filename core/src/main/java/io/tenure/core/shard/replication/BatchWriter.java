@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * batch  format (1), id (8), to_incarnation (8), runs
- * run    shard (8), term (8), committed (8), unvouched_from (8), two lengths (4 each),
- *        a ShardRun with any other field, frames
+ * run    table, index, term, committed, unvouched_from (varints), a ShardRun with any other field
+ *        after its length (varint), frames after their length (4)
  * </pre>
  */
 final class BatchWriter {
@@ -21,18 +21,12 @@ final class BatchWriter {
   static final int TO_INCARNATION = 9;
   static final int HEADER_BYTES = 17;
 
-  static final int TERM = 8;
-  static final int COMMITTED = 16;
-  static final int UNVOUCHED_FROM = 24;
-  static final int RARE_LENGTH = 32;
-  static final int FRAMES_LENGTH = 36;
-  static final int RUN_HEADER_BYTES = 40;
-
+  private static final int MOST_RUN_HEADER_BYTES = 49;
   private static final int SMALL_BYTES = 1 << 10;
   private static final int LARGE_BYTES = 64 << 10;
 
   private ByteBuffer out = ByteBuffer.allocate(SMALL_BYTES);
-  private int runAt;
+  private long shard;
   private int framesAt;
   private boolean wasLarge;
 
@@ -41,29 +35,31 @@ final class BatchWriter {
     out.clear().put(FORMAT).putLong(id).putLong(toIncarnation);
   }
 
-  void beginRun(long shard, long term, long committed, long unvouchedFrom) {
-    reserve(RUN_HEADER_BYTES);
-    runAt = out.position();
-    out.putLong(shard).putLong(term).putLong(committed).putLong(unvouchedFrom).putLong(0);
-    framesAt = out.position();
-  }
-
-  /** At most once for a run, and before its entries. */
-  void addRareFields(ShardRun fields) {
-    reserve(fields.getSerializedSize());
-    out.putInt(runAt + RARE_LENGTH, fields.getSerializedSize()).put(fields.toByteArray());
-    framesAt = out.position();
+  void beginRun(long shard, long term, long committed, long unvouchedFrom, ShardRun rareFields) {
+    int rareBytes = rareFields.getSerializedSize();
+    reserve(MOST_RUN_HEADER_BYTES + rareBytes);
+    this.shard = shard;
+    putVarint(shard >>> 32);
+    putVarint(shard & 0xffffffffL);
+    putVarint(term);
+    putVarint(committed);
+    putVarint(unvouchedFrom);
+    putVarint(rareBytes);
+    if (rareBytes > 0) {
+      out.put(rareFields.toByteArray());
+    }
+    framesAt = out.putInt(0).position();
   }
 
   void add(byte[] frame) {
     reserve(frame.length);
-    out.put(frame).putInt(runAt + FRAMES_LENGTH, out.position() - framesAt);
+    out.put(frame).putInt(framesAt - Integer.BYTES, out.position() - framesAt);
   }
 
   void add(ShardEntry entry) {
     reserve(Frames.bytes(entry));
-    Frames.put(out, out.getLong(runAt), entry);
-    out.putInt(runAt + FRAMES_LENGTH, out.position() - framesAt);
+    Frames.put(out, shard, entry);
+    out.putInt(framesAt - Integer.BYTES, out.position() - framesAt);
   }
 
   /** Good until the next call. */
@@ -81,6 +77,13 @@ final class BatchWriter {
       out = ByteBuffer.allocate(SMALL_BYTES);
     }
     wasLarge = false;
+  }
+
+  private void putVarint(long value) {
+    for (; value >>> 7 != 0; value >>>= 7) {
+      out.put((byte) (value | 0x80));
+    }
+    out.put((byte) value);
   }
 
   private void reserve(int bytes) {

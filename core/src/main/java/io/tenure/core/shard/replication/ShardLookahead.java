@@ -9,8 +9,8 @@ import java.util.List;
 /** The steps through the objects of many shards, for a {@link Prefetcher}. */
 final class ShardLookahead {
   private static final int LEAST_RUNS = 4;
+  private static final int GROUP = 64;
 
-  private final long[] shards = new long[64];
   private final Prefetcher fetch = new Prefetcher();
 
   void forAnswers(List<BackupProgress.Sent> runs) {
@@ -41,14 +41,14 @@ final class ShardLookahead {
   }
 
   /** For a backup, before each run that it appends and commits. It looks a group ahead. */
-  void forFollowing(BatchReader batch, int index, Replicas held) {
-    if (index % shards.length != 0 || batch.runs() - index < LEAST_RUNS) {
+  void forFollowing(List<BatchReader.Run> runs, int index, Replicas held) {
+    if (index % GROUP != 0 || runs.size() - index < LEAST_RUNS) {
       return;
     }
-    int count = batch.shardsAhead(shards);
+    int count = Math.min(GROUP, runs.size() - index);
     var replicas = new ArrayList<Replica>(count);
-    for (int run = 0; run < count; run++) {
-      Replica replica = held.find(shards[run]);
+    for (int run = index; run < index + count; run++) {
+      Replica replica = held.find(runs.get(run).shard());
       if (replica != null) {
         replicas.add(replica);
       }
