@@ -364,9 +364,11 @@ TENURE_API tenure_code tenure_look(tenure_client client, tenure_bytes class_name
 enum {
   TENURE_EVENT_NONE = 0,   /**< There is none just now. */
   TENURE_EVENT_DONE = 1,   /**< A call has ended. */
-  TENURE_EVENT_WANTED = 2, /**< Someone waits for `object`. Save and release, within 2 s. */
+  TENURE_EVENT_WANTED = 2, /**< Someone claims `object`. A mere wait may be ignored. */
   TENURE_EVENT_LOST = 3,   /**< Ownership of `object` ended unasked. Stop acting on it. */
-  TENURE_EVENT_MAIL = 4    /**< The inbox of `object` may have a new letter. */
+  TENURE_EVENT_MAIL = 4,   /**< The inbox of `object` may have a new letter. */
+  /** After WANTED: the claim is a take, or the cluster is retired. Save and release, within 2 s. */
+  TENURE_EVENT_TAKING = 5
 };
 
 /** Which function started a call. */
@@ -427,8 +429,9 @@ typedef struct tenure_event {
 
 /**
  * Takes the client's next event, waiting up to `wait_ms` for one; a game loop passes 0. The bytes
- * are good until this thread next polls, or ends. WANTED and LOST each come at most once for an
- * object, and MAIL any number of times: after the event that granted it, and not once it is freed.
+ * are good until this thread next polls, or ends. WANTED, TAKING and LOST each come at most once
+ * for an object, and MAIL any number of times: after the event that granted it, and not once it is
+ * freed.
  *
  * Returns TENURE_CLOSED once the client is closed and every event has been taken. At most 200,000
  * calls may be under way or waiting to be polled. Past that, only those that let go are started.

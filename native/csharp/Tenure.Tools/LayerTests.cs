@@ -15,6 +15,7 @@ internal sealed class LayerTests(string hosts)
         tests.APolledClientEndsTasksOnlyInsidePoll();
         tests.APolledClientMayBeDisposedOfFromInsidePoll();
         await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
+        await tests.APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing();
         await tests.ACancelledClaimLeavesTheObjectFree();
         await tests.DisposingOfAClientEndsItsWritesFirst();
         await tests.ACollectionReleasesNothing();
@@ -91,8 +92,22 @@ internal sealed class LayerTests(string hosts)
         Check(refusal is { Code: ErrorCode.Owned, OwnerLabel: "C# tests" });
         using var second = await other.ActivateAsync(Class, first.Id, Claim.Take);
         Check(!first.IsOwned && second.Epoch > first.Epoch && second.Snapshot().State.SequenceEqual(Sword));
-        Check(await first.Lost == Loss.Taken && first.Wanted.IsCompletedSuccessfully);
+        Check(await first.Lost == Loss.Taken && first.Wanted.IsCompletedSuccessfully && first.Taking.IsCompletedSuccessfully);
         await Thrown<OperationCanceledException>(() => first.Mail);
+    }
+
+    private async Task APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing()
+    {
+        await using Client one = Connect(), other = Connect();
+        using Owned busy = await one.MintAsync(Class), free = await one.MintAsync(Class, Sword);
+        await free.ReleaseAsync();
+        using (var party = await other.ActivateAllAsync(Class, [busy.Id, free.Id, free.Id]))
+        {
+            Check(party.Refused.Count == 1 && party.Refused[busy.Id].Code == ErrorCode.Owned && party.Owned[free.Id].IsOwned);
+        }
+        await Thrown<ArgumentNullException>(() => other.ActivateAllAsync(Class, [free.Id, null!], Claim.Wait));
+        using var again = await one.ActivateAsync(Class, free.Id, Claim.Wait);
+        Check(again.Epoch == free.Epoch + 3);
     }
 
     private async Task ACancelledClaimLeavesTheObjectFree()
@@ -104,6 +119,7 @@ internal sealed class LayerTests(string hosts)
         await first.Wanted;
         giveUp.Cancel();
         await Thrown<OperationCanceledException>(() => claim);
+        Check(!first.Taking.IsCompleted);
         await first.ReleaseAsync();
         using var again = await one.ActivateAsync(Class, first.Id, Claim.Wait);
         Check(again.IsOwned);

@@ -1,5 +1,6 @@
 #nullable enable
 using System;
+using System.Collections.Generic;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -71,6 +72,14 @@ namespace Tenure
                 return Claimed(call, code, cancel);
             }
         }
+
+        /// <summary>
+        /// Activates a party side by side, so that it takes as long as the slowest. Some may be refused. If the task
+        /// fails or is cancelled, every grant is released.
+        /// </summary>
+        public Task<Party> ActivateAllAsync(
+            string className, IEnumerable<string> ids, Claim claim = default, CancellationToken cancel = default) =>
+            Party.Muster(ids, id => ActivateAsync(className, id, claim, cancel), polled);
 
         /// <summary>
         /// Creates and owns an object under an id that Tenure chooses. A state is saved as version 1 in the same commit.

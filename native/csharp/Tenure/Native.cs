@@ -16,7 +16,7 @@ namespace Tenure
         internal const uint Accepted = 1, Relaxed = 2, Repeat = 4;
         internal const uint ThenRelease = 1;
 
-        internal enum EventKind { None, Done, Wanted, Lost, Mail }
+        internal enum EventKind { None, Done, Wanted, Lost, Mail, Taking }
 
         [StructLayout(LayoutKind.Sequential)]
         internal readonly struct Bytes

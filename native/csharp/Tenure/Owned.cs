@@ -12,7 +12,7 @@ namespace Tenure
     public sealed unsafe class Owned : IDisposable
     {
         private readonly Dispatcher dispatcher;
-        private readonly TaskCompletionSource<bool> wanted;
+        private readonly TaskCompletionSource<bool> wanted, taking;
         private readonly TaskCompletionSource<Loss> lost;
         private readonly uint flags;
         private TaskCompletionSource<bool> mail;
@@ -22,6 +22,7 @@ namespace Tenure
         {
             (this.dispatcher, Handle) = (dispatcher, handle);
             (wanted, lost, mail) = (dispatcher.Notice<bool>(), dispatcher.Notice<Loss>(), dispatcher.Notice<bool>());
+            taking = dispatcher.Notice<bool>();
             var info = Describe();
             (ClassName, Id, Epoch) = (info.ClassName.ToText(), info.Id.ToText(), info.Epoch);
             flags = info.Flags;
@@ -53,9 +54,12 @@ namespace Tenure
         public bool IsOwned => Native.IsOwned(Handle) != 0;
 
         /// <summary>
-        /// Ends if someone waits for the object. Save and release, within 2 s. It is cancelled when ownership ends.
+        /// Ends if someone claims the object. A mere wait may be ignored. It is cancelled when ownership ends.
         /// </summary>
         public Task Wanted => wanted.Task;
+
+        /// <summary>The same, if the claim is a take or the cluster is retired. Save and release, within 2 s.</summary>
+        public Task Taking => taking.Task;
 
         /// <summary>Ends if ownership ends unasked. It is cancelled when this is disposed of.</summary>
         public Task<Loss> Lost => lost.Task;
@@ -155,9 +159,9 @@ namespace Tenure
                 EndNotices();
             }
             // A game that polls late is not asked to save what it no longer owns.
-            else if (notice.Kind == Native.EventKind.Wanted && IsOwned)
+            else if (notice.Kind is Native.EventKind.Wanted or Native.EventKind.Taking && IsOwned)
             {
-                wanted.TrySetResult(true);
+                (notice.Kind == Native.EventKind.Taking ? taking : wanted).TrySetResult(true);
             }
             else if (notice.Kind == Native.EventKind.Mail && IsOwned)
             {
@@ -193,6 +197,7 @@ namespace Tenure
             over = true;
             Interlocked.MemoryBarrier();
             wanted.TrySetCanceled();
+            taking.TrySetCanceled();
             Volatile.Read(ref mail).TrySetCanceled();
         }
 

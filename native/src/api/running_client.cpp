@@ -137,9 +137,13 @@ void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::
   outcome.granted = handle;
   outcome.saved = holding->ownership().saved();
   if (end(call, std::move(outcome))) {
-    holding->listen([this, handle] { notify(TENURE_EVENT_WANTED, handle, core::Loss::kNone); },
-                    [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); },
-                    [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
+    holding->listen(
+        [this, handle](core::Demand demand) {
+          const bool takes = demand == core::Demand::kTake;
+          notify(takes ? TENURE_EVENT_TAKING : TENURE_EVENT_WANTED, handle, core::Loss::kNone);
+        },
+        [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); },
+        [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
   } else {
     Handles<Object>::all().remove(handle);
     discard(holding, call->call == TENURE_CALL_MINT);

@@ -218,10 +218,10 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
     shown.saved = ownership.saved();
 
     tenure_object_info filled{};
-    filled.flags = (ownership.created ? TENURE_CREATED : 0) |
-                   (ownership.wanted ? TENURE_WANTED : 0) | (ownership.roamed ? TENURE_ROAMED : 0) |
-                   (ownership.contended ? TENURE_CONTENDED : 0) |
-                   (ownership.taken_over ? TENURE_TAKEN_OVER : 0);
+    filled.flags =
+        (ownership.created ? TENURE_CREATED : 0) | (ownership.is_wanted() ? TENURE_WANTED : 0) |
+        (ownership.roamed ? TENURE_ROAMED : 0) | (ownership.contended ? TENURE_CONTENDED : 0) |
+        (ownership.taken_over ? TENURE_TAKEN_OVER : 0);
     filled.class_name = api::view_of(shown.class_name);
     filled.id = api::view_of(shown.id);
     filled.epoch = ownership.epoch;

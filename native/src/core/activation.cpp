@@ -116,8 +116,8 @@ void Activation::finish(Response verdict) {
     claimant_->note_withdrawing();
     withdraw();
   } else if (verdict.has_grant()) {
-    const bool wanted = wanted_epoch_ == verdict.grant().epoch();
-    claimant_->grant(slot_->hold(std::move(*verdict.mutable_grant()), wanted));
+    const Demand demand = wanted_epoch_ == verdict.grant().epoch() ? demand_ : Demand::kNone;
+    claimant_->grant(slot_->hold(std::move(*verdict.mutable_grant()), demand));
   } else {
     finish_without_grant(verdict.failure());
   }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "core/call.h"
 #include "core/claimant.h"
+#include "core/ownership.h"
 
 namespace tenure::core {
 
@@ -18,7 +20,9 @@ class Activation final : public Call {
   void yield_to_taker();
   /// Finds out, once, whether an owner is in the way of one that queues behind this wait.
   void inquire_for(const std::shared_ptr<Claimant>& asker);
-  void note_wanted(uint64_t epoch) { wanted_epoch_ = std::max(wanted_epoch_, epoch); }
+  void note_wanted(uint64_t epoch, Demand demand) {
+    std::tie(wanted_epoch_, demand_) = std::max(std::pair(wanted_epoch_, demand_), {epoch, demand});
+  }
   void note_revoked(uint64_t epoch) { revoked_epoch_ = std::max(revoked_epoch_, epoch); }
 
  private:
@@ -43,6 +47,7 @@ class Activation final : public Call {
   /// Those in the queue for whom an inquiry has been made.
   std::vector<std::shared_ptr<Claimant>> askers_;
   uint64_t wanted_epoch_ = 0;
+  Demand demand_ = Demand::kNone;
   uint64_t revoked_epoch_ = 0;
   /// Inquiries of which an attempt may yet reach a host, and be granted there.
   int unsettled_inquiries_ = 0;

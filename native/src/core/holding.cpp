@@ -53,11 +53,12 @@ Holding::Holding(std::shared_ptr<Slot> slot, Grant grant)
 
 Context& Holding::context() const { return slot_->session()->context(); }
 
-void Holding::listen(Task on_wanted, std::function<void(Loss)> on_lost, Task on_mail) {
+void Holding::listen(std::function<void(Demand)> on_wanted, std::function<void(Loss)> on_lost,
+                     Task on_mail) {
   on_mail_ = std::move(on_mail);
   on_wanted_ = std::move(on_wanted);
   on_lost_ = std::move(on_lost);
-  if (ownership_.wanted) announce_wanted();
+  announce_demand(Demand::kNone);
   if (ownership_.mail && on_mail_) on_mail_();
   if (ownership_.loss != Loss::kNone) on_lost_(ownership_.loss);
 }
@@ -102,8 +103,8 @@ Holding::Order Holding::release_order(Reply reply) const {
   return {std::move(request), std::move(reply)};
 }
 
-void Holding::wanted() {
-  if (!ownership_.wanted.exchange(true)) announce_wanted();
+void Holding::wanted(Demand demand) {
+  if (demand > ownership_.demand) announce_demand(ownership_.demand.exchange(demand));
   give_way_if_unattended();
 }
 
@@ -111,16 +112,19 @@ void Holding::mail() {
   if (ownership_.is_owned() && !ownership_.mail.exchange(true) && on_mail_) on_mail_();
 }
 
-void Holding::announce_wanted() {
-  if (!on_wanted_ || !ownership_.is_owned()) return;
-  in_time_to_save_ = true;
-  context().ports.after(kTimeToSave, [weak = weak_from_this()] {
-    if (const auto self = weak.lock()) {
-      self->in_time_to_save_ = false;
-      self->give_way_if_unattended();
-    }
-  });
-  on_wanted_();
+void Holding::announce_demand(Demand told) {
+  if (!on_wanted_ || !ownership_.is_wanted() || !ownership_.is_owned()) return;
+  if (told == Demand::kNone) {
+    in_time_to_save_ = true;
+    context().ports.after(kTimeToSave, [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) {
+        self->in_time_to_save_ = false;
+        self->give_way_if_unattended();
+      }
+    });
+    on_wanted_(Demand::kWait);
+  }
+  if (ownership_.demand == Demand::kTake) on_wanted_(Demand::kTake);
 }
 
 void Holding::give_way_if_unattended() {
@@ -261,7 +265,7 @@ void Holding::part(Order order) {
 Holding::Then Holding::telling(Reply reply) {
   return [this, reply = std::move(reply)](Response verdict, const Failure&) {
     unattended_ = failed_with(verdict, UNKNOWN);
-    if (unattended_ && ownership_.wanted) {
+    if (unattended_ && ownership_.is_wanted()) {
       context().ports.after(kTimeToAttend,
                             [self = shared_from_this()] { self->give_way_if_unattended(); });
     }

@@ -19,9 +19,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   Ownership& ownership() { return ownership_; }
 
-  /// They run when someone first waits for the object, if ownership ends unasked, and whenever the
+  /// They run for each step by which the demand rises, if ownership ends unasked, and whenever the
   /// Ownership's `mail` is set. Each runs at once if that has happened already.
-  void listen(Task on_wanted, std::function<void(Loss)> on_lost, Task on_mail = {});
+  void listen(std::function<void(Demand)> on_wanted, std::function<void(Loss)> on_lost,
+              Task on_mail = {});
 
   /// The draft's write has only the state, and whether to release. If the outcome is UNKNOWN, the
   /// next call that does not let go repeats this one first.
@@ -32,7 +33,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void release(Reply reply);
   void erase(Reply reply, bool with_letters = false);
 
-  void wanted();
+  void wanted(Demand demand);
   void mail();
   void lose(Loss why);
   /// Gives the object up if the lease does not cover it. Returns whether it is not lost.
@@ -57,7 +58,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void await_turn(Reply reply);
   void end_turn();
   Order release_order(Reply reply) const;
-  void announce_wanted();
+  void announce_demand(Demand told);
   void enqueue(Order order);
   void advance();
   void run(Order order);
@@ -76,7 +77,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   uint32_t letters_;
   Ownership ownership_;
   std::list<Order> queued_;
-  Task on_wanted_;
+  std::function<void(Demand)> on_wanted_;
   std::function<void(Loss)> on_lost_;
   Task on_mail_;
   /// An atomic write made the present version, so a delete must name it.

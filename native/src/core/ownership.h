@@ -22,6 +22,9 @@ enum class Loss {
   kWriteUnknown
 };
 
+/// The strongest claim that is known to stand behind a grant.
+enum class Demand { kNone, kWait, kTake };
+
 /// A state and its version. The bytes never change, so threads share them.
 struct Saved {
   uint64_t version = 0;
@@ -45,6 +48,7 @@ class Ownership {
 
   /// The lease is read first, since a renewal records its revocations before it extends the lease.
   bool is_owned() const { return is_covered() && loss == Loss::kNone && !letting_go; }
+  bool is_wanted() const { return demand != Demand::kNone; }
   bool is_covered() const { return terms_.covers(name.class_name(), needs_standing_); }
 
   /// As granted or last acknowledged.
@@ -68,7 +72,7 @@ class Ownership {
   std::atomic<Loss> loss = Loss::kNone;
   /// The game has asked to let go. Its own thread sets this, so that it holds from that call on.
   std::atomic<bool> letting_go = false;
-  std::atomic<bool> wanted = false;
+  std::atomic<Demand> demand = Demand::kNone;
   /// There may be a letter that the game has not heard of. Whoever tells it clears this.
   std::atomic<bool> mail = false;
 

@@ -53,7 +53,8 @@ void Session::watch_for_lapse() {
 }
 
 void Session::wanted(const Tenancy& grant) {
-  if (!ended_ && grant.session() == id_) slot_of(grant)->wanted(grant.epoch());
+  if (!ended_ && grant.session() == id_)
+    slot_of(grant)->wanted(grant.epoch(), grant.waits() ? Demand::kWait : Demand::kTake);
 }
 
 void Session::mail(const Tenancy& grant) {

@@ -32,7 +32,7 @@ void Slot::begin(const ClaimantPtr& claimant, uint64_t request) {
   watch_expiries();
 }
 
-std::shared_ptr<Holding> Slot::hold(Grant grant, bool wanted) {
+std::shared_ptr<Holding> Slot::hold(Grant grant, Demand demand) {
   // The very next owner is the first that the game has, so it is the one to be told.
   const auto creation = std::exchange(untold_, std::nullopt);
   if (creation && grant.epoch() == creation->epoch + 1) {
@@ -42,7 +42,7 @@ std::shared_ptr<Holding> Slot::hold(Grant grant, bool wanted) {
   auto holding = std::make_shared<Holding>(shared_from_this(), std::move(grant));
   activation_.reset();
   holding_ = holding;
-  if (wanted) holding->wanted();
+  holding->wanted(demand);
   if (mail_came_) mail();
   for (const ClaimantPtr& claimant : queued()) {
     if (claimant->out_of_patience()) {
@@ -96,11 +96,11 @@ void Slot::clear() {
   holding_.reset();
 }
 
-void Slot::wanted(uint64_t epoch) {
+void Slot::wanted(uint64_t epoch, Demand demand) {
   if (activation_) {
-    activation_->note_wanted(epoch);
+    activation_->note_wanted(epoch, demand);
   } else if (holds(epoch)) {
-    holding_->wanted();
+    holding_->wanted(demand);
   } else {
     release_if_stray(epoch);
   }

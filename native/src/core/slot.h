@@ -29,7 +29,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
 
   // Whose turn it is, in slot.cpp.
   void begin(const ClaimantPtr& claimant, uint64_t request);
-  std::shared_ptr<Holding> hold(Grant grant, bool wanted);
+  std::shared_ptr<Holding> hold(Grant grant, Demand demand);
   /// Releases a grant in the background, and then vacates the slot.
   void release(uint64_t epoch) { let_go(epoch, false); }
   /// The same for an activation that ended unknown, and for any grant that it already has.
@@ -37,7 +37,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
   void vacate();
 
   // What the session hears, in slot.cpp.
-  void wanted(uint64_t epoch);
+  void wanted(uint64_t epoch, Demand demand);
   void mail();
   void revoked(uint64_t epoch);
   void release_if_stray(uint64_t epoch);

@@ -80,7 +80,7 @@ void Slot::press(const ClaimantPtr& claimant) {
         self->holding_->lose(Loss::kTakenHere);
     });
   }
-  holding_->wanted();
+  holding_->wanted(claimant->takes() ? Demand::kTake : Demand::kWait);
 }
 
 void Slot::serve_next() {

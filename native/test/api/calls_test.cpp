@@ -86,6 +86,7 @@ TEST_F(Calls, WantedAndLostAreEvents) {
   const tenure_object bag = game.own("ada");
   game.start_activating("ada", 0, TENURE_IF_OWNED_TAKE);
   EXPECT_EQ(game.next().kind, TENURE_EVENT_WANTED);
+  EXPECT_EQ(game.next().kind, TENURE_EVENT_TAKING);
   EXPECT_EQ(game.next().kind, TENURE_EVENT_LOST);
   EXPECT_EQ(game.event.object, bag);
   EXPECT_EQ(game.event.loss, TENURE_LOSS_TAKEN_HERE);

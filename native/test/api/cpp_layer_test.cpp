@@ -93,6 +93,28 @@ TEST_F(CppLayer, AListenerThatComesLateStillHears) {
   EXPECT_EQ(times_wanted, 1) << "a lost object is not to be saved";
 }
 
+TEST_F(CppLayer, AnOwnerMayIgnoreAWaitAndSaveForATake) {
+  Owned bag = own("ada");
+  bag.on_taking([&] { bag.write_and_release("sword", {}); });
+  EXPECT_EQ(activate("ada", Claim::wait().up_to(50ms)).code(), TENURE_OWNED);
+  EXPECT_EQ(activate("ada", Claim::take())->snapshot().state, "sword");
+}
+
+TEST_F(CppLayer, APartyHasAnOutcomeForEachAndIsReleasedWithThem) {
+  const auto muster = [&](const std::set<std::string>& ids) {
+    return *await<Party>(*client, [&](auto done) {
+      client->activate_all("bag", ids, Claim::fail().or_create(), done);
+    });
+  };
+  const Owned busy = own("ada");
+  Party party = muster({"ada", "bob"});
+  EXPECT_EQ(party.at("ada").code(), TENURE_OWNED);
+  EXPECT_TRUE(party.at("bob")->is_owned());
+  party = muster({});
+  EXPECT_TRUE(party.empty());
+  EXPECT_EQ(activate("bob", Claim::wait())->epoch(), 2);
+}
+
 TEST_F(CppLayer, ACancelledClaimGetsNoGrant) {
   Owned bag = own("ada");
   Ticket ticket{};

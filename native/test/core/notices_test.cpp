@@ -39,6 +39,17 @@ TEST(Notices, WantedIsToldOnceEvenIfItCameBeforeTheGrant) {
   EXPECT_TRUE(bag.is_owned());
 }
 
+TEST(Notices, ATakeIsToldOnceAndAWaitIsNoTake) {
+  Rig rig;
+  const Result& bag = rig.activate("ada");
+  rig.tell_wanted("ada", true);
+  EXPECT_EQ(bag.times_wanted, 1);
+  EXPECT_EQ(bag.times_taking, 0);
+  for (const bool waits : {false, true, false}) rig.tell_wanted("ada", waits);
+  EXPECT_EQ(bag.times_wanted, 1);
+  EXPECT_EQ(bag.times_taking, 1);
+}
+
 TEST(Notices, WantedForAnotherSessionIsIgnored) {
   Rig rig;
   const Result& bag = rig.activate("ada");

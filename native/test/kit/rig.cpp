@@ -74,8 +74,11 @@ Result& Rig::claim(core::Claim claim, std::weak_ptr<core::Claimant>* claimant) {
         settle(result, holding ? core::succeeded() : failed(why));
         result.holding = holding;
         if (holding)
-          holding->listen([&result] { result.times_wanted++; },
-                          [&result](Loss loss) { result.told_loss = loss; });
+          holding->listen(
+              [&result](core::Demand demand) {
+                (demand == core::Demand::kTake ? result.times_taking : result.times_wanted)++;
+              },
+              [&result](Loss loss) { result.told_loss = loss; });
       });
   if (claimant != nullptr) *claimant = made;
   run();
@@ -146,9 +149,10 @@ Tenancy Rig::tenancy(const std::string& id) const {
   return grant;
 }
 
-void Rig::tell_wanted(const std::string& id) const {
+void Rig::tell_wanted(const std::string& id, bool waits) const {
   Response notice;
   *notice.mutable_wanted() = tenancy(id);
+  notice.mutable_wanted()->set_waits(waits);
   push(sent_.back(), notice);
 }
 

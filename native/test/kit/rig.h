@@ -34,6 +34,7 @@ struct Result {
   /// The rest are for a claim that was granted.
   std::shared_ptr<core::Holding> holding;
   int times_wanted = 0;
+  int times_taking = 0;
   Loss told_loss = Loss::kNone;
 
   bool is_owned() const { return holding && holding->ownership().is_owned(); }
@@ -81,7 +82,7 @@ class Rig final : public core::Ports, private core::Clock {
   /// Sends a response as it is, whatever its id.
   static void push(const Sent& on, Response response);
   static void hang_up(const Sent& on);
-  void tell_wanted(const std::string& id) const;
+  void tell_wanted(const std::string& id, bool waits = false) const;
   Tenancy tenancy(const std::string& id) const;
   /// From now on such requests go unanswered: unseen by the model, or after it has acted on them.
   void ignore(Request::CallCase kind);

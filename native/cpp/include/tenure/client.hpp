@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "tenure/dispatcher.hpp"
 #include "tenure/owned.hpp"
+#include "tenure/party.hpp"
 #include "tenure/values.hpp"
 
 namespace tenure {
@@ -70,6 +72,23 @@ class Client {
       return tenure_activate(handle_, detail::bytes_of(class_name), detail::bytes_of(id),
                              &claim.raw_, tag);
     });
+  }
+
+  /// Activates a party side by side, so that it takes as long as the slowest. Some may fail.
+  std::vector<Ticket> activate_all(std::string_view class_name, const std::set<std::string>& ids,
+                                   const Claim& claim, Callback<Party> done) {
+    if (ids.empty())
+      dispatcher_->later([done] {
+        if (done) done(Party());
+      });
+    const auto muster = std::make_shared<detail::Muster>(ids.size(), std::move(done));
+    std::vector<Ticket> tickets;
+    for (const std::string& id : ids) {
+      tickets.push_back(activate(class_name, id, claim, [muster, id](Result<Owned> result) {
+        muster->add(id, std::move(result));
+      }));
+    }
+    return tickets;
   }
 
   /// Creates and owns an object under an id that Tenure chooses.

@@ -36,10 +36,16 @@ class Dispatcher {
     return start(std::move(done), begin, [](const tenure_event&) { return std::monostate(); });
   }
 
+  /// Runs a callback at the next poll.
+  void later(std::function<void()> callback) {
+    const std::lock_guard lock(mutex_);
+    if (!ended_) due_.push_back(std::move(callback));
+  }
+
   /// Why a function of tenure.h has just failed on this thread.
   static Error refusal(tenure_code code) { return {code, tenure_last_error(), {}, {}, {}}; }
 
-  /// Sets the listener for WANTED, LOST or MAIL. It hears of one that has already been polled, too.
+  /// Sets the listener for a kind of notice. It hears of one that has already been polled, too.
   void listen(tenure_object object, int32_t kind, Listener listener) {
     const std::lock_guard lock(mutex_);
     if (ended_) return;
@@ -98,11 +104,13 @@ class Dispatcher {
 
   struct Notices {
     Notice wanted;
+    Notice taking;
     Notice lost;
     Notice mail;
 
     Notice& of(int32_t kind) {
       if (kind == TENURE_EVENT_MAIL) return mail;
+      if (kind == TENURE_EVENT_TAKING) return taking;
       return kind == TENURE_EVENT_WANTED ? wanted : lost;
     }
   };
@@ -127,7 +135,7 @@ class Dispatcher {
 
   void dispatch(const tenure_event& event) {
     if (event.kind == TENURE_EVENT_WANTED || event.kind == TENURE_EVENT_LOST ||
-        event.kind == TENURE_EVENT_MAIL) {
+        event.kind == TENURE_EVENT_MAIL || event.kind == TENURE_EVENT_TAKING) {
       tell(event.object, event.kind, event.loss);
     } else if (event.kind == TENURE_EVENT_DONE) {
       finish(event.tag, outcome_of(event));

@@ -98,9 +98,14 @@ class Owned {
   /// Runs whenever the inbox may have a new letter, or already may.
   void on_mail(std::function<void()> listener) { listen(TENURE_EVENT_MAIL, std::move(listener)); }
 
-  /// Runs once if someone waits for the object, or already does. Save and release, within 2 s.
+  /// Runs once if someone claims the object, or already does. A mere wait may be ignored.
   void on_wanted(std::function<void()> listener) {
     listen(TENURE_EVENT_WANTED, std::move(listener));
+  }
+
+  /// The same, if the claim is a take or the cluster is retired. Save and release, within 2 s.
+  void on_taking(std::function<void()> listener) {
+    listen(TENURE_EVENT_TAKING, std::move(listener));
   }
 
   /// Runs once if ownership ends unasked, or already has. It is given a TENURE_LOSS_ constant.
