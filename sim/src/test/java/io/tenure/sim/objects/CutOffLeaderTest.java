@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import io.tenure.core.port.Release;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,9 +37,17 @@ class CutOffLeaderTest {
     assertThat(claimsAtACutOffLeader()).doesNotContain(ErrorCode.STRANDED);
   }
 
-  private void found() {
+  @Test
+  void evenWhileAnotherClusterRunsTheReleaseBefore() {
+    found("b");
+
+    assertThat(claimsAtACutOffLeader()).doesNotContain(ErrorCode.STRANDED);
+  }
+
+  private void found(String... older) {
     List<String> clusters = List.of("a", "b", "c");
     clusters.forEach(name -> group.addCluster(name, 3, 3));
+    group.site(older).forEach(host -> host.install(Release.OLDEST_PEER));
     group.init(2);
     group.found(clusters, List.of(SimGroup.INVENTORY));
     world.runFor(ofSeconds(5));
