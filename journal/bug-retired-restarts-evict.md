@@ -23,10 +23,14 @@ A lease that is passed on is one of those, and is counted from when the question
 
 **Cost.** Three small calls for each host's renewal: just after a retirement, after a restart, and between a parting's last lease and the news of its end.
 
-**What remains.** If every host of the cluster restarts at once, nobody knows of the parting. Its `survive: cluster` owners then have what is left of their 20 s. A host of 0.3.1 does not pass a parting on.
+**If every host restarts at once,** none of them knows of the parting, so at first its owners had only what was left of their 20 s. Now the leaders of the clusters that stayed ask at each renewal what is left, and tell it back (`PartingCopies`).
+It is the same passing on, so the same argument holds. The answer also ends a cold start, so the restarted leader first has its disks checked, and needs half of those clusters.
+The simpler rule, to renew while the others have granted lately, is unsafe: a request that is delayed can be granted after the heir has seen the end.
+`orTheyAllRestartAtOnce` restarts them at 13 moments of the minute. A host of 0.3.1 does not pass a parting on.
 
 **Tests.** That test and `orItStaysRetiredAndTheyRestartAfterItsOwnStanding`, on 20 seeds each. Both then cut the owner off, and check that it has stopped by the next grant.
 `hostsThatRestartWhileCutOffDoNotLengthenIt` has the hosts pass the lease round while the heir waits it out. At first it watched only the owner, and missed the planted bug
 `parting-grows-as-it-is-passed-on`, since the owner's lease lapsed just before its host got a false one. So it also demands that no host has any lease left after the next grant.
 
-On real hosts the leader was elected again in one run each: 0.3.1 lost the owner's standing at 27 s, and with the fix its save at 45 s was acknowledged. Both had a `session-ttl` of 18 s, as a restart took 11 s on the busy machine.
+On real hosts with default settings, the leader was elected again in one run each: 0.3.1 lost the owner's standing at 26 s, and with the fix its save at 45 s was acknowledged.
+Earlier runs gave no verdict, as they paused a third voter until there was a leader. A voter that has restarted needs both others' answers, so that wait always ran out, and the pause came near a session's length.

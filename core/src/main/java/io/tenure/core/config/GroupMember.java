@@ -96,7 +96,7 @@ public final class GroupMember implements Group {
     coldStart = new ColdStart(parts, lease, rollbacks);
     var finisher = new Finisher(parts, acceptor, proposer);
     standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
-    partings = new PartingLeases(parts, acceptor, lease);
+    partings = new PartingLeases(parts, acceptor, lease, coldStart);
     lapsed = new LapsedStanding(parts, acceptor, otherEras);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, lapsed, envoy);
     settlement = new Settlement(parts, acceptor, grantor);

@@ -128,9 +128,18 @@ final class HostLease {
     return ownersStanding.of(seat).leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
   }
 
-  /** Of a seat that this host knows to have had standing. Negative while that lasts. */
-  long standingOverForNanos(int seat) {
-    return ownersStanding.of(seat).overForNanos(parts.nowNanos());
+  /** Of a seat that this host knows to have had standing. */
+  HostLeaseReply.Parting passOn(int seat, long leftNanos) {
+    return HostLeaseReply.Parting.newBuilder()
+        .setSeat(seat)
+        .setLeftNanos(leftNanos)
+        .setStandingOverForNanos(ownersStanding.of(seat).overForNanos(parts.nowNanos()))
+        .build();
+  }
+
+  void adopt(HostLeaseReply.Parting given, long askedNanos) {
+    parting.extend(given.getSeat(), askedNanos + given.getLeftNanos());
+    ownersStanding.extend(given.getSeat(), askedNanos - given.getStandingOverForNanos());
   }
 
   long savingLeftNanos() {
@@ -209,10 +218,7 @@ final class HostLease {
       standing.extend(reply.getSeat(), end);
       ownersStanding.extend(reply.getSeat(), end);
     }
-    for (HostLeaseReply.Parting given : reply.getPartingsList()) {
-      parting.extend(given.getSeat(), sentNanos + given.getLeftNanos());
-      ownersStanding.extend(given.getSeat(), sentNanos - given.getStandingOverForNanos());
-    }
+    reply.getPartingsList().forEach(given -> adopt(given, sentNanos));
     partedSeats.addAll(reply.getPartedSeatsList());
     pastStanding.learn();
     if (sentNanos + leaseNanos - endNanos > 0) {

@@ -27,17 +27,21 @@ final class PartingLeases {
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final HostLease hostLease;
+  private final PartingCopies copies;
   private final SeatLeases won = new SeatLeases();
   private final Map<Integer, Long> grantedAtNanos = new HashMap<>();
   private final Set<Integer> parted = new TreeSet<>();
   private long leadingSinceNanos;
 
-  PartingLeases(Parts parts, VersionAcceptor acceptor, HostLease hostLease) {
+  PartingLeases(Parts parts, VersionAcceptor acceptor, HostLease hostLease, ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.hostLease = hostLease;
+    copies = new PartingCopies(parts, hostLease, coldStart);
     leadingSinceNanos = parts.nowNanos();
     parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
+    parts.controller().onLeadership(this::tickSoon);
+    parts.held().onChange(this::tickSoon);
     parts
         .calls()
         .serveAtLeader(
@@ -49,13 +53,7 @@ final class PartingLeases {
     long now = parts.nowNanos();
     return won.all().stream()
         .filter(lease -> lease.overForNanos(now) < 0)
-        .map(
-            lease ->
-                HostLeaseReply.Parting.newBuilder()
-                    .setSeat(lease.seat())
-                    .setLeftNanos(lease.leftNanos(lease.seat(), now))
-                    .setStandingOverForNanos(hostLease.standingOverForNanos(lease.seat()))
-                    .build())
+        .map(lease -> hostLease.passOn(lease.seat(), lease.leftNanos(lease.seat(), now)))
         .toList();
   }
 
@@ -74,8 +72,25 @@ final class PartingLeases {
         renew(configuration, seat);
       }
       if (!parted.contains(seat.getId())) {
+        copy(configuration, seat);
         findOutIfOver(configuration, seat);
       }
+    }
+  }
+
+  private void tickSoon() {
+    if (parts.controller().leading() && !Parting.unfinished(parts.held().get()).isEmpty()) {
+      parts.scheduler().soon(this::tick);
+    }
+  }
+
+  private void copy(Configuration configuration, Seat seat) {
+    if (seat.getClusterId() != parts.clusterId()) {
+      copies.keep(seat);
+    } else if (hostLease.owningLeftNanos(seat.getId()) == 0) {
+      copies
+          .recall(configuration, seat)
+          .whenDone(_ -> renew(configuration, seat), askedAgainAtTheNextTick -> {});
     }
   }
 
@@ -170,15 +185,16 @@ final class PartingLeases {
     long quietNanos =
         Math.min(
             now - leadingSinceNanos, now - grantedAtNanos.getOrDefault(seat, leadingSinceNanos));
-    return Async.of(
-        PartingReply.newBuilder().setGranted(granted).setQuietNanos(quietNanos).build());
+    var reply = PartingReply.newBuilder().setGranted(granted).setQuietNanos(quietNanos);
+    copies.tell(seat, reply);
+    return Async.of(reply.build());
   }
 
   private Duration standing() {
     return LeaseSettings.standing(parts.held().get());
   }
 
-  private static int half(List<?> clusters) {
+  static int half(List<?> clusters) {
     return (clusters.size() + 1) / 2;
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.port.Release;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.Activate;

@@ -1,7 +1,6 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What hosts tell {@code export} and {@code backup} while a retired cluster hands over. */
 class ExportsInAHandoverTest {

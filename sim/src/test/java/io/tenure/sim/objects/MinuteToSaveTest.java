@@ -259,6 +259,47 @@ class MinuteToSaveTest {
         });
   }
 
+  @ParameterizedTest
+  @LongRangeSource(from = 1, to = 50, step = 4)
+  void orTheyAllRestartAtOnce(long second) {
+    assertTheMinuteOutlasts(second, group -> restartAllAfter(second, group));
+  }
+
+  @Test
+  void orAllAtOnceAfterItWasAddedAgain() {
+    assertTheMinuteOutlasts(
+        1,
+        group -> {
+          addAgain(group);
+          restartAllAfter(1, group);
+        });
+  }
+
+  /** By then the heir may have granted the objects. */
+  @ParameterizedTest
+  @LongRangeSource(from = 20, to = 30, step = 2)
+  void aCopyOfALeaseThatHasRunOutRevivesNothing(long darkSeconds) {
+    SimGroup group = SimGroup.serving(darkSeconds, List.of("a", "b", "c"));
+    World world = group.world();
+    world.await(group.client("a").activate("escrow", "x", Claim.FAIL.orCreate()));
+    world.await(group.client("a").activate("inventory", "y", Claim.FAIL.orCreate()));
+    int seat = group.node("a").group().seat().getId();
+    group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
+    world.runFor(ofSeconds(6));
+    SimNetwork.Fault cut = group.isolate(group.site("a"));
+    restartAllAfter(darkSeconds, group);
+    cut.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(group.hosts("a")).allMatch(host -> host.get().group().owningLeftNanos(seat) == 0);
+  }
+
+  private static void restartAllAfter(long seconds, SimGroup group) {
+    group.world().runFor(ofSeconds(seconds));
+    group.hosts("a").forEach(Machine::kill);
+    group.hosts("a").forEach(Machine::start);
+  }
+
   @Test
   void orItIsRetiredOnceMore() {
     assertTheMinuteOutlasts(

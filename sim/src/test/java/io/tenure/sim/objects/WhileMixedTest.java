@@ -1,31 +1,21 @@
 package io.tenure.sim.objects;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
-import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.ClusterRequest;
-import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
-import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds while some clusters still run the release before. */
 class WhileMixedTest {

@@ -1,0 +1,95 @@
+package io.tenure.core.config;
+
+import io.tenure.core.config.change.Parting;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.HostLeaseReply;
+import io.tenure.core.wire.PartingReply;
+import io.tenure.core.wire.PartingRequest;
+import io.tenure.core.wire.Seat;
+
+/**
+ * Lets a {@link Parting} outlast a restart of every host of the retired cluster. The leaders of the
+ * clusters that stayed keep asking what is left of it, and tell it back.
+ *
+ * <p>As in {@link PastStanding}, a copy is counted from when the question left. So it ends no later
+ * than the lease itself, which is all that an heir relies on.
+ */
+final class PartingCopies {
+  private final Parts parts;
+  private final HostLease hostLease;
+  private final ColdStart coldStart;
+  private final SeatLeases standing = new SeatLeases();
+  private final SeatLeases owning = new SeatLeases();
+
+  PartingCopies(Parts parts, HostLease hostLease, ColdStart coldStart) {
+    this.parts = parts;
+    this.hostLease = hostLease;
+    this.coldStart = coldStart;
+  }
+
+  /** On the leader of another cluster than the seat's. */
+  void keep(Seat seat) {
+    long sent = parts.nowNanos();
+    ask(seat, seat)
+        .whenDone(
+            copy -> {
+              standing.extend(seat.getId(), sent - copy.getStandingOverForNanos());
+              owning.extend(seat.getId(), sent + copy.getLeftNanos());
+            },
+            askedAgainAtTheNextTick -> {});
+  }
+
+  /**
+   * On the seat's own leader. It ends a cold start, as standing would. So the disks are checked
+   * first, and as many clusters must answer as for a renewal.
+   */
+  Async<Done> recall(Configuration configuration, Seat seat) {
+    return coldStart
+        .disksChecked()
+        .then(
+            _ -> {
+              long sent = parts.nowNanos();
+              var copies =
+                  Seats.joinedIn(configuration, seat.getRemovedVersion()).stream()
+                      .map(stayed -> ask(stayed, seat))
+                      .toList();
+              return Async.first(PartingLeases.half(copies), copies)
+                  .map(
+                      enough -> {
+                        enough.forEach(copy -> hostLease.adopt(copy, sent));
+                        return Done.DONE;
+                      });
+            });
+  }
+
+  /** Adds what this host knows to be left for the seat's owners, if anything is. */
+  void tell(int seat, PartingReply.Builder reply) {
+    long now = parts.nowNanos();
+    if (hostLease.owningLeftNanos(seat) > 0) {
+      reply.setKnown(hostLease.passOn(seat, hostLease.owningLeftNanos(seat)));
+    } else if (owning.leftNanos(seat, now) > 0 && Parting.goesOn(parts.held().get(), seat)) {
+      reply
+          .getKnownBuilder()
+          .setSeat(seat)
+          .setLeftNanos(owning.leftNanos(seat, now))
+          .setStandingOverForNanos(standing.of(seat).overForNanos(now));
+    }
+  }
+
+  private Async<HostLeaseReply.Parting> ask(Seat asked, Seat about) {
+    var request = PartingRequest.newBuilder().setTo(asked.getClusterId()).setSeat(about.getId());
+    return parts
+        .calls()
+        .call(asked.getClusterId(), request.build(), PartingReply.class)
+        .map(
+            reply -> {
+              if (!reply.hasKnown()) {
+                throw Round.objection(asked, "knows of no lease");
+              }
+              return reply.getKnown();
+            });
+  }
+}
