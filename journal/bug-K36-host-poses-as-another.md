@@ -15,4 +15,4 @@
 
 A leaked key is ended by [replacing the authority](../docs/security.md#when-a-key-leaks), which needs no restart and [closes its connections](bug-removed-authority-survives.md).
 
-**Test.** `TlsTest.onlyAHostMaySpeakToAHostAsOne` and `TrustTest` hold the bounds: it takes a host's key, and ends with its authority. Posing itself has no test.
+**Test.** `TlsTest.onlyAHostMaySpeakToAHostAsOne` and `TrustTest` hold the bounds: it takes a host's key, and ends with its authority. `TrustTest.aHostCannotSpeakUnderAnothersName` shows the posing, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RebuildTest.aNameThatTheKeptCopiesLackRepeatsNoEpoch`, with an import.
+**Test.** `RebuildTest.norDoesItRepeatAnEpochAfterAnImport`. Such a name is now `LOST`, so an import skips it, and a claim that accepts the loss gets the next epoch.

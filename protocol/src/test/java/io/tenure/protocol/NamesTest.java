@@ -6,6 +6,7 @@ import java.security.Security;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamesTest {
   @Test
@@ -18,6 +19,12 @@ class NamesTest {
   void aShortNamesSpellingsOutlastTheJvmsCache() {
     assertThat(4 * Names.nanosBetweenLookUps("eu-1")).isBetween(30_000_000_000L, 32_000_000_000L);
     assertThat(Names.nanosBetweenLookUps("eu-1.example.com")).isEqualTo(Names.FRESH_NANOS);
+  }
+
+  @Test
+  @ExpectedToFail(value = "short-names-go-stale: two letters have only four spellings", withExceptions = AssertionError.class)
+  void aShortNameIsAsFreshAsAnyOther() {
+    assertThat(Names.nanosBetweenLookUps("eu-1")).isEqualTo(Names.FRESH_NANOS);
   }
 
   @Test

@@ -4,10 +4,18 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
+import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
+import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
+import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
@@ -24,6 +32,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host trusts two authorities, as in the middle of replacing one. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -116,6 +126,49 @@ class TrustTest {
 
     assertThatThrownBy(file::reload).hasMessageContaining("--address 127.0.0.1");
     assertThat(file.current().certificate()).isEqualTo(own.certificates().getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "host-poses-as-another: a link believes the name in its hello",
+      withExceptions = AssertionError.class)
+  void aHostCannotSpeakUnderAnothersName() throws Exception {
+    var heard = new CompletableFuture<String>();
+    var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
+    TcpNetwork honest = network(new Peer("eu", "h1", 1, listener.address()), heard);
+    TcpNetwork thief = network(new Peer("eu", "h2", 2, ADVERTISED), heard);
+    loop.execute(
+        () -> {
+          honest.serve(
+              listener, new ClientListener(loop, loop, Guard.NONE, _ -> {}));
+          thief.send(listener.address(), new Packet(0, 0, 0, 0, HostBeat.getDefaultInstance()));
+        });
+    assertThat(heard.join()).isEqualTo("cut off");
+  }
+
+  /** Under the certificate of h1, whatever it calls itself. */
+  private TcpNetwork network(Peer self, CompletableFuture<String> heard) throws IOException {
+    var guard = new TlsGuard(CertificateWatch.open(path, ADVERTISED), _ -> {});
+    var network = new TcpNetwork(loop, self, guard, _ -> {});
+    var receiver =
+        new Network.Receiver() {
+          @Override
+          public Parser<HostBeat> parser(int typeId) {
+            return HostBeat.parser();
+          }
+
+          @Override
+          public void receive(Peer from, Packet packet) {
+            heard.complete("a packet from " + from);
+          }
+
+          @Override
+          public void disconnected(Address address) {
+            heard.complete("cut off");
+          }
+        };
+    loop.execute(() -> network.listen(receiver));
+    return network;
   }
 
   private static Pem authorityIn(Path folder) throws IOException {

@@ -48,12 +48,16 @@ class OpenLossesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "new-name-is-lost: nothing tells it from a name whose entry and record are both gone", withExceptions = AssertionError.class)
+  void aNameThatNeverExistedIsNotLost() {
+    Stage lone = withoutAnyTrace();
+
+    assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new")))).isNull();
+  }
+
+  @Test
   void aNewNameNeedsAcceptLossWhereEveryTraceOfAnOldOneWouldBeGone() {
-    var lone = new Stage(List.of("a"), "b", "c");
-    var its = new Forgetting(lone);
-    its.giveUp("a", Forgetting.DIRECTORY, 0);
-    its.giveUp("a", INVENTORY, 0);
-    lone.run(OWNERS_STOP_SECONDS);
+    Stage lone = withoutAnyTrace();
 
     String id = idIn(INVENTORY, 0, "new");
     Claim creating = Claim.FAIL.orCreate();
@@ -62,6 +66,15 @@ class OpenLossesTest {
     Claim accepting = creating.acceptingLoss();
     assertThat(lone.await(lone.client("a").activate("inventory", id, accepting)).isOwned())
         .isTrue();
+  }
+
+  private static Stage withoutAnyTrace() {
+    var lone = new Stage(List.of("a"), "b", "c");
+    var its = new Forgetting(lone);
+    its.giveUp("a", Forgetting.DIRECTORY, 0);
+    its.giveUp("a", INVENTORY, 0);
+    lone.run(OWNERS_STOP_SECONDS);
+    return lone;
   }
 
   private void retireUnderAFalseMark(String id) {

@@ -41,6 +41,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -632,17 +633,31 @@ class RebuildTest {
   @Test
   void norIsItNewToAnImportOrInAnotherGroup() {
     String id = createUnknownToALoneSurvivor().id();
-    giveUp();
-    stage.awaitHandover("a");
     var other = new Stage(new World(2), 3, List.of("a"));
 
-    assertThat(stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id))))
+    assertThat(giveUpAndImport(id))
         .containsExactly(RestoreOutcome.RESTORE_KEPT);
     new Keeper(other.group, () -> other.group.host("a/h1"), Keeper.PATIENCE)
         .restore(new Keeper(stage.group, () -> survivor, Keeper.PATIENCE).backup());
     other.run(2);
 
     assertThat(other.shown("a", "inventory", id)).isEqualTo("LOST");
+  }
+
+  @Test
+  void norDoesItRepeatAnEpochAfterAnImport() {
+    Holding forgotten = createUnknownToALoneSurvivor();
+    giveUpAndImport(forgotten.id());
+
+    Claim accepting = Claim.FAIL.orCreate().acceptingLoss();
+    Holding again = stage.await(stage.client("a").activate("inventory", forgotten.id(), accepting));
+    assertThat(again.epoch()).isGreaterThan(forgotten.epoch());
+  }
+
+  private List<RestoreOutcome> giveUpAndImport(String id) {
+    giveUp();
+    stage.awaitHandover("a");
+    return stage.await(Imports.load(stage.group.node("a"), "inventory", List.of(id)));
   }
 
   private Holding createUnknownToALoneSurvivor() {
@@ -817,6 +832,18 @@ class RebuildTest {
         .noneMatch(host -> host.get().group().active() || host.get().controller().leading())
         .allMatch(host -> host.get().controller().isLeftBehind());
     assertThat(survivor.get().group().active()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "second-cluster: hosts that were wrongly said to be off cannot hear of the rebuild", withExceptions = AssertionError.class)
+  void soDoThoseThatCannotHearOfIt() {
+    begin(3, "a");
+    stage.world.network().cut(others(), List.of(survivor));
+    stage.run(5);
+    stage.await(survivor.get().controller().recover(names(others()), true, words));
+    stage.run(40);
+
+    assertThat(others()).noneMatch(host -> host.get().group().active());
   }
 
   @Test

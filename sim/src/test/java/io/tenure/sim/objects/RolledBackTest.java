@@ -20,6 +20,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +71,15 @@ class RolledBackTest {
     world.await(host.get().controller().recover(List.of(), true));
     world.runFor(Duration.ofSeconds(40));
     assertThat(host.get().shards().unavailable()).isNotEmpty().allMatch(Outage::lost);
+  }
+
+  @Test
+  @ExpectedToFail(value = "rolled-back-disks: a cluster put back before any other heard of its commits is believed", withExceptions = AssertionError.class)
+  void anOlderStateIsNotGranted() {
+    save("b", "new");
+    putBack(copy);
+
+    assertThat(granted("b")).isIn("new", REFUSED);
   }
 
   /** The session is open already, so the save is all that happens, at any point of a renewal. */
