@@ -23,7 +23,7 @@ Replay must also notice a replica of which nothing is left: one that a roll call
 | Note which shards were lost | With a whole segment gone, replay cannot know |
 
 **A deleted log.** With `log-*` and `mark-*` deleted and the identity kept, replay found nothing to doubt, and real hosts again served 16 of 32 objects older.
-So within a second of its first mark a store makes an empty file, `store.begun`. Beside that file, having no mark is damage. Doubting every host that has an identity and no log would need no file,
+So within a second of its first mark a store makes an empty file. Beside that file, having no mark is damage. Doubting every host that has an identity and no log would need no file,
 but a spare that never held a replica would then put a sound rebuild in doubt.
 
 ## Losses that leave no mark in the log
@@ -38,7 +38,7 @@ Two ways were left. The substitute's whole folder was put back to before it stoo
 | The file system | Yes, if files were copied. The first verdict, that the disk is "that of a host which never stood in", overlooked that no program chooses a file's time of birth |
 | The release | A folder can show that only 0.4.0 has run on it |
 
-**Fix.** One number covers both. The identity has the time of the last copy that it has allowed for, and the disk says when it was last copied: the birth of `FORMAT`, or of any file that is younger than its last write.
+**Fix.** One number covers both. The identity has the time of the last copy that it has allowed for, and the disk says when it was last copied: the times of `files/CANARY`, or the birth of any file that is younger than its last write.
 If the disk's is later, the host notes a loss as above. The number is stored only once the cluster's floor is 0.4.0, so until then every start notes one, even after a rollback and a second upgrade.
 
 The first version doubted too much. `OlderReleasesTest` upgrades four hosts with one voter dead, and every survivor was then forgetful. While most voters have their own logs no term is forgotten, so the note is now ignored then.
@@ -50,9 +50,16 @@ The first version doubted too much. `OlderReleasesTest` upgrades four hosts with
 | Tell another cluster before the first save | A round trip between regions in every failover, and no help to a lone cluster |
 | Doubt every rebuild with two survivors in a rack | That is nearly every rebuild, and its only way out is `--keep-older` |
 
+**A second tester,** a model too, put the folder back in six ways on real hosts. After four, all 32 objects were served older.
+
+| Way | Why it passed | Fix |
+|---|---|---|
+| `cp -r` of `files/`, or `cp` of its contents | `FORMAT` lies outside, and no times were kept | The canary lies among the files |
+| `cp` of the log and marks alone; `cp -a` over the folder | No birth shows it | Such a copy removes no later name. So an empty file is named for the log's end (`HighWater`): within a second of a new replica, and every 10 s of writes. A shorter log counts as a loss |
+
 **What no host can know.** Take a snapshot of the substitute's device at the moment that the rack-mate stops. In one run all power fails at that moment, and two racks never return.
 In the other the substitute stands in and saves, two racks are lost, and its device is rolled back to the snapshot. Every surviving byte, the file system's included, is the same in both runs, and a lone cluster has no other party.
-The first run must serve these states and the second must not. So both are refused until the operator says `--unchanged`, whose question now includes it. Files that are overwritten in place, with their times, count as such a rollback.
+The first run must serve these states and the second must not. So both are refused until the operator says `--unchanged`, whose question now includes it.
 
 **Cost.** One small write after such damage. If the damage is found only at a disaster, and the host has a surviving rack-mate, every class that it could hold is doubted, even if nobody was away.
 A sole survivor is exempt. The same holds for a faithful copy of a survivor's folder, and for a disaster before the upgrade to 0.4.0 has ended: `--keep-older` then opens copies that lack nothing.

@@ -22,7 +22,9 @@ class NamesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "short-names-go-stale: two letters have only four spellings", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "short-names-go-stale: two letters have only four spellings",
+      withExceptions = AssertionError.class)
   void aShortNameIsAsFreshAsAnyOther() {
     assertThat(Names.nanosBetweenLookUps("eu-1")).isEqualTo(Names.FRESH_NANOS);
   }

@@ -139,8 +139,7 @@ class TrustTest {
     TcpNetwork thief = network(new Peer("eu", "h2", 2, ADVERTISED), heard);
     loop.execute(
         () -> {
-          honest.serve(
-              listener, new ClientListener(loop, loop, Guard.NONE, _ -> {}));
+          honest.serve(listener, new ClientListener(loop, loop, Guard.NONE, (_, _, _) -> {}));
           thief.send(listener.address(), new Packet(0, 0, 0, 0, HostBeat.getDefaultInstance()));
         });
     assertThat(heard.join()).isEqualTo("cut off");

@@ -306,6 +306,7 @@ final class LogReplica implements Store.Replica {
       throw new IllegalStateException("Replica " + id + " was dropped");
     }
     if (state.lastFrame() == 0) {
+      state.shared.hasNewReplica = true;
       chain(Op.CREATE, Frame.arguments(0, state.hash.secret(), ByteString.EMPTY), List.of());
     }
   }

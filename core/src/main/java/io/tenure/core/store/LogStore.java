@@ -26,14 +26,14 @@ import org.slf4j.LoggerFactory;
 
 /** The store: one log for all of a host's replicas, in which each entry is written once. */
 public final class LogStore implements Store {
-  /** An empty file, made once a mark has synced. It tells a deleted log from one never begun. */
-  public static final String BEGUN_FILE = "store.begun";
-
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Spare files go back to the file system after this long without a new segment. */
   private static final int SPARE_TICKS = 30;
+
+  /** The high water follows a new replica at once, and other changes after this long. */
+  private static final int HIGH_WATER_TICKS = 10;
 
   /** Of the heap, as measured: a row with its table's slack. */
   private static final long ROW_BYTES = 64;
@@ -54,6 +54,9 @@ public final class LogStore implements Store {
   private final Set<Long> newlyDamaged = new TreeSet<>();
   private final long mostUnsyncedBytes;
   private ReplicaObserver observer = ReplicaObserver.NONE;
+  private final HighWater highWater;
+  private int ticksToHighWater;
+  private boolean highWaterMovedInTick;
   private int ticksInSegment;
   private final boolean mayLackLastWrite;
   private boolean inDoubt;
@@ -68,6 +71,7 @@ public final class LogStore implements Store {
     this.ports = ports;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
     markFiles = new MarkFiles(ports.disk(), "mark-");
+    highWater = new HighWater(ports.disk());
     Mark mark = markFiles.recover(LogWriter.LOG);
     segments = new Segments(ports.disk(), SegmentEnds.of(mark));
     shared = new Shared(ports.scheduler(), segments);
@@ -83,8 +87,7 @@ public final class LogStore implements Store {
           compactor.consider();
         });
     work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
-    boolean marksLost =
-        mark == null && (markFiles.areBothDamaged() || ports.disk().list().contains(BEGUN_FILE));
+    boolean marksLost = mark == null && (markFiles.areBothDamaged() || highWater.address() > 0);
     Recovery recovery = recover(mark, marksLost, noteLoss);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
     ports.scheduler().soon(compactor::consider);
@@ -109,6 +112,10 @@ public final class LogStore implements Store {
   @Override
   public void sync(Runnable synced) {
     vouches.write();
+    if (shared.hasNewReplica && !highWaterMovedInTick) {
+      highWaterMovedInTick = true;
+      moveHighWater();
+    }
     writer.sync(synced);
   }
 
@@ -190,9 +197,11 @@ public final class LogStore implements Store {
   private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
     var recovery = new Recovery(ports.probe(), rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
-    Async<Done> noted = recovery.mayHaveLostReplicas() ? noteLoss.get() : Async.DONE;
+    boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
+    Async<Done> noted = lost ? noteLoss.get() : Async.DONE;
     writer.startAfter(log.resumeAfter(end).then(_ -> noted));
-    inDoubt = recovery.endsTorn() || segments.foundBadHeader();
+    inDoubt =
+        recovery.endsTorn() || segments.foundBadHeader() || (marksLost && !recovery.endIsProven());
     shared.commits.apply();
     recovery.replicas().values().forEach(this::add);
     replicas.values().stream()
@@ -244,15 +253,22 @@ public final class LogStore implements Store {
     }
   }
 
+  private void moveHighWater() {
+    shared.hasNewReplica = false;
+    ticksToHighWater = HIGH_WATER_TICKS;
+    writer.sync(() -> highWater.moveTo(writer.markedEnd()));
+  }
+
   private void tick() {
-    if (markFiles.hasMark()) {
-      ports.disk().open(BEGUN_FILE);
-    }
+    highWaterMovedInTick = false;
     vouches.write();
     if (rollCall.isDue()) {
       rollCall.write();
       // So that either mark can be lost once the log has rested.
       writer.sync(() -> {});
+      if (shared.hasNewReplica || --ticksToHighWater <= 0) {
+        moveHighWater();
+      }
       compactor.consider();
     } else {
       log.releaseBuffers();

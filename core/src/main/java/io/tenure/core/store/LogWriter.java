@@ -121,6 +121,10 @@ final class LogWriter {
     pumpSoon();
   }
 
+  long markedEnd() {
+    return markedEnd;
+  }
+
   long stuckNanos() {
     return writesUnderWay == 0 ? 0 : scheduler.nowNanos() - roundBeganNanos;
   }

@@ -11,6 +11,10 @@ final class Shared {
   final EntryPool entries = new EntryPool();
   final RecentHeads recent = new RecentHeads();
   final Commits commits;
+
+  /** For the {@link HighWater}. */
+  boolean hasNewReplica;
+
   private ByteBuffer key = ByteBuffer.allocate(64);
 
   Shared(Scheduler scheduler, Segments segments) {

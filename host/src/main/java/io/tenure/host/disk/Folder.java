@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 final class Folder implements AutoCloseable {
   private static final String FORMAT = "tenure-data 1";
   private static final String DRAFT_SUFFIX = "~";
+  private static final String CANARY = "CANARY";
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path root;
@@ -77,12 +78,25 @@ final class Folder implements AutoCloseable {
   }
 
   /**
-   * No program can choose when a file was born. A copy of the whole folder has a new marker. One
-   * that replaces only what differs must keep the files' times to know that, so it leaves files
-   * that were last written before they were born.
+   * No program can choose when a file was born. A copy of all the files makes or writes the canary,
+   * which a host never does twice. One that replaces only what differs must keep the files' times
+   * to know that, so it leaves files that were last written before they were born.
    */
   long copiedAtMillis() throws IOException {
-    long latest = attributes(root.resolve("FORMAT")).creationTime().toMillis();
+    Path canary = files().resolve(CANARY);
+    try {
+      if (!Files.exists(canary)) {
+        replace(canary, new byte[0]);
+      }
+    } catch (IOException failed) {
+      if (!NoRoom.caused(failed)) {
+        throw failed;
+      }
+      // A full disk must not keep a host from starting.
+      canary = root.resolve("FORMAT");
+    }
+    BasicFileAttributes made = attributes(canary);
+    long latest = Math.max(made.creationTime().toMillis(), made.lastModifiedTime().toMillis());
     for (Path path : contents()) {
       BasicFileAttributes file = attributes(path);
       if (file.creationTime().compareTo(file.lastModifiedTime()) > 0) {
@@ -187,7 +201,7 @@ final class Folder implements AutoCloseable {
 
   private List<Path> contents() throws IOException {
     try (Stream<Path> listed = Files.list(files())) {
-      return listed.toList();
+      return listed.filter(file -> !file.endsWith(CANARY)).toList();
     }
   }
 

@@ -93,6 +93,28 @@ class FolderDiskTest {
   }
 
   @Test
+  void soDoesACopyOfAllFilesThatKeepsNoTimes(@TempDir Path elsewhere) throws Exception {
+    long made;
+    try (FolderDisk disk = open()) {
+      made = disk.copiedAtMillis();
+      do {
+        await(done -> disk.save("vote", VOTE, done));
+      } while (Files.getLastModifiedTime(folder.resolve("files/vote")).toMillis() <= made);
+    }
+
+    try (var files = Files.list(folder.resolve("files"))) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            Files.copy(file, elsewhere.resolve("copy"), REPLACE_EXISTING), file, REPLACE_EXISTING);
+      }
+    }
+
+    try (FolderDisk disk = open()) {
+      assertThat(disk.copiedAtMillis()).isGreaterThan(made);
+    }
+  }
+
+  @Test
   void otherUsersCanReadNeitherNewFilesNorThoseOfAnEarlierRelease() throws Exception {
     Path files = Files.createDirectory(folder.resolve("files"));
     Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwxr-xr-x"));
@@ -228,7 +250,7 @@ class FolderDiskTest {
   @Test
   void aFailedWriteIsThrownOnTheCoreThread() throws Exception {
     try (FolderDisk disk = open()) {
-      Files.delete(folder.resolve("files"));
+      Files.move(folder.resolve("files"), folder.resolve("gone"));
       assertThatThrownBy(() -> await(done -> disk.save("vote", VOTE, done)))
           .hasMessageContaining("The disk failed on vote");
     }

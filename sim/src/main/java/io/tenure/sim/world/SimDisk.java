@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
-import io.tenure.core.store.LogStore;
+import io.tenure.core.store.HighWater;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -206,7 +206,7 @@ public final class SimDisk {
 
   /** Leaves out the file that never has a byte to damage. */
   public List<String> corruptible() {
-    return list().stream().filter(name -> !name.equals(LogStore.BEGUN_FILE)).toList();
+    return list().stream().filter(name -> !name.startsWith(HighWater.PREFIX)).toList();
   }
 
   /** What has synced of a file; empty if it is absent. */

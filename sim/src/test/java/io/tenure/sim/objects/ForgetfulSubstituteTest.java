@@ -103,6 +103,16 @@ class ForgetfulSubstituteTest {
   }
 
   @Test
+  void norOneWhoseFilesWereOverwrittenWithEarlierOnes() {
+    saveWithoutTheVoter(Stage.of("a"));
+    destroyTheOtherRacks();
+    substitute.disk().restore(beforeItStoodIn, name -> name.matches("(log|mark)-.*"));
+    rebuild(SWITCHED_OFF, UNCHANGED);
+
+    assertThat(shown()).containsOnly("UNAVAILABLE");
+  }
+
+  @Test
   void aCopyThatHasRejoinedCausesNoDoubtAtItsNextStart() {
     saveWithoutTheVoter(Stage.of("a"));
     substitute.powerOff();

@@ -48,11 +48,14 @@ class OpenLossesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "new-name-is-lost: nothing tells it from a name whose entry and record are both gone", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "new-name-is-lost: nothing tells it from a name whose entry and record are both gone",
+      withExceptions = AssertionError.class)
   void aNameThatNeverExistedIsNotLost() {
     Stage lone = withoutAnyTrace();
 
-    assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new")))).isNull();
+    assertThat(catchThrowable(() -> lone.hold("a", "inventory", idIn(INVENTORY, 0, "new"))))
+        .isNull();
   }
 
   @Test

@@ -41,9 +41,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One rack of cluster a is away while the others work on. They are destroyed, and it is rebuilt.
@@ -635,8 +635,7 @@ class RebuildTest {
     String id = createUnknownToALoneSurvivor().id();
     var other = new Stage(new World(2), 3, List.of("a"));
 
-    assertThat(giveUpAndImport(id))
-        .containsExactly(RestoreOutcome.RESTORE_KEPT);
+    assertThat(giveUpAndImport(id)).containsExactly(RestoreOutcome.RESTORE_KEPT);
     new Keeper(other.group, () -> other.group.host("a/h1"), Keeper.PATIENCE)
         .restore(new Keeper(stage.group, () -> survivor, Keeper.PATIENCE).backup());
     other.run(2);
@@ -835,7 +834,9 @@ class RebuildTest {
   }
 
   @Test
-  @ExpectedToFail(value = "second-cluster: hosts that were wrongly said to be off cannot hear of the rebuild", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "second-cluster: hosts that were wrongly said to be off cannot hear of the rebuild",
+      withExceptions = AssertionError.class)
   void soDoThoseThatCannotHearOfIt() {
     begin(3, "a");
     stage.world.network().cut(others(), List.of(survivor));

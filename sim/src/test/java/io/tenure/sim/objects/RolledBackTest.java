@@ -20,9 +20,9 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster b's only disk is put back to when an object's state was "old". */
 class RolledBackTest {
@@ -74,7 +74,10 @@ class RolledBackTest {
   }
 
   @Test
-  @ExpectedToFail(value = "rolled-back-disks: a cluster put back before any other heard of its commits is believed", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value =
+          "rolled-back-disks: a cluster put back before any other heard of its commits is believed",
+      withExceptions = AssertionError.class)
   void anOlderStateIsNotGranted() {
     save("b", "new");
     putBack(copy);

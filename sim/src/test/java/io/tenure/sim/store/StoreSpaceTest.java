@@ -3,7 +3,7 @@ package io.tenure.sim.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.tenure.core.store.LogStore;
+import io.tenure.core.store.HighWater;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.Limits;
@@ -118,7 +118,8 @@ class StoreSpaceTest {
     rig.machine.disk().onNextWrite(() -> fail("It wrote"));
     rig.world.runFor(Duration.ofHours(1));
     assertThat(rig.machine.disk().list())
-        .containsExactly("log-1", "mark-0", "mark-1", LogStore.BEGUN_FILE);
+        .filteredOn(name -> !name.startsWith(HighWater.PREFIX))
+        .containsExactly("log-1", "mark-0", "mark-1");
     assertThat(before.size()).isLessThanOrEqualTo(4096);
   }
 
