@@ -75,7 +75,7 @@ These were settled by reasoning.
 | A warm spare for each shard | At best it is the winner with copies that take no time, which is what the 20 simulated hosts have. It costs a third more disk and writes always, where the winner copies only after a verdict. It is the next step if shards are so large that the budget is always spent |
 | A stated wait from each shard's size | The copy is paced and gives way to clients, and a host that returns overtakes it. So beginning too early wastes little |
 
-**Cost.** A needless verdict now copies a host's replicas once, at `repair throttle` at most, and they take twice their room for up to 80 s. A host that is short of room keeps no such copy.
+**Cost.** A needless verdict now copies a host's replicas once, at `repair throttle` at most, and they take twice their room for up to 80 s. A host that had lately been short of room at first kept none, and so fetched everything again. That broke the promise and freed no room that a substitute could use. Now only a host whose replicas must leave anyway keeps none.
 A crashed host that takes over 10 s to return is partly copied in vain.
 
 ## A crash loop

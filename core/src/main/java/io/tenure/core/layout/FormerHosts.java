@@ -55,7 +55,7 @@ record FormerHosts(Table table, Terrain terrain, Absences.Outlook absent, Ramp.A
         terrain.well(host)
             ? ages.warming(host) && shard.getPlacement().getKeepingList().contains(host)
             : absent.keeping().contains(host);
-    return expected && !mustShed(host) && !terrain.wary(host);
+    return expected && !mustShed(host);
   }
 
   private boolean mustShed(String host) {

@@ -274,12 +274,6 @@ public final class Terrain {
     return why;
   }
 
-  /** Whether it has lately been short of room. */
-  boolean wary(String name) {
-    Host host = hosts.get(name);
-    return host != null && host.surveyed().getDisk().getWary();
-  }
-
   boolean exhausted(String name) {
     Host host = hosts.get(name);
     return host != null && host.surveyed().getDisk().getExhausted();

@@ -46,10 +46,15 @@ class RepairTest {
   }
 
   /** The deletes would take the horizon past its copies, if that did not wait for it. */
-  @Test
-  void oneThatIsBackWithinAMinuteFetchesOnlyWhatItMissedThoughItsShardsWereMadeWhole() {
-    Rig rig = Rig.of(8, 4, 16, BY_RACK).populate(64, 20_000).settle();
-    int share = rig.loads().get("h8");
+  @ParameterizedTest(name = "with {0} MiB free")
+  @CsvSource({"900", "118"})
+  void oneThatIsBackWithinAMinuteFetchesOnlyWhatItMissedThoughItsShardsWereMadeWhole(long freeMib) {
+    Rig rig = Rig.of(8, 4, 16, BY_RACK, "prefer freedisk > 100MiB");
+    rig.host("h8").disk().capacity(1L << 30);
+    rig.host("h8").restart();
+    rig.world.runFor(ofSeconds(25));
+    rig.populate(64, 20_000).host("h8").disk().fillUntilFree(freeMib << 20);
+    int share = rig.settle().loads().get("h8");
     rig.host("h8").kill();
     rig.world.runFor(ofSeconds(12));
     assertThat(rig.status().replicasToCopy()).isZero();
