@@ -27,7 +27,17 @@ Those were judged by reading. The first two are what the planted bugs `excluded-
 Applying the rule with `prefer` first avoids the wait. Any other shard has fewer complete members while it is copied, as after a host's death.
 A primary of 0.3.1 still sends states to an excluded member, and a leader of 0.3.1 spares none, so newer primaries refuse until the copy ends.
 Nothing in 0.4.0 can stop that primary, so a change that could newly exclude a host is refused until every joined cluster runs 0.4.0 (`RulesInAnUpgradeTest`). It goes by the rule's form, not by the hosts
-that it excludes today, since those of a dark cluster are unknown. A change that is sent to a host of 0.3.1 is not checked.
+that it excludes today, since those of a dark cluster are unknown.
+
+A host of 0.3.1 makes no such check. Newer hosts see its change at three points:
+
+| Where | Why not, or what was kept |
+|---|---|
+| The promise | It does not show the value, so every change at an older host would have to be refused |
+| The vote | An older host may have voted already. Every later round must then propose that value, so refusing it blocks all changes, even the retirement of a dark cluster that cannot be upgraded |
+| The preview | Kept. 0.3.1 lets no force override a cluster that says it has no room, and prints that cluster's words |
+
+It previews its own cluster itself, and asks one host of each other. If all those run 0.3.1, no newer code sees the change before the vote. So the upgrade's steps say to apply classes at an upgraded host.
 
 **A wrong guess.** A host that restarts with an excluded tag looked like a third way in. Its test passed before the fix, on three seeds.
 

@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.ClassPreviewReply;
+import io.tenure.core.wire.ClassPreviewRequest;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.util.List;
@@ -44,6 +49,29 @@ class RulesInAnUpgradeTest {
   @Test
   void soIsACountThatWouldWithFewerReplicas() {
     assertThatThrownBy(() -> apply(2, BY_RACK, TWO_OF_THEM)).hasMessageContaining(TWO_OF_THEM);
+  }
+
+  /** That release refuses a change if any cluster says so, even by force. */
+  @Test
+  void anOlderHostThatPreviewsItIsToldThatThereIsNoRoom() {
+    assertThat(noRoomFor("host != h3")).contains("must wait", "host != h3", "finish the upgrade");
+    assertThat(noRoomFor("prefer host != h3")).isEmpty();
+  }
+
+  private String noRoomFor(String rule) {
+    var type = group.configurations().latest().getClasses(0).toBuilder().addRules(rule);
+    var request = ClassPreviewRequest.newBuilder().addClasses(type).build();
+    Messenger older = group.host("eu/h2").get().messenger();
+    Address newer = group.host("use/h1").address();
+    var reply = new Async<ClassPreviewReply>();
+    group
+        .host("eu/h2")
+        .submit(
+            () ->
+                older
+                    .call(newer, request, ClassPreviewReply.class, ofSeconds(4).toNanos())
+                    .forwardTo(reply));
+    return group.world().await(reply).getNoRoom();
   }
 
   private void apply(int replicas, String... rules) {

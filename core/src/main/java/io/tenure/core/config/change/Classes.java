@@ -7,8 +7,6 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.NamedStandbys;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
-import io.tenure.placement.Policy;
-import io.tenure.placement.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -90,29 +88,16 @@ final class Classes {
     }
   }
 
-  /** A host before 0.4.0 goes on sending states to a member that a new rule excludes. */
   private static void requireKept(
       ObjectClass old, ObjectClass type, List<Seat> joined, Surroundings world) {
-    var added = new ArrayList<>(excludingRules(type));
-    added.removeAll(excludingRules(old));
     List<Seat> older =
         joined.stream()
             .filter(seat -> !world.release(seat.getClusterId()).atLeast(Release.V0_4))
             .toList();
-    if (!added.isEmpty() && !older.isEmpty()) {
-      throw invalid(
-          "class %s: %s may have hosts of a release before %s, which would go on sending states to"
-              + " a host that '%s' excludes; finish the upgrade first, or begin the rule with"
-              + " 'prefer' until then",
-          type.getName(), String.join(" and ", Seats.names(older)), Release.V0_4, added.getFirst());
+    String objection = Exclusions.objection(old, type, String.join(" and ", Seats.names(older)));
+    if (objection != null && !older.isEmpty()) {
+      throw invalid("%s", objection);
     }
-  }
-
-  private static List<String> excludingRules(ObjectClass type) {
-    return Policy.parse(type.getReplicas(), type.getRulesList()).rules().stream()
-        .filter(rule -> rule.strictAndFixed() && rule.mayExclude(type.getReplicas()))
-        .map(Rule::toString)
-        .toList();
   }
 
   private static ObjectClass.Builder build(ClassSpec spec, int table, Configuration.Builder next) {
