@@ -24,7 +24,18 @@ There the two seats pointed at each other for good; in a kept class the object w
 | Ask what the seat may have lost of this name, not whether a word was ever given | Kept. It mends every class that kept nothing |
 | Mark each pointer that a verification infers | Kept. Such a pointer only repeats what this seat once showed, so it is no sign of a move. The mark is the pointer's generation and not a flag, so that it means nothing in a head that is built from it |
 
-Where the seat's records of the name were written off, an inferred pointer may have seen one of those, and the object is still `LOST`. So it is in a kept class if release 0.3.1 wrote the pointer.
+Where the seat's records of the name were written off, an inferred pointer may have seen one of those, and the object is still `LOST`.
+
+**Pointers that 0.3.1 inferred** have no mark. Three facts tell them from a return all the same.
+
+| Fact | So the pointer records no move if |
+|---|---|
+| Leaving and coming back take two generations | It is one above the candidate |
+| Nothing is sent to a seat that is known to be retired | The candidate is an heir's, or comes from a home or standbys that were never rebuilt |
+| Each loss since the seat's removal began an era | It is of one of those eras |
+
+One case is left: the home itself was rebuilt with older copies, after two heirs in a row had each raised the generation uncommitted. Its bytes are those of a real return, for which `LOST` is the right answer.
+To take every unmarked pointer for an inferred one would undo writes that another cluster is known to have had.
 
 **Tests.** `VerificationTest` has the rule. `UncommittedHeirTest` tells the story, and ends in `UNAVAILABLE` without the fix. Its first four versions passed either way, since
 the object was verified before the pointer, or the uncommitted copy was never read. The seed passed with the fix, on the build where it failed. It was not tried on real hosts.

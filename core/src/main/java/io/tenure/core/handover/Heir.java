@@ -147,6 +147,10 @@ public final class Heir implements SeatRecords.Inheritance {
         : lost.setCarrying(Head.Kind.DELETED);
   }
 
+  private boolean wasRebuilt(int member) {
+    return Rebuilds.of(configView.group().configuration(), member) != null;
+  }
+
   private static boolean hasState(Head head) {
     return head.getKind() == Head.Kind.HELD || head.getCarrying() == Head.Kind.HELD;
   }
@@ -183,7 +187,10 @@ public final class Heir implements SeatRecords.Inheritance {
       KeeperList list = nextList();
       return list == null
           ? adopt(
-              Rebuilds.along(configView.group().configuration(), record.chain()),
+              new Doubt(
+                  Head.getDefaultInstance(),
+                  Rebuilds.along(configView.group().configuration(), record.chain()),
+                  true),
               false,
               ClusterRpc.DONE)
           : read(list).then(answer -> take(list, answer));
@@ -249,7 +256,7 @@ public final class Heir implements SeatRecords.Inheritance {
       if (leftNanos > 0
           && holder.getParting()
           && list.getMembersCount() > 1
-          && Rebuilds.of(configView.group().configuration(), holder.getId()) != null) {
+          && wasRebuilt(holder.getId())) {
         return Async.refused(outwaiting(holder, leftNanos));
       }
       var recall =
@@ -388,8 +395,14 @@ public final class Heir implements SeatRecords.Inheritance {
                 if (good) {
                   int holder = ConfigView.holder(list);
                   boolean answeredItself = without.contains(list.getHolderSince());
+                  List<Integer> sources = answeredItself ? List.of(holder) : list.getMembersList();
+                  boolean mayMissReturn =
+                      list.getHolderSince() == 0
+                          && sources.stream().anyMatch(Heir.this::wasRebuilt);
                   return adopt(
-                      rebuildsSince(list), answeredItself && configView.isOurs(holder), answer);
+                      new Doubt(found, rebuildsSince(list), mayMissReturn),
+                      answeredItself && configView.isOurs(holder),
+                      answer);
                 }
                 probe.count("handover_outdated_by_abandoned_list");
                 return Async.DONE;
@@ -412,7 +425,7 @@ public final class Heir implements SeatRecords.Inheritance {
       // A borrower may have passed it on to another that is lost, and a rebuilt lender forgets.
       return lost.size() == 1
               && lost.keySet().equals(borrowers)
-              && Rebuilds.of(configView.group().configuration(), ConfigView.holder(list)) == null
+              && !wasRebuilt(ConfigView.holder(list))
           ? lending.wentUnused(record, list, lost.values().iterator().next())
           : Async.of(false);
     }
@@ -426,10 +439,8 @@ public final class Heir implements SeatRecords.Inheritance {
     /**
      * Commits what that holder had, which may be nothing, unless a rebuild hides something later.
      */
-    private Async<Done> adopt(List<Rebuild> rebuilds, boolean isOnThisShard, ClusterAnswer answer) {
-      Head found = answer.getHead();
-      var doubt = new Doubt(found, rebuilds);
-      Head judged = rebuilds.isEmpty() ? found : verdict.on(doubt);
+    private Async<Done> adopt(Doubt doubt, boolean isOnThisShard, ClusterAnswer answer) {
+      Head judged = doubt.rebuilds().isEmpty() ? doubt.candidate() : verdict.on(doubt);
       if (judged == null) {
         openDoubt = doubt;
         return Async.DONE;
@@ -442,7 +453,7 @@ public final class Heir implements SeatRecords.Inheritance {
       ByteString body = hasState(judged) ? answer.getBody() : ByteString.EMPTY;
       // A claim need not wait until the hosts that a rebuild lost have been replaced. A sweep does.
       boolean isAwaited = record.request().getPriority() == ClusterRequest.Priority.FOREGROUND;
-      return isAwaited && isOnThisShard && !rebuilds.isEmpty()
+      return isAwaited && isOnThisShard && !doubt.rebuilds().isEmpty()
           ? record.changeAsCopy(next, body)
           : record.change(next, body);
     }

@@ -17,6 +17,7 @@ import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Finds out whether a record from before a rebuild is still the object. If it had left, the seat
@@ -51,7 +52,12 @@ public final class Verification implements Doubt.Judge {
 
   private Head judge(int table, int seat, String id, Doubt found, Survey.Sightings others) {
     Loss loss = configView.losses().missing(table, seat, id).atSeat();
-    var doubt = new Doubt(asPointedTo(seat, loss, found.candidate(), others), found.rebuilds());
+    long returnsBelow =
+        found.mayMissReturn()
+            ? Epochs.generationOfEra(Rebuilds.lastEra(configView.group().configuration(), seat) + 1)
+            : 0;
+    Head candidate = asPointedTo(seat, loss, returnsBelow, found.candidate(), others);
+    var doubt = new Doubt(candidate, found.rebuilds(), found.mayMissReturn());
     return mustStayBlank(seat, loss, doubt.candidate(), others)
         ? Head.getDefaultInstance()
         : verdict(table, id, doubt, others);
@@ -123,18 +129,28 @@ public final class Verification implements Doubt.Judge {
    * The candidate, at the generation that other seats expect here. They may have seen an earlier
    * heir's copy of it that was never committed, and that this reading has missed. Had the object
    * left and come back, its sender would still carry it, or the survivors would have it. A copy
-   * that was kept as older can miss that, so it goes only by pointers that record no move.
+   * that was kept as older can miss that, so it goes only by pointers that record no move. Release
+   * 0.3.1 marked none as such, but their generations tell.
+   *
+   * @param returnsBelow any return that the candidate may have missed had a lower generation
    */
-  static Head asPointedTo(int seat, Loss loss, Head candidate, Survey.Sightings others) {
+  static Head asPointedTo(
+      int seat, Loss loss, long returnsBelow, Head candidate, Survey.Sightings others) {
     List<Survey.Sighting> later =
         others.all().stream()
             .filter(each -> each.head().getGeneration() > candidate.getGeneration())
             .toList();
+    long earliestReturn = candidate.getGeneration() + 2;
+    Predicate<Head> recordsNoMove =
+        head ->
+            loss == Loss.NOTHING
+                || head.getInferredAt() == head.getGeneration()
+                || head.getGeneration() < earliestReturn
+                || head.getGeneration() >= returnsBelow;
     boolean allExpectIt =
         later.stream()
             .map(Survey.Sighting::head)
-            .allMatch(
-                head -> endsAt(seat, head, later) && (loss == Loss.NOTHING || isInferred(head)));
+            .allMatch(recordsNoMove.and(head -> endsAt(seat, head, later)));
     long expected = later.stream().mapToLong(each -> each.head().getGeneration()).max().orElse(0);
     return holds(candidate) && !loss.isWrittenOff() && !later.isEmpty() && allExpectIt
         ? candidate.toBuilder().setGeneration(expected).build()
@@ -143,16 +159,11 @@ public final class Verification implements Doubt.Judge {
 
   /** A pointer may also have been inferred from a later one. */
   private static boolean endsAt(int seat, Head head, List<Survey.Sighting> others) {
-    return leadsTo(seat, head)
-        ? head.getCarrying() == Head.Kind.NONE
-        : isInferred(head)
-            && others.stream()
+    return head.getCarrying() == Head.Kind.NONE
+        && (leadsTo(seat, head)
+            || others.stream()
                 .filter(each -> leadsTo(each.seat(), head))
-                .anyMatch(each -> each.head().getGeneration() > head.getGeneration());
-  }
-
-  private static boolean isInferred(Head pointer) {
-    return pointer.getInferredAt() == pointer.getGeneration();
+                .anyMatch(each -> each.head().getGeneration() > head.getGeneration()));
   }
 
   /** The record that shows the candidate to be outdated. */

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * may even have forgotten that the object came, if the outcome of that was unknown.
  *
  * @param rebuilds each that may have forgotten something later; at least one
+ * @param mayMissReturn a rebuilt cluster has kept it since the seat was joined and received objects
  */
-public record Doubt(Head candidate, List<Rebuild> rebuilds) {
+public record Doubt(Head candidate, List<Rebuild> rebuilds, boolean mayMissReturn) {
   /** Before any seat has been asked. */
   static final Verdict UNHEARD = _ -> null;
 

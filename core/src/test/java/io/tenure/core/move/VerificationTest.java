@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class VerificationTest {
   private static final int HERE = 1;
   private static final int SECOND = 2;
+  private static final long RETURNS_BELOW = 100;
 
   @Test
   void pointersThatLeadToItDoNotOutdateIt() {
@@ -30,13 +31,25 @@ class VerificationTest {
 
   @Test
   void aCopyThatWasKeptAsOlderMayHaveMissedItsReturn() {
-    assertThat(generation(LATEST_CHANGES, pointerTo(HERE))).isEqualTo(8);
-    assertThat(generation(LATEST_CHANGES, inferred(HERE, 9), pointerTo(HERE))).isEqualTo(8);
-    assertThat(generation(LATEST_CHANGES, pointerTo(HERE).setInferredAt(7))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, inferred(HERE, 10), unmarked(HERE, 10))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10).setInferredAt(7))).isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, RETURNS_BELOW - 1))).isEqualTo(8);
   }
 
   @Test
-  void butNoInferredPointerShowsThat() {
+  void butNotAtAGenerationThatNoReturnCanHaveHad() {
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 9))).isEqualTo(9);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, RETURNS_BELOW))).isEqualTo(RETURNS_BELOW);
+  }
+
+  @Test
+  void anUnmarkedPointerMayHaveBeenInferredFromAnother() {
+    assertThat(generation(NOTHING, unmarked(HERE, 10), unmarked(SECOND, 9))).isEqualTo(10);
+  }
+
+  @Test
+  void noInferredPointerShowsAReturn() {
     assertThat(generation(LATEST_CHANGES, inferred(HERE, 9))).isEqualTo(9);
     assertThat(generation(LATEST_CHANGES, inferred(HERE, 10), inferred(SECOND, 9))).isEqualTo(10);
   }
@@ -47,7 +60,12 @@ class VerificationTest {
   }
 
   private static Head.Builder inferred(int seat, long generation) {
-    return pointerTo(seat).setGeneration(generation).setInferredAt(generation);
+    return unmarked(seat, generation).setInferredAt(generation);
+  }
+
+  /** As release 0.3.1 wrote every pointer. */
+  private static Head.Builder unmarked(int seat, long generation) {
+    return pointerTo(seat).setGeneration(generation);
   }
 
   private static Head.Builder pointerTo(int seat) {
@@ -62,7 +80,8 @@ class VerificationTest {
       ClusterAnswer answer = ClusterAnswer.newBuilder().setHead(head).build();
       others.add(new Survey.Sighting(SECOND + others.size(), answer, null));
     }
-    return Verification.asPointedTo(HERE, loss, candidate, new Survey.Sightings(others))
+    return Verification.asPointedTo(
+            HERE, loss, RETURNS_BELOW, candidate, new Survey.Sightings(others))
         .getGeneration();
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.ShardLoss;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,20 @@ public final class Rebuilds {
   public static boolean keptOlder(ConfigurationOrBuilder configuration, ListChain chain) {
     return along(configuration, chain).stream()
         .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(chain.getTable()));
+  }
+
+  /**
+   * No object was sent to the seat in a later era, since each loss from its removal on began one.
+   */
+  public static int lastEra(ConfigurationOrBuilder configuration, int seat) {
+    long removedIn = Seats.byId(configuration, seat).getRemovedVersion();
+    long erasSince =
+        configuration.getLossesList().stream()
+            .mapToLong(ShardLoss::getVersion)
+            .filter(version -> removedIn != 0 && version >= removedIn)
+            .distinct()
+            .count();
+    return configuration.getEra() - (int) erasSince;
   }
 
   /** Whether an object may have left for that seat while the survivors were away. */
