@@ -27,8 +27,10 @@ import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -46,6 +48,9 @@ public final class Survey {
   private final SeatRecords records;
   private final Owners owners;
   private final Function<ShardId, Async<List<HostNote>>> placement;
+  private final Map<Question, Async<ClusterAnswer>> unanswered = new HashMap<>();
+
+  private record Question(ServedShard served, int seat, String id, Peek peek) {}
 
   /**
    * Seats that are still being handed over may be slow to answer, so they do not hold up the rest.
@@ -210,8 +215,6 @@ public final class Survey {
 
   private Async<ClusterAnswer> look(ServedShard served, ClusterRequest request, int seat) {
     String id = request.getId();
-    Access access =
-        request.getPeek().getCandidates() ? Access.Look.AT_CANDIDATE : Access.Look.AT_VERDICT;
     // A blank may get the name a new first home, so no later primary may act on a lost decision.
     // Nor may one end a move that a rebuilt cluster has forgotten.
     return served
@@ -219,10 +222,32 @@ public final class Survey {
             request.getPeek().getCandidates()
                 ? request.getVersion()
                 : configView.losses().entryLostIn(Directory.name(served.table(), id)))
-        .then(
-            pinned ->
-                records.enter(
-                    served, seat, id, access, record -> answer(record, request.getPeek())));
+        .then(_ -> join(new Question(served, seat, id, request.getPeek())));
+  }
+
+  /**
+   * A turn that inherits nothing reads every unfinished list again, and each seat's verification
+   * asks every other seat. With a turn each, such questions would time out in line, and come again.
+   */
+  private Async<ClusterAnswer> join(Question question) {
+    Async<ClusterAnswer> waiting = unanswered.get(question);
+    if (waiting != null) {
+      return waiting;
+    }
+    var shared = new Async<ClusterAnswer>();
+    unanswered.put(question, shared);
+    shared.always(() -> unanswered.remove(question, shared));
+    Access access =
+        question.peek.getCandidates() ? Access.Look.AT_CANDIDATE : Access.Look.AT_VERDICT;
+    Function<SeatRecord, Async<ClusterAnswer>> work =
+        record -> {
+          // The answer is proven current from here on, which would be too early for a later asker.
+          unanswered.remove(question);
+          return answer(record, question.peek);
+        };
+    Async.attempt(() -> records.enter(question.served, question.seat, question.id, access, work))
+        .forwardTo(shared);
+    return shared;
   }
 
   private Async<ClusterAnswer> answer(SeatRecord record, Peek peek) {
