@@ -6,27 +6,31 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
 from typing import Any
 
-from scale.plan import Event, Play
+from scale.plan import Event, Play, heir
+
+CHANGES = ("add", "retire")
+INSIST_SECONDS = 25
 
 
 def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
-def ask(url: str, body: object = None) -> Any:
+def ask(url: str, body: object = None, timeout: float = 30) -> Any:
     request = urllib.request.Request(
         url,
         None if body is None else json.dumps(body).encode(),
         {"Content-Type": "application/json"},
     )
     try:
-        with urllib.request.urlopen(request, timeout=30) as answer:
+        with urllib.request.urlopen(request, timeout=timeout) as answer:
             return json.loads(answer.read() or "{}")
     except urllib.error.HTTPError as refused:
         return {"error": refused.read().decode()}
-    except OSError as failed:
+    except (OSError, HTTPException) as failed:
         return {"error": str(failed)}
 
 
@@ -37,7 +41,13 @@ class Operator:
     def run(self) -> dict[str, Any]:
         with ThreadPoolExecutor(len(self.play.events) + 1) as pool:
             events = list(pool.map(self._follow, self.play.events))
-        return {"from": self.play.time_of(0), "seconds": self.play.seconds, "events": events}
+        play = self.play
+        return {
+            "from": play.time_of(0),
+            "seconds": play.seconds,
+            "rate": play.rate,
+            "events": events,
+        }
 
     def await_safe(self, cluster: str) -> bool:
         """False if the run ends before the cluster is safe to switch off."""
@@ -51,26 +61,30 @@ class Operator:
         began = self.play.time_of(event.second)
         sleep_until(began)
         seen: dict[str, Any] = event._asdict()
-        if event.kind in ("add", "retire"):
+        if event.kind in CHANGES:
             body: dict[str, Any] = {"clusters": [event.what]}
             if event.kind == "retire":
-                # The heir is where the load sends the retired cluster's players.
-                names = list(self.http)
-                body |= {"strand": True, "heir": names[(names.index(event.what) + 1) % len(names)]}
-            answer = self._ask("use", f"/v1/config/{event.kind}", body)
+                last = {
+                    e.what: e.kind for e in self.play.events if e <= event and e.kind in CHANGES
+                }
+                gone = [name for name, kind in last.items() if kind == "retire"]
+                body |= {"strand": True, "heir": heir(event.what, list(self.http), gone)}
+            # The rest of the run depends on it, so it is asked for again, as an operator would.
+            while True:
+                answer = self._ask("use", f"/v1/config/{event.kind}", body)
+                if "version" in answer or time.time() > began + INSIST_SECONDS:
+                    break
+                seen.setdefault("refusals", []).append(answer["error"][:200])
+                time.sleep(2)
             seen |= {"answeredS": round(time.time() - began, 2), "version": answer.get("version")}
             if seen["version"] is None:
-                return seen | {"refused": answer}
+                return seen
             seen["unfinished"] = self._count(began, self._unfinished)
         elif event.kind == "off":
             safe = self.await_safe(event.what)
             changes = (each for each in self.play.events if each[1:] == ("retire", event.what))
             since = self.play.time_of(max((each.second for each in changes), default=0))
             seen["safeSAfterRetiring"] = round(time.time() - since, 1) if safe else None
-        elif event.loses_racks():
-            clusters = {rack.partition("/")[0] for rack in event.what.split(",")}
-            time.sleep(5)
-            seen["backlog"] = self._count(began, lambda: self._backlog(clusters))
         return seen
 
     def _count(self, began: float, left: Callable[[], int | None]) -> list[tuple[int, int | None]]:
@@ -88,10 +102,6 @@ class Operator:
         if "unfinished" not in status:
             return None
         return sum(each not in status["stranded"] for each in status["unfinished"])
-
-    def _backlog(self, clusters: set[str]) -> int | None:
-        counts = [self._ask(cluster, "/v1/repair").get("replicasToCopy") for cluster in clusters]
-        return None if None in counts else sum(counts)
 
     def _ask(self, cluster: str, path: str, body: object = None) -> Any:
         """Asks a host in the first rack, so a run should fail the others."""

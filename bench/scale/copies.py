@@ -4,8 +4,8 @@ A state made by `tenure load` starts with its offset, its size, the CRC-32 of it
 its version. So it can be found in a log with no help from the store's code.
 """
 
-import gzip
 import json
+import lzma
 import re
 import struct
 import zlib
@@ -33,8 +33,8 @@ def scan(host: Any) -> dict[str, Any]:
 def judge(out: Path, before: float) -> int:
     """Escrows are left out, as they are soon deleted."""
     acknowledged: dict[str, int] = {}
-    for history in out.glob("*/*.jsonl.gz"):
-        with gzip.open(history) as lines:
+    for history in out.glob("*/*.jsonl.xz"):
+        with lzma.open(history) as lines:
             for call in map(json.loads, lines):
                 written = call.get("op") == "write" and call["outcome"] == "OK"
                 if written and int(call["endUs"]) < before * 1e6:
@@ -42,8 +42,8 @@ def judge(out: Path, before: float) -> int:
                     if kind == "inventory":
                         acknowledged[name] = max(int(call["version"]), acknowledged.get(name, 0))
     found = defaultdict(list)
-    for file in out.glob("*/copies"):
-        for host in json.loads(file.read_text()):
+    for file in out.glob("*/copies.xz"):
+        for host in json.loads(lzma.decompress(file.read_bytes())):
             for crc, version in host["latest"]:
                 found[crc].append((host["cluster"], host["rack"], version))
     short = []

@@ -1,14 +1,9 @@
-"""What a machine's hosts cost, from Linux's /proc, and what their logs say."""
+"""What a machine's hosts cost, from Linux's /proc."""
 
 import os
-import re
 import time
-from datetime import datetime
 from pathlib import Path
 from typing import Any
-
-CHANGE = re.compile(r"^(\S+) .* configuration (\d+)(:| is settled)", re.MULTILINE)
-BLAME = re.compile(r"^(\S+) .* Replacing ", re.MULTILINE)
 
 
 def host_id(host: Any) -> str:
@@ -40,23 +35,6 @@ def measure(hosts: Any, seconds: int) -> dict[str, Any]:
         if host["pid"] in before and running(host)
     ]
     return {"busyPercent": 100 - 100 * (spent[3] + spent[4]) / sum(spent), "hosts": measured}
-
-
-def read_log(host: Any) -> dict[str, Any]:
-    """When it had each version, knew it to be settled, and had another host replaced."""
-    text = (Path(host["data"]).parent / "host.log").read_text(errors="replace")
-    seen: dict[str, Any] = {"had": {}, "settled": {}}
-    for stamp, version, kind in CHANGE.findall(text):
-        seen["had" if kind == ":" else "settled"].setdefault(version, _time(stamp))
-    return seen | {
-        "id": host_id(host),
-        "running": running(host),
-        "replaced": [_time(stamp) for stamp in BLAME.findall(text)],
-    }
-
-
-def _time(stamp: str) -> float:
-    return datetime.fromisoformat(stamp).timestamp()
 
 
 def _proc(host: Any, name: str) -> str:

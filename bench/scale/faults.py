@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,8 @@ def deal(
     with ThreadPoolExecutor(len(play.events) + 1) as pool:
         for event in play.events:
             sleep_until(play.time_of(event.second))
+            if event.kind == "cut":
+                pool.submit(_cut, hosts(), event, list(operator.http), _healed_at(play, event))
             named = [host for host in hosts() if event.names(host)]
             pids = [host["pid"] for host in named if costs.running(host)]
             if event.kind == "start":
@@ -56,7 +59,18 @@ def _healed_at(play: Play, fault: Event) -> int:
 
 def _signal(pids: list[int], which: signal.Signals) -> None:
     for pid in pids:
-        os.kill(pid, which)
+        with suppress(ProcessLookupError):
+            os.kill(pid, which)
+
+
+def _cut(hosts: Any, event: Event, clusters: list[str], until: int) -> None:
+    """Game servers still reach both sides, so each side serves under the view that it has."""
+    apart = event.what.split(",")
+    rest = [cluster for cluster in clusters if cluster not in apart]
+    for cuts in ([{"from": apart, "to": rest}, {"from": rest, "to": apart}], []):
+        for host in hosts:
+            ask(f"{host['http']}/v1/lab/cuts", {"cuts": cuts})
+        sleep_until(until)
 
 
 def _stall(pids: list[int], until: int) -> None:

@@ -1,18 +1,21 @@
 """One machine's part of each step. It touches only its own processes and files."""
 
-import gzip
+import base64
 import json
+import lzma
 import os
-import shutil
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs, faults, trace
-from scale.changes import Operator, sleep_until
-from scale.plan import TENURE, Play
+from scale import copies, costs, faults, logs, trace
+from scale.changes import Operator, ask, sleep_until
+from scale.plan import TENURE, Play, heir
+
+LOG_ENDS = 4000
 
 
 class Machine:
@@ -21,17 +24,24 @@ class Machine:
         self.plan = json.loads((out / "plan.json").read_text())
         self.serves = name in json.loads((out / "lab.json").read_text())["machines"]
         self.drives = name in self.plan["drivers"]
+        self.operates = name == next(iter(self.plan["drivers"]))
 
     def up(self) -> int:
         if not self.serves:
             return 0
         if not (self.lab / "hosts.json").exists():
             topology = str(self.out / "lab.json")
-            return self._lab("up", topology, "--machine", self.name, "--timeout", "5m")
+            return self._lab("up", topology, "--machine", self.name, "--timeout", "3m")
         stopped = [host for host in self._hosts() if not costs.running(host)]
         with ThreadPoolExecutor() as pool:
             ids = map(costs.host_id, stopped)
             return max(pool.map(lambda host: self._lab("start", host), ids), default=0)
+
+    def down(self) -> int:
+        if not self.serves:
+            return 0
+        self._save("logs", [logs.read(host) for host in self._hosts()])
+        return self._lab("down")
 
     def idle(self) -> int:
         if self.serves:
@@ -50,21 +60,34 @@ class Machine:
     def read_back(self, without: list[str]) -> int:
         """The objects of a cluster that is off are asked for at the next one, its heir."""
         clusters = self.plan["workload"]["clusters"]
-        names = list(clusters)
-        asked = {
-            name: next(clusters[each] for each in (names * 2)[place:] if each not in without)
-            for place, name in enumerate(names)
-        }
+        asked = {name: clusters[heir(name, list(clusters), without)] for name in clusters}
         if not self.drives:
             return 0
         return self._load("read-back", {"clusters": asked}, ["--read-back"], history=True)
+
+    def agree(self, play: str, seconds: int) -> int:
+        """When to start. The first driver says, in an object that the others look up."""
+        host, name = f"http://{self.plan['http']['use']['r1']}", f"start-of-{play}"
+        state = base64.b64encode(b"%d" % (time.time() + seconds)).decode()
+        deadline = time.time() + 60
+        while time.time() < deadline:
+            if self.operates:
+                ask(f"{host}/v1/catalog/inventory", {"objects": [{"id": name, "state": state}]})
+            answer = ask(f"{host}/v1/objects/inventory/{name}?state")
+            if answer.get("state"):
+                start = int(base64.b64decode(answer["state"]))
+                if start < time.time() - 45:
+                    raise SystemExit(f"{play} has been played; give this one another name")
+                return start
+            time.sleep(2)
+        raise SystemExit(f"the first driver has named no start: {answer}")
 
     def play(self, play: Play) -> int:
         with ThreadPoolExecutor(8) as pool:
             parts = [pool.submit(self._trace, play)]
             if self.serves:
-                parts += [pool.submit(self._deal_faults, play), pool.submit(self._watch, play)]
-            if self.name == next(iter(self.plan["drivers"])):
+                parts += [pool.submit(self._deal_faults, play), pool.submit(self._profile, play)]
+            if self.operates:
                 parts.append(pool.submit(self._operate, play))
             status = self._offer(play) if self.drives else 0
             for part in parts:
@@ -81,9 +104,11 @@ class Machine:
         }
         # The load starts measuring on the next whole second.
         start = time.strftime("%Y-%m-%dT%H:%M:%S.5Z", time.gmtime(play.start_at - 1))
-        saved = str(self.out / f"{play.name}.waits")
-        options = ["--skip-preload", "--start-at", start, "--save", saved]
-        return self._load(play.name, keys, options, history=True)
+        saved = self.out / f"{play.name}.waits"
+        options = ["--skip-preload", "--start-at", start, "--save", str(saved)]
+        status = self._load(play.name, keys, options, history=True)
+        _compress(saved)
+        return status
 
     def _load(self, name: str, keys: dict[str, Any], options: list[str], history: bool) -> int:
         workload = self.out / f"{name}.workload.json"
@@ -93,11 +118,23 @@ class Machine:
         calls = self.out / f"{name}.jsonl"
         if history:
             command += ["--history", str(calls), "--sample", str(self.plan["sample"])]
-        status = subprocess.run(command, check=False).returncode
-        if calls.exists():
-            with calls.open("rb") as plain, gzip.open(f"{calls}.gz", "wb", 4) as packed:
-                shutil.copyfileobj(plain, packed)
-            calls.unlink()
+        status = self._run(name, command)
+        _compress(calls)
+        return status
+
+    def _run(self, step: str, command: list[str]) -> int:
+        """Keeps what it says, and prints one line, since hundreds of machines print at once."""
+        log, began = self.out / f"{step}.log", time.time()
+        with log.open("w") as file:
+            status = subprocess.run(command, stdout=file, stderr=file, check=False).returncode
+        said = log.read_text(errors="replace")
+        if len(said) > 2 * LOG_ENDS:
+            log.write_text(f"{said[:LOG_ENDS]}\n...\n{said[-LOG_ENDS:]}")
+        last = said.strip().rpartition("\n")[2][:300]
+        counted = re.search(r"^(?:Preloading|Reading back): (\d+)$", said, re.MULTILINE)
+        outcome = {"from": began, "to": time.time(), "status": status, "last": last}
+        self._save(f"{step}.step", outcome | {"objects": int(counted[1]) if counted else 0})
+        print(f"FAILED: {last}" if status else f"ok {time.time() - began:.0f} s")
         return status
 
     def _operate(self, play: Play) -> None:
@@ -105,31 +142,22 @@ class Machine:
 
     def _trace(self, play: Play) -> None:
         hosts = self._hosts() if self.serves else []
-        # A second early, so that reading the counters is not part of what follows an event.
-        moments = [play.time_of(second) - 1 for second in play.phase_bounds()]
-        with ThreadPoolExecutor(1) as pool:
-            counters = pool.submit(trace.counters, hosts, moments)
-            folder = self.lab if self.serves else self.out
-            seconds = trace.seconds(hosts, folder, play.time_of(0), play.time_of(play.seconds))
-        ids = [costs.host_id(host) for host in hosts]
-        whole = {"hosts": ids, "seconds": seconds, "counters": counters.result()}
-        (self.out / f"{play.name}.trace.gz").write_bytes(gzip.compress(json.dumps(whole).encode()))
+        whole = trace.follow(hosts, self.lab if self.serves else self.out, play)
+        whole["logs"] = [logs.read(host) for host in self._hosts()] if self.serves else []
+        self._save(f"{play.name}.trace", whole)
 
     def _deal_faults(self, play: Play) -> None:
         operator = Operator(self.plan["http"], play)
         faults.deal(play, self.lab, self._hosts, lambda host: self._lab("start", host), operator)
 
-    def _watch(self, play: Play) -> None:
-        """Costs are those before the first event; the logs are read after the last."""
-        sleep_until(play.time_of(0))
-        steady = play.phase_bounds()[1]
-        self._save(f"{play.name}.costs", costs.measure(self._hosts(), max(1, steady - 1)))
-        sleep_until(play.time_of(play.seconds))
-        self._save(f"{play.name}.logs", [costs.read_log(host) for host in self._hosts()])
+    def _profile(self, play: Play) -> None:
+        for event in (each for each in play.events if each.kind == "profile"):
+            sleep_until(play.time_of(event.second))
+            for host in filter(event.names, self._hosts()):
+                self._save(f"{play.name}.{event.second}.stacks", trace.profile(host))
 
     def _lab(self, *words: str) -> int:
-        command = [TENURE, "lab", *words, "--dir", str(self.lab)]
-        status = subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
+        status = self._run(words[0], [TENURE, "lab", *words, "--dir", str(self.lab)])
         # A lab does not sync its own files, and a power loss soon after would empty them.
         for file in [*self.lab.glob("*.json"), *self.lab.glob("hosts/*/*/host.json")]:
             with file.open("rb") as opened:
@@ -140,4 +168,10 @@ class Machine:
         return json.loads((self.lab / "hosts.json").read_text())
 
     def _save(self, name: str, value: object) -> None:
-        (self.out / name).write_text(json.dumps(value))
+        (self.out / f"{name}.xz").write_bytes(lzma.compress(json.dumps(value).encode()))
+
+
+def _compress(file: Path) -> None:
+    if file.exists():
+        Path(f"{file}.xz").write_bytes(lzma.compress(file.read_bytes(), preset=2))
+        file.unlink()

@@ -22,6 +22,7 @@ def main() -> int:
 
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
+    step("down", "keep the end of each host's log, and end the hosts")
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="record the calls")
@@ -31,7 +32,9 @@ def main() -> int:
     )
     play = step("play", "offer load while the events happen")
     play.add_argument("name", help="names the results")
-    play.add_argument("--start-at", type=int, required=True, help="in seconds since 1970")
+    play.add_argument(
+        "--start-in", type=int, default=30, help="seconds to get ready for the warm-up; default 30"
+    )
     play.add_argument("--rate", type=int, required=True, help="activations a second")
     play.add_argument("--seconds", type=int, required=True)
     play.add_argument("--workload", type=json.loads, default={}, help="more keys, as JSON")
@@ -42,7 +45,8 @@ def main() -> int:
         default=[],
         metavar="SECOND:EVENT",
         help="rate=N, add=CLUSTER, retire=CLUSTER, off=CLUSTER (kills it once it is safe to "
-        "switch off), mark=NAME (only starts a phase), or a fault: "
+        "switch off), mark=NAME (only starts a phase), profile=WHO (for 8 s, with the library in "
+        "$ASYNC_PROFILER), cut=CLUSTER (from the other clusters), or a fault: "
         "freeze, kill, stop (SIGTERM), start, stall (0.2 s in each second), starve (of CPU), "
         "sicken (by turns a late link, a slow disk and stalls), heal or fill (its disk), as "
         "FAULT=WHO, where WHO lists clusters, racks and hosts, as in jpn or use/r2,deu/h7, or is "
@@ -52,6 +56,8 @@ def main() -> int:
     summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
     summary.add_argument("name")
     summary.add_argument("--detail", action="store_true", help="each cluster in each phase")
+    summary.add_argument("--region-p99", type=float, metavar="MS", help="one region's, to compare")
+    summary.add_argument("--without", nargs="+", default=[], metavar="DRIVER", help="its waits")
     summary.add_argument("--plot", type=Path, help="an image to draw; needs matplotlib")
     step("copies", "hold the histories against a scan", on_machine=False).add_argument(
         "--before", type=float, required=True, help="when the scan began, in seconds since 1970"
@@ -61,25 +67,20 @@ def main() -> int:
     if args.step == "plan":
         return plan.write(args)
     if args.step == "report":
-        return report.show(args.out, args.name, args.plot, args.detail)
+        return report.show(args)
     if args.step == "copies":
         return copies.judge(args.out, args.before)
     machine = Machine(args.machine, args.dir, args.out)
     if args.step == "play":
         events = sorted(plan.Event.parse(text).among(machine.plan["hosts"]) for text in args.at)
-        return machine.play(
-            plan.Play(
-                args.name,
-                args.start_at,
-                args.rate,
-                args.warmup,
-                args.seconds,
-                events,
-                args.workload,
-            )
+        script = plan.Play(
+            args.name, 0, args.rate, args.warmup, args.seconds, events, args.workload
         )
+        script.check(machine.plan["hosts"])
+        return machine.play(script._replace(start_at=machine.agree(args.name, args.start_in)))
     if args.step == "read-back":
         return machine.read_back(args.without.split(","))
     if args.step == "preload":
         return machine.preload(args.history, args.preloaded)
-    return {"up": machine.up, "idle": machine.idle, "scan": machine.scan}[args.step]()
+    plain = {"up": machine.up, "down": machine.down, "idle": machine.idle, "scan": machine.scan}
+    return plain[args.step]()

@@ -6,13 +6,17 @@ import math
 import os
 import re
 import subprocess
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from scale.costs import host_id
 
 TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin/tenure"))
 CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
 RACKS_PER_CLUSTER = 4
 THRESHOLD_MIB = 2048
+LOG_PAUSES = ["-Xlog:async", "-Xlog:gc:stdout:utctime"]
 KINDS = (
     "rate",
     "add",
@@ -28,6 +32,8 @@ KINDS = (
     "stop",
     "start",
     "mark",
+    "cut",
+    "profile",
 )
 
 
@@ -49,13 +55,13 @@ class Event(NamedTuple):
         known_as = {cluster, f"{cluster}/{host['rack']}", f"{cluster}/{host['name']}"}
         return bool(known_as & set(self.what.split(",")))
 
-    def among(self, hosts: list[str]) -> "Event":
+    def among(self, hosts: list[Any]) -> "Event":
         """Puts names for a share such as 1%: that many of the hosts, evenly spread, or one."""
         if not re.fullmatch(r"[1-9]\d?%", self.what):
             return self
         count = math.ceil(len(hosts) * int(self.what[:-1]) / 100)
         chosen = (hosts[(2 * i + 1) * len(hosts) // (2 * count)] for i in range(count))
-        return self._replace(what=",".join(chosen))
+        return self._replace(what=",".join(map(host_id, chosen)))
 
     def loses_racks(self) -> bool:
         return self.kind in ("freeze", "kill") and "/r" in self.what
@@ -74,7 +80,21 @@ class Play(NamedTuple):
         return self.start_at + self.warmup + second
 
     def phase_bounds(self) -> list[int]:
-        return [0, *(event.second for event in self.events), self.seconds]
+        return sorted({0, *(event.second for event in self.events), self.seconds})
+
+    def check(self, hosts: list[Any]) -> None:
+        """Before the load starts, since a slip would otherwise show only in the report."""
+        for event in self.events:
+            if event.second >= self.seconds:
+                raise SystemExit(f"{event.kind} at {event.second} s is not within --seconds")
+            for who in event.what.split(",") if event.kind not in ("rate", "mark") else []:
+                if not any(map(event._replace(what=who).names, hosts)):
+                    raise SystemExit(f"{who} is no cluster, rack or host of the plan")
+
+
+def heir(cluster: str, clusters: list[str], gone: Collection[str]) -> str:
+    """Where the load sends a cluster's players: to the next one of the list that is there."""
+    return next(each for each in (clusters * 2)[clusters.index(cluster) :] if each not in gone)
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -87,6 +107,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--clusters", type=int, default=15, help="up to 15, the default; the last is a spare")
     add("--no-spare", action="store_true", help="join the last cluster too")
     add("--ratio", type=float, default=0.845, help="of a cluster's traffic to the one before")
+    add("--retiring", nargs="+", default=[], help="clusters whose heirs get hosts for both")
     add("--objects", type=int, required=True)
     add("--shrink", type=int, default=1, help="makes states this many times smaller, up to 12")
     add("--threads", type=int, default=4, help="on each driver; default 4")
@@ -133,7 +154,10 @@ def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]
 def write(args: argparse.Namespace) -> int:
     rules = ["at most 1 per rack", "host != use/h17", f"freedisk > {THRESHOLD_MIB}MiB"]
     shares = {name: args.ratio**place for place, name in enumerate(CLUSTERS[: args.clusters])}
-    sized = clusters(shares, args.hosts, args.least, args.unit)
+    peaks = dict(shares)
+    for name in args.retiring:
+        peaks[heir(name, list(shares), args.retiring)] += shares[name]
+    sized = clusters(peaks, args.hosts, args.least, args.unit)
     lab = {
         "clusters": sized,
         "joined": list(sized) if args.no_spare else list(sized)[:-1],
@@ -146,6 +170,7 @@ def write(args: argparse.Namespace) -> int:
         "machines": args.servers,
         "insecure": True,
     } | args.lab
+    lab["java-options"] = [*LOG_PAUSES, *args.lab.get("java-options", [])]
     args.out.mkdir(parents=True, exist_ok=True)
     (args.out / "lab.json").write_text(json.dumps(lab))
     listing = [TENURE, "lab", "plan", args.out / "lab.json", "--json"]
@@ -164,7 +189,7 @@ def write(args: argparse.Namespace) -> int:
     plan = {
         "workload": workload,
         "drivers": parts(shares, args.drivers),
-        "hosts": [f"{host['cluster']}/{host['name']}" for host in hosts],
+        "hosts": [{key: host[key] for key in ("cluster", "rack", "name")} for host in hosts],
         "threads": args.threads,
         "sample": args.sample,
         "http": {name: {host["rack"]: host["http"] for host in seeds[name]} for name in sized},

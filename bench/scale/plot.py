@@ -5,8 +5,17 @@ from typing import Any
 
 from matplotlib.figure import Figure  # type: ignore[import-not-found, unused-ignore]
 
+from scale.results import Results
 
-def draw(run: Any, series: dict[str, list[Any]], file: Path) -> None:
+
+def draw(results: Results, file: Path) -> None:
+    run, stayed = results.run, results.phases[-1].stayed
+    losses = ",".join(event.what for event in results.events if event.loses_racks())
+    series = {
+        "all": results.series(results.clusters),
+        "stayed": results.series(stayed),
+        "untouched": results.series(tuple(each for each in stayed if each not in losses)),
+    }
     figure = Figure(figsize=(11, 5.5), layout="constrained")
     rates, waits = figure.subplots(2, 1, sharex=True)
 

@@ -1,160 +1,148 @@
 """Sums up one run from every machine's results, and checks the histories."""
 
-import gzip
+import argparse
 import json
+import re
+import statistics
 import subprocess
 import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-from scale import phases
-from scale.phases import spread
-from scale.plan import TENURE, THRESHOLD_MIB, Event
+from scale import goals, phases
+from scale.costs import host_id
+from scale.phases import figure, spread
+from scale.plan import TENURE
+from scale.results import Results, gather, merge
+from suite import profiler
+
+LISTED = 8
 
 
-def show(out: Path, name: str, plot: Path | None, detail: bool) -> int:
-    for phase in ("idle", name):
-        _costs(phase, _gather(out, f"{phase}.costs"))
-    [run] = _gather(out, f"{name}.events")
-    events = run["events"]
-    everyone = _merge(out, name, [])
-    struck = {event["what"] for event in events}
-    stayed = [each for each in everyone["clusters"] if each not in struck]
-    touched = {who.partition("/")[0] for what in struck for who in what.split(",")}
-    series = {
-        "all": everyone["series"],
-        "stayed": _merge(out, name, stayed)["series"],
-        "untouched": _merge(out, name, [each for each in stayed if each not in touched])["series"],
-    }
-    print(json.dumps({key: everyone["total"][key] for key in ("waits", "incidents")}))
-    for cluster, seen in everyone["clusters"].items():
-        if seen["incidents"]:
-            print(cluster, json.dumps(seen["incidents"]))
-    traces = [json.loads(gzip.decompress(f.read_bytes())) for f in out.glob(f"*/{name}.trace.gz")]
-    apart = {each: _merge(out, name, [each])["series"] for each in everyone["clusters"] if detail}
-    _phases(run, series, apart, traces)
-    _disks(run, traces)
-    _changes(run, [log for logs in _gather(out, f"{name}.logs") for log in logs])
-    _slowest_writes(out, name, run)
-    if plot:
-        from scale.plot import draw  # Only this needs matplotlib.
+def show(args: argparse.Namespace) -> int:
+    for step in ("up", "preload", args.name, "read-back"):
+        _step(args.out, step)
+    _idle(args.out)
+    with tempfile.TemporaryDirectory() as scratch:
+        results = Results(args.out, args.name, Path(scratch), args.without)
+        _stragglers(results)
+        print(json.dumps(results.everyone["total"]["waits"]))
+        for cluster, seen in results.everyone["clusters"].items():
+            if seen["incidents"]:
+                print(cluster, json.dumps(seen["incidents"]))
+        print("\nPHASES. A pair is the median and the greatest. Waits are of clusters that stayed.")
+        results.prefetch((each,) for each in results.clusters if args.detail)
+        for phase in results.phases:
+            phases.show(results, phase, args.detail)
+        _logs(results)
+        _profiles(results)
+        print("\nGOALS")
+        goals.show(results, args.region_p99)
+        if args.plot:
+            from scale.plot import draw  # Only this needs matplotlib.
 
-        draw(run, series, plot)
-    print("wrong answers:", everyone["wrongAnswers"], flush=True)
+            draw(results, args.plot)
+        return _check(results)
+
+
+def _step(out: Path, step: str) -> None:
+    machines = gather(out, f"{step}.step")
+    if not machines:
+        return
+    took = {machine: each["to"] - each["from"] for machine, each in machines.items()}
+    objects = sum(each["objects"] for each in machines.values() if not each["status"])
+    failed = {machine: each["last"] for machine, each in machines.items() if each["status"]}
+    print(
+        f"{step}: {spread(list(took.values()))} s on {len(took)} machines,",
+        f"{max(took, key=lambda machine: took[machine])} last; {len(failed)} failed",
+        f"and the rest did {objects} objects" if objects else "",
+    )
+    for machine, said in list(failed.items())[:LISTED]:
+        print(f"  {machine}: {said}")
+
+
+def _idle(out: Path) -> None:
+    machines = gather(out, "idle.costs").values()
+    hosts = [host for machine in machines for host in machine["hosts"]]
+    if hosts:
+        print("idle: busyPercent", spread([machine["busyPercent"] for machine in machines]))
+        for key in ("corePercent", "residentMiB", "descriptors"):
+            print(f"  {key} {spread([host[key] for host in hosts])}")
+
+
+def _stragglers(results: Results) -> None:
+    """One slow driver of fifty would decide the p99 of all; `--without` leaves it out."""
+    traced = {log["id"] for log in results.logs}
+    silent = [each for each in map(host_id, results.plan["hosts"]) if each not in traced]
+    silent += [each for each in results.plan["drivers"] if each not in results.waits]
+    if silent:
+        print(f"LEFT OUT, {len(silent)}:", *silent)
+    with ThreadPoolExecutor(8) as pool:
+        reports = pool.map(lambda file: merge([file], ()), results.waits.values())
+    typical = [
+        (
+            [
+                statistics.median(p[key] for p in report["series"])
+                for key in ("lagP99Ms", "localP99Ms")
+            ],
+            driver,
+        )
+        for driver, report in zip(results.waits, reports, strict=True)
+        if report["series"]
+    ]
+    print("Drivers' lag p99:", spread([lag for (lag, _), _ in typical]), end="; with local p99:")
+    for (lag, local), driver in sorted(typical, reverse=True)[:LISTED]:
+        print(f" {driver} {figure(lag)}/{figure(local)}", end="")
+    print()
+
+
+def _logs(results: Results) -> None:
+    print("\nVerdicts before the run:", dict(results.verdicts(range(results.run["from"]))))
+    aside = Counter(w for log in results.logs for _, k, w in log["verdicts"] if k == "set aside")
+    print(f"{len(aside)} hosts were ever set aside:", dict(aside.most_common(LISTED)))
+    ended = [event for event in results.events if event.kind in ("kill", "stop", "off")]
+    meant = {host_id(h) for h in results.plan["hosts"] if any(e.names(h) for e in ended)}
+    for log in results.logs:
+        if not log["running"] and log["id"] not in meant:
+            print(f"{log['id']} STOPPED BY ITSELF:", *log["lines"][-3:], sep="\n  ")
+    warnings = Counter(
+        re.sub(r"(\b[a-z]{3}/h)?\d+", "N", line.partition(" ")[2])[:160]
+        for log in results.logs
+        for line in log["lines"]
+        if re.search(r"\b(WARN|ERROR)\b", line)
+    )
+    for text, count in warnings.most_common(2 * LISTED):
+        print(f"{count:7} {text}")
+
+
+def _profiles(results: Results) -> None:
+    for event in (each for each in results.events if each.kind == "profile"):
+        hosts = gather(results.out, f"{results.name}.{event.second}.stacks").values()
+        stacks = sum(map(Counter[str], hosts), Counter[str]())
+        for kind, shares in profiler.share_out(stacks, 100).items():
+            listed = "; ".join(f"{name} {share:.1f}" for name, share in shares.items())
+            print(f"Profile of {len(hosts)} hosts at {event.second} s, % {kind}: {listed}")
+
+
+def _check(results: Results) -> int:
+    """Every play's histories, since a later one reads what an earlier one wrote."""
+    stayed, wrong = results.phases[-1].stayed, results.everyone["wrongAnswers"]
     # `check` sees only a sample of the objects, and `load` counts every hold that was lost.
     lost = sum(
         count
-        for cluster in stayed
-        for what, count in everyone["clusters"][cluster]["incidents"].items()
-        if what.startswith("lost")
+        for cluster, seen in results.everyone["clusters"].items()
+        for what, count in seen["incidents"].items()
+        if cluster in stayed and what.startswith("lost")
     )
-    print("holds lost in the clusters that stayed:", lost, flush=True)
-    return _check(out, stayed) or int(bool(everyone["wrongAnswers"] or lost))
-
-
-def _gather(out: Path, name: str) -> list[Any]:
-    return [json.loads(file.read_text()) for file in sorted(out.glob(f"*/{name}"))]
-
-
-def _merge(out: Path, name: str, clusters: list[str]) -> Any:
-    command = [TENURE, "load", "--json", "--merge", *map(str, out.glob(f"*/{name}.waits"))]
-    command += ["--clusters", ",".join(clusters)] if clusters else []
-    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
-
-
-def _costs(phase: str, machines: list[Any]) -> None:
-    hosts = [host for machine in machines for host in machine["hosts"]]
-    if not hosts:
-        return
-    cores = sum(host["corePercent"] for host in hosts) / 100
-    print(f"{phase}: {len(hosts)} hosts use {cores:.1f} cores; median and greatest of")
-    print("  busyPercent", spread([machine["busyPercent"] for machine in machines]))
-    for key in ("corePercent", "residentMiB", "descriptors"):
-        largest, smallest = (
-            spread([host[key] for host in hosts if host["cluster"] == cluster] or [0])
-            for cluster in ("use", "zaf")
-        )
-        print(f"  {key} {spread([host[key] for host in hosts])}; use {largest}; zaf {smallest}")
-
-
-def _phases(run: Any, series: Any, apart: Any, traces: Any) -> None:
-    """A phase runs from one event to the next. Untouched clusters stayed, and lost no rack."""
-    starts = [(0, "steady")] + [(e["second"], f"{e['kind']} {e['what']}") for e in run["events"]]
-    ends = [second for second, _ in starts[1:]] + [run["seconds"]]
-    for phase, ((start, label), end) in enumerate(zip(starts, ends, strict=True)):
-        span = range(run["from"] + start, run["from"] + end)
-        if not span:
-            continue
-        points = [point for point in series["all"] if point["epochSecond"] in span]
-        granted = sum(point["granted"] for point in points) // max(1, len(span))
-        refused = sum(point["refused"] for point in points)
-        p99s = "; ".join(f"{key} {_p99(series[key], span)}" for key in ("stayed", "untouched"))
-        print(f"{start:4} s {label}: {granted}/s, {refused} refused, 5 s p99 in ms: {p99s}")
-        longest = max((point["localMaxMs"] for point in points), default=0)
-        cost = phases.machine_cores(traces, span) / max(1, granted) * 1e6
-        medians = spread([point["localP50Ms"] for point in points])
-        print(f"       medians {medians}; longest {longest:.0f} ms; CPU {cost:.0f} µs each")
-        if apart:
-            print("       each second", *(f"{point['localP99Ms']:.1f}" for point in points))
-            phases.show(traces, phase, span, {name: _p99(apart[name], span) for name in apart})
-
-
-def _p99(series: list[Any], span: range) -> str:
-    return spread([p["localP99Next5sMs"] for p in series if p["epochSecond"] in span[:-4]])
-
-
-def _disks(run: Any, traces: list[Any]) -> None:
-    """The machines that came within twice the threshold."""
-    for trace in traces:
-        least, at = min((row["freeMiB"], row["at"]) for row in trace["seconds"])
-        if trace["hosts"] and least < 2 * THRESHOLD_MIB:
-            clear = least - THRESHOLD_MIB
-            print(f"{trace['hosts']}: {clear} MiB above the threshold at {at - run['from']:.0f} s")
-
-
-def _changes(run: Any, logs: list[Any]) -> None:
-    for event in run["events"]:
-        version = str(event.get("version"))
-        had = [log["had"][version] for log in logs if version in log["had"]]
-        settled = [log["settled"][version] for log in logs if version in log["settled"]]
-        if had and settled:
-            print(
-                f"version {version}: on {len(had)} hosts {max(had) - min(had):.2f} s after the "
-                f"first; {len(settled)} knew it settled by {max(settled) - min(had):.2f} s"
-            )
-        if len(event) > 3:
-            print(json.dumps(event))
-    replaced = sorted(round(at - run["from"]) for log in logs for at in log["replaced"])
-    during = [second for second in replaced if second >= 0]
-    print(f"hosts replaced: {len(replaced) - len(during)} before, {len(during)} at {during[:40]}")
-    stopped = [log["id"] for log in logs if not log["running"]]
-    print(f"{len(stopped)} of {len(logs)} hosts have stopped: {stopped[:10]}")
-
-
-def _slowest_writes(out: Path, name: str, run: Any) -> None:
-    """Among the sampled inventories' writes that began within 5 s of a rack's loss."""
-    events = [Event(event["second"], event["kind"], event["what"]) for event in run["events"]]
-    for loss in (run["from"] + event.second for event in events if event.loses_racks()):
-        took = []
-        for history in out.glob(f"*/{name}.jsonl.gz"):
-            with gzip.open(history) as lines:
-                took += [
-                    ((int(call["endUs"]) - int(call["startUs"])) / 1e6, call["outcome"])
-                    for call in map(json.loads, lines)
-                    if call.get("op") == "write"
-                    and call["outcome"] != "PENDING"
-                    and call["object"].startswith("inventory/")
-                    and abs(int(call["startUs"]) / 1e6 - loss) < 5
-                ]
-        print(f"slowest of {len(took)} writes at {loss - run['from']} s: {sorted(took)[-3:]}")
-
-
-def _check(out: Path, stayed: list[str]) -> int:
-    """Every run's histories, since a later run reads what an earlier one wrote."""
-    with tempfile.TemporaryDirectory() as folder:
-        files = []
-        for packed in out.glob("*/*.jsonl.gz"):
-            files.append(Path(folder, f"{packed.parent.name}-{packed.stem}"))
-            files[-1].write_bytes(gzip.decompress(packed.read_bytes()))
-        steady = ["--steady", ",".join(stayed)]
-        return subprocess.run([TENURE, "check", *steady, *files], check=False).returncode
+    goals.row("holds lost in the clusters that stayed", lost, 0)
+    goals.row("wrong answers", results.everyone["total"]["incidents"].get("wrong answer", 0), 0)
+    read = gather(results.out, "read-back.step").values()
+    if read:
+        whole = sum(each["objects"] for each in read if not each["status"])
+        goals.row("objects read back", whole, least=results.plan["workload"]["objects"])
+    print(*wrong, sep="\n", flush=True)
+    files = [file for _, file in results.unpack("*.jsonl")]
+    command = [TENURE, "check", "--steady", ",".join(stayed), *map(str, files)]
+    broken = subprocess.run(command, check=False).returncode
+    return broken or int(bool(wrong or lost or any(each["status"] for each in read)))

@@ -23,23 +23,24 @@ def sample(bench: Bench, pids: list[int], name: str, options: str, seconds: floa
     """Stacks with their totals. They are also left in target/profile, for a flame graph."""
     library = _library()
 
-    def on(pid: int) -> list[str]:
-        def tell(command: str) -> None:
-            jcmd = bench.java_home / "bin/jcmd"
-            run([jcmd, pid, "JVMTI.agent_load", library, f'"{command}"'])
+    def on(pid: int) -> Counter[str]:
+        return attach(library, pid, options, seconds, bench.new_path("stacks"))
 
-        file = bench.new_path("stacks")
-        tell(f"start,{options},threads,timeout={seconds:.0f},collapsed,total,file={file}")
-        time.sleep(seconds + 1)
-        return file.read_text().splitlines()
-
-    stacks: Counter[str] = Counter()
     with ThreadPoolExecutor(len(pids)) as pool:
-        for lines in pool.map(on, pids):
-            for line in lines:
-                stack, _, total = line.rpartition(" ")
-                stacks[re.sub(r"[-#\d ]* tid=\d+", "", stack)] += int(total)
+        stacks = sum(pool.map(on, pids), Counter[str]())
     (FOLDER / f"{name}.txt").write_text("".join(f"{s} {n}\n" for s, n in stacks.items()))
+    return stacks
+
+
+def attach(library: Path, pid: int, options: str, seconds: float, file: Path) -> Counter[str]:
+    command = f"start,{options},threads,timeout={seconds:.0f},collapsed,total,file={file}"
+    jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+    run([jcmd, pid, "JVMTI.agent_load", library, f'"{command}"'])
+    time.sleep(seconds + 1)
+    stacks: Counter[str] = Counter()
+    for line in file.read_text().splitlines():
+        stack, _, total = line.rpartition(" ")
+        stacks[re.sub(r"[-#\d ]* tid=\d+", "", stack)] += int(total)
     return stacks
 
 

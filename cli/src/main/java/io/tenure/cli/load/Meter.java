@@ -1,6 +1,7 @@
 package io.tenure.cli.load;
 
 import io.tenure.client.Holding;
+import io.tenure.client.Loss;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -37,8 +38,12 @@ final class Meter {
   }
 
   void done(Measure measure, long due) {
+    long now = System.nanoTime();
+    if (measure.activation() && timing.covers(now)) {
+      second(now).served++;
+    }
     if (timing.covers(due)) {
-      record(measure, due, System.nanoTime() - due);
+      record(measure, due, now - due);
       if (measure.activation()) {
         second(due).granted++;
       }
@@ -55,6 +60,14 @@ final class Meter {
     }
     if (failure.getCode() == ErrorCode.WRONG_VERSION) {
       tally.wrongAnswer("the next version was refused: " + failure.getMessage());
+    }
+  }
+
+  void lost(Loss loss) {
+    tally.incident("lost " + loss);
+    long now = System.nanoTime();
+    if (timing.covers(now)) {
+      second(now).lost++;
     }
   }
 
@@ -84,11 +97,12 @@ final class Meter {
 
   private void record(Measure measure, long due, long nanos) {
     tally.of(measure).record(nanos);
-    if (measure.free()) {
-      second(due).free.record(nanos);
-    }
-    if (measure == Measure.LOCAL) {
-      second(due).local.record(nanos);
+    switch (measure) {
+      case LOCAL -> second(due).local.record(nanos);
+      case ROAMING, FIRST_EVER, MINTED, TAKE_OVER -> second(due).otherFree.record(nanos);
+      case WRITE -> second(due).write.record(nanos);
+      case LAG -> second(due).lag.record(nanos);
+      case CONTENDED, RELEASE, CYCLE -> {}
     }
   }
 }

@@ -34,7 +34,13 @@ record Report(
       double localP99Ms,
       double localMaxMs,
       double localP99Next5sMs,
-      double freeP99Next5sMs) {}
+      double freeP99Next5sMs,
+      double writeP50Ms,
+      double writeP99Ms,
+      double writeMaxMs,
+      double lagP99Ms,
+      long served,
+      long lost) {}
 
   record Window(long fromEpochSecond, double localP99Ms) {}
 
@@ -92,8 +98,14 @@ record Report(
                         second.local.percentileMs(50),
                         second.local.percentileMs(99),
                         second.local.percentileMs(100),
-                        windowP99Ms(all, at, each -> each.local),
-                        windowP99Ms(all, at, each -> each.free))));
+                        windowP99Ms(all, at, each -> List.of(each.local)),
+                        windowP99Ms(all, at, each -> List.of(each.local, each.otherFree)),
+                        second.write.percentileMs(50),
+                        second.write.percentileMs(99),
+                        second.write.percentileMs(100),
+                        second.lag.percentileMs(99),
+                        second.served,
+                        second.lost)));
     return new Report(Summary.of(all, seconds), clusters, series, all.wrong());
   }
 
@@ -145,7 +157,7 @@ record Report(
           && from + WINDOW_SECONDS - 1 > tally.seconds().lastKey()) {
         break;
       }
-      double p99Ms = windowP99Ms(tally, from, each -> each.local);
+      double p99Ms = windowP99Ms(tally, from, each -> List.of(each.local));
       if (p99Ms > worst.localP99Ms()) {
         worst = new Window(from, p99Ms);
       }
@@ -153,13 +165,14 @@ record Report(
     return worst;
   }
 
-  private static double windowP99Ms(Tally tally, long from, Function<Tally.Second, Waits> kind) {
+  private static double windowP99Ms(
+      Tally tally, long from, Function<Tally.Second, List<Waits>> kinds) {
     var window = new Waits();
     tally
         .seconds()
         .subMap(from, from + WINDOW_SECONDS)
         .values()
-        .forEach(at -> window.add(kind.apply(at)));
+        .forEach(at -> kinds.apply(at).forEach(window::add));
     return window.percentileMs(99);
   }
 

@@ -11,7 +11,7 @@ import tools.jackson.core.JacksonException;
 
 /** Each cluster's tally: what one process saves, and several add up. */
 record Results(int format, SortedMap<String, Tally> clusters) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   static Results empty() {
     return new Results(FORMAT, new TreeMap<>());

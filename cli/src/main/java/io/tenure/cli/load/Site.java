@@ -54,7 +54,7 @@ final class Site {
     holding.onLost(
         loss -> {
           if (loss != Loss.CLIENT_CLOSED) {
-            meter.tally().incident("lost " + loss);
+            meter.lost(loss);
           }
         });
   }

@@ -34,6 +34,11 @@ record Tally(
       this(new IntCountsHistogram(2));
     }
 
+    /** To within 7%. */
+    static Waits coarse() {
+      return new Waits(new IntCountsHistogram(1));
+    }
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Waits decode(byte[] encoded) throws DataFormatException {
       var waits = new Waits();
@@ -65,16 +70,28 @@ record Tally(
     }
   }
 
-  /** The activations that were due in one second. */
+  /** The calls that were due in one second. A long run saves many, so they are kept small. */
   static final class Second {
     public Waits local = new Waits();
-    public Waits free = new Waits();
+    public Waits otherFree = new Waits();
+    public Waits write = Waits.coarse();
+    public Waits lag = Waits.coarse();
     public long granted;
     public long refused;
 
+    /** Grants that came in this second, whenever they were due. */
+    public long served;
+
+    /** Objects whose owners learned in this second that they had lost them. */
+    public long lost;
+
     void add(Second other) {
       local.add(other.local);
-      free.add(other.free);
+      otherFree.add(other.otherFree);
+      write.add(other.write);
+      lag.add(other.lag);
+      served += other.served;
+      lost += other.lost;
       granted += other.granted;
       refused += other.refused;
     }
