@@ -53,7 +53,11 @@ def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> N
     row("local p99 of the median 5 s, ms", _median(each(P99)), p99)
     row("  of the worst 5 s", _most(each(P99)), 25 if alone else None)
     row("p99 of all free activations in the median 5 s", _median(each("freeP99Next5sMs")))
-    row("refused, %", 100 * sum(each("refused")) / max(1, sum(each("granted"))), 0.01)
+    row(
+        "refused, %",
+        100 * sum(each("refused")) / max(1, sum(each("granted") + each("refused"))),
+        0.01,
+    )
     shards = results.shards(phase.span, phase.stayed)
     for key, name in (("short", "short of a complete copy"), ("astray", "that do not conform")):
         shares = [100 * told[key] / told["shards"] for told in shards]

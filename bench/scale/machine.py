@@ -28,7 +28,7 @@ class Machine:
 
     def up(self) -> int:
         if not self.serves:
-            return 0
+            return self._await_group() if self.drives else 0
         if not (self.lab / "hosts.json").exists():
             topology = str(self.out / "lab.json")
             return self._lab("up", topology, "--machine", self.name, "--timeout", "3m")
@@ -94,6 +94,16 @@ class Machine:
                 part.result()
         return status
 
+    def _await_group(self) -> int:
+        deadline = time.time() + 200
+        for cluster in json.loads((self.out / "lab.json").read_text())["joined"]:
+            host = f"http://{self.plan['http'][cluster]['r1']}"
+            while (answer := ask(f"{host}/health")).get("error") or not _has_all_shards(host):
+                if time.time() > deadline:
+                    raise SystemExit(f"FAILED: {cluster} does not serve: {answer}")
+                time.sleep(2)
+        return 0
+
     def _offer(self, play: Play) -> int:
         rates = [event for event in play.events if event.kind == "rate"]
         keys = play.workload | {
@@ -143,6 +153,7 @@ class Machine:
     def _trace(self, play: Play) -> None:
         hosts = self._hosts() if self.serves else []
         whole = trace.follow(hosts, self.lab if self.serves else self.out, play)
+        whole["machine"] = self.name
         whole["logs"] = [logs.read(host) for host in self._hosts()] if self.serves else []
         self._save(f"{play.name}.trace", whole)
 
@@ -169,6 +180,11 @@ class Machine:
 
     def _save(self, name: str, value: object) -> None:
         (self.out / f"{name}.xz").write_bytes(lzma.compress(json.dumps(value).encode()))
+
+
+def _has_all_shards(host: str) -> bool:
+    status = ask(f"{host}/v1/repair")
+    return len(status.get("classes", [])) > 1 and not status["unavailableShards"]
 
 
 def _compress(file: Path) -> None:

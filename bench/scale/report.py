@@ -75,7 +75,8 @@ def _stragglers(results: Results) -> None:
     """One slow driver of fifty would decide the p99 of all; `--without` leaves it out."""
     traced = {log["id"] for log in results.logs}
     silent = [each for each in map(host_id, results.plan["hosts"]) if each not in traced]
-    silent += [each for each in results.plan["drivers"] if each not in results.waits]
+    counted = {results.traces[each]["machine"] for each in results.waits if each in results.traces}
+    silent += [each for each in results.plan["drivers"] if each not in counted]
     if silent:
         print(f"LEFT OUT, {len(silent)}:", *silent)
     with ThreadPoolExecutor(8) as pool:

@@ -116,7 +116,7 @@ class Results:
         return [m for m, t in self.traces.items() if any(h.startswith(cluster) for h in t["hosts"])]
 
     def drivers(self) -> list[str]:
-        return [machine for machine in self.traces if machine in self.plan["drivers"]]
+        return [m for m, trace in self.traces.items() if trace["machine"] in self.plan["drivers"]]
 
     def cpu_ms(self, span: range) -> float:
         """For an activation: all that the hosts' machines used, the kernel's work included."""
