@@ -11,16 +11,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data folder, used from the core thread. Names and sizes are kept in memory, so that only reads
- * touch the file system on that thread: creating, writing and deleting can all wait for its
- * journal.
+ * A data folder, as one of the core's threads uses it. Names and sizes are kept in memory, so that
+ * only reads touch the file system on that thread: creating, writing and deleting can all wait for
+ * its journal.
  */
 public final class FolderDisk implements Disk, AutoCloseable {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
@@ -42,13 +43,17 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Lanes lanes;
   private final ColdReads coldReads;
   private final Room room;
-  private final Map<String, Long> sizes = new TreeMap<>();
+  private final Map<String, Long> sizes;
   private final Map<String, LargeFile> opened = new HashMap<>();
-  private long usedBytes;
+  private final AtomicLong usedBytes;
+  private final boolean ownsFolder;
   private @Nullable Reading reading;
 
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
+    ownsFolder = true;
+    sizes = new ConcurrentSkipListMap<>();
+    usedBytes = new AtomicLong();
     this.lock = folder.lockId();
     this.fileSystem = Files.getFileStore(folder.files());
     this.sharesFlushes = WriteBack.worksOn(fileSystem);
@@ -62,6 +67,26 @@ public final class FolderDisk implements Disk, AutoCloseable {
             Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
     copiedAtMillis = folder.copiedAtMillis();
+  }
+
+  private FolderDisk(FolderDisk first, Executor thread) {
+    folder = first.folder;
+    ownsFolder = false;
+    sizes = first.sizes;
+    usedBytes = first.usedBytes;
+    lock = first.lock;
+    fileSystem = first.fileSystem;
+    sharesFlushes = first.sharesFlushes;
+    quotaBytes = first.quotaBytes;
+    room = first.room;
+    copiedAtMillis = first.copiedAtMillis;
+    lanes = new Lanes(thread);
+    coldReads = new ColdReads(lanes::reply);
+  }
+
+  /** The same folder for another thread, which keeps to its own files. Close it before this one. */
+  public FolderDisk forThread(Executor thread) {
+    return new FolderDisk(this, thread);
   }
 
   /**
@@ -132,7 +157,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     if (size == null) {
       return;
     }
-    usedBytes -= size;
+    usedBytes.addAndGet(-size);
     LargeFile file = opened.remove(name);
     if (file != null) {
       file.close();
@@ -153,7 +178,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return Math.clamp(quotaBytes - usedBytes, 0, freeBytesPastQuota());
+    return Math.clamp(quotaBytes - usedBytes.get(), 0, freeBytesPastQuota());
   }
 
   @Override
@@ -178,7 +203,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
    */
   public void remap(long memoryBytes) {
     long reads = opened.values().stream().mapToLong(LargeFile::takeReads).sum();
-    boolean wanted = reads >= BUSY_READS && usedBytes <= memoryBytes;
+    boolean wanted = reads >= BUSY_READS && usedBytes.get() <= memoryBytes;
     opened.values().forEach(wanted ? LargeFile::map : LargeFile::unmap);
   }
 
@@ -190,7 +215,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     room.close();
     lanes.close();
     coldReads.close();
-    folder.close();
+    if (ownsFolder) {
+      folder.close();
+    }
   }
 
   private Reading space() {
@@ -210,7 +237,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private void resize(String name, long size) {
     Long before = sizes.put(name, size);
-    usedBytes += size - (before == null ? 0 : before);
+    usedBytes.addAndGet(size - (before == null ? 0 : before));
   }
 
   private Path path(String name) {
