@@ -64,3 +64,7 @@ So it adds under 50 µs to a small call, and about 95 µs with states of 1 MiB. 
 | Starting only 64 calls in a turn | 110,000 to 142,000 calls a second against the stub. No clear change on real hosts |
 | mimalloc, preloaded; not kept | 10.3 to 7.1 µs. The allocator is the game's to choose |
 | A larger cache for each thread in glibc's allocator; not kept | No change |
+| A list in place of each grant's deque, no blank event for each poll, and waking the game after 64 events; together, not kept | 114,000 to 151,000 calls a second, against 114,000 to 162,000 without, and Java's 220,000 to 449,000 (five runs in turn on four cores, the machine's load near 45) |
+
+The last row guessed that the threads waited for each other, since the client's used only two thirds of a core. That was wrong, or not enough. Over a quarter of the samples are in the C library, mostly its allocator.
+With less load on the machine Java gained and the library did not, so the gap is two to three times, and wider than the first table shows.
