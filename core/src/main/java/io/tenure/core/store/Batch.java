@@ -17,6 +17,7 @@ final class Batch {
 
   private static final int SMALL_BYTES = 32 << 10;
   private static final int MOST_OVERLAPPING_BYTES = 256 << 10;
+  private static final int MOST_AT_ONCE_BYTES = 1 << 20;
   private static final int AHEAD_BYTES = 256 << 10;
 
   /** The log's last write, and the address at which the last one with entries ended. */
@@ -86,6 +87,10 @@ final class Batch {
           new Frame(bare.op(), bare.replica(), previous, committed, bare.entry(), bare.bodyLost());
       addLater(bytes, () -> frame);
     }
+  }
+
+  boolean takesAtOnce(int bytes) {
+    return promised.isEmpty() && bytes() + bytes <= MOST_AT_ONCE_BYTES;
   }
 
   void addLater(int bytes, Supplier<Frame> frame) {

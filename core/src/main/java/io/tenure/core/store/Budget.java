@@ -31,6 +31,10 @@ final class Budget {
     spentBytes += bytes;
   }
 
+  void spendAll() {
+    spend(allowedBytes);
+  }
+
   /** A read may have waited for the disk, so the clock has its say. */
   void spendOnRead(long bytes) {
     boolean inTime = scheduler.freshNanos() - began < allowedBytes * NANOS_PER_BYTE;

@@ -8,7 +8,7 @@ import io.tenure.core.port.Scheduler;
  * applies} them first.
  */
 final class Commits {
-  private static final int GROUP = 64;
+  private static final int GROUP = RowLookahead.GROUP;
 
   private final Scheduler scheduler;
   private final EntryPool pool;
@@ -33,9 +33,10 @@ final class Commits {
   /** Once for each replica until it is applied, which is by the end of this turn. */
   void add(ReplicaState replica) {
     slots[count++] = replica.slot;
-    if (count == GROUP) {
-      apply();
-    } else if (!scheduled) {
+    while (count == GROUP) {
+      applyOneOfEach();
+    }
+    if (!scheduled) {
       scheduled = true;
       scheduler.soon(
           () -> {
@@ -62,20 +63,22 @@ final class Commits {
   }
 
   private void applyOneOfEach() {
-    var replicas = new ReplicaState[count];
-    for (int i = 0; i < replicas.length; i++) {
-      replicas[i] = states.at(slots[i]);
-      entries[i] = replicas[i].firstAsItLies();
+    var tables = new RowTable[count];
+    for (int i = 0; i < tables.length; i++) {
+      ReplicaState replica = states.at(slots[i]);
+      entries[i] = replica.firstAsItLies();
+      tables[i] = replica.indexAsItLies().table();
     }
-    for (int i = 0; i < replicas.length; i++) {
+    for (int i = 0; i < tables.length; i++) {
       hashes[i] = pool.low(entries[i]);
       highestAddress = Math.max(highestAddress, pool.address(entries[i]));
     }
-    if (replicas.length > 1) {
-      lookahead.rows(replicas, hashes);
+    if (tables.length > 1) {
+      lookahead.rows(tables, hashes);
     }
     count = 0;
-    for (ReplicaState replica : replicas) {
+    for (int i = 0; i < tables.length; i++) {
+      ReplicaState replica = states.at(slots[i]);
       if (replica.applyFirst()) {
         slots[count++] = replica.slot;
       }

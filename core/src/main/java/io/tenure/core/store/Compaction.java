@@ -3,11 +3,12 @@ package io.tenure.core.store;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -26,6 +27,8 @@ final class Compaction {
 
   private static final int REPLICA_COST_BYTES = 512;
   private static final int LOOK_COST_BYTES = 8;
+  private static final int MOST_FETCHED_ROWS = 32;
+  private static final int MOST_LOOKS_AHEAD = 16_384;
   private static final int LEAST_STEP_BYTES = 16 << 10;
 
   /** A compaction that owes nothing queues no more than this, which matters on a slow disk. */
@@ -45,6 +48,7 @@ final class Compaction {
   private final RollCall rollCall;
   private final LogWriter writer;
   private final Segments segments;
+  private final Mover mover;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
   private final List<Segment> condemned;
@@ -61,6 +65,7 @@ final class Compaction {
   private boolean hurried;
   private boolean inReplica;
   private int rowsLeft;
+  private int fetchedRows;
 
   /**
    * @param condemned all older than the newest segment
@@ -84,6 +89,7 @@ final class Compaction {
     this.rollCall = rollCall;
     this.writer = writer;
     this.segments = segments;
+    mover = new Mover(log, segments);
     this.replicas = new ArrayDeque<>(replicas);
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
     unmoved = new ArrayDeque<>(moves ? replicas : List.of());
@@ -139,11 +145,19 @@ final class Compaction {
     }
   }
 
+  private void goOn() {
+    if (fetchedRows == 0 && log.readsAreCold()) {
+      fetch().always(this::stepInTurn);
+    } else {
+      stepInTurn();
+    }
+  }
+
   /**
    * What is owed is a tax on the clients' writes, and cannot wait; the other background work then
    * makes way for it. The rest is done when the host has time.
    */
-  private void goOn() {
+  private void stepInTurn() {
     if (owedBytes() > 0) {
       long began = scheduler.freshNanos();
       step();
@@ -194,7 +208,7 @@ final class Compaction {
     rowsLeft = inReplica ? Math.min(rowsLeft, index.size()) : index.size();
     inReplica = true;
     while (rowsLeft > 0 && budget.isLeft()) {
-      moveIfCondemned(replica, --rowsLeft, budget);
+      moveIfCondemned(index, --rowsLeft, budget);
       budget.spend(LOOK_COST_BYTES);
     }
     return rowsLeft == 0;
@@ -213,7 +227,7 @@ final class Compaction {
     rowsLeft = Math.min(rowsLeft, index.size());
     rows.clear();
     while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
-      moveIfCondemned(replica, --rowsLeft, budget);
+      moveIfCondemned(index, --rowsLeft, budget);
       index.table().writeTo(rows, rowsLeft);
       budget.spend(Row.BYTES);
     }
@@ -226,41 +240,33 @@ final class Compaction {
     return rowsLeft == 0;
   }
 
-  private void moveIfCondemned(LogReplica replica, int number, Budget budget) {
-    RowTable table = replica.state.index().table();
-    if (isCondemned(table.bodyAt(number)) || isCondemned(table.headAt(number))) {
-      move(replica, table.get(number), budget);
-    }
-  }
-
-  /** A body stays where it is if only its head must go. */
-  private void move(LogReplica replica, Row row, Budget budget) {
-    boolean withBody = isCondemned(row.bodyAt());
-    ShardEntry entry = withBody ? replica.records.whole(row) : replica.records.front(row);
-    budget.spendOnRead(withBody ? row.bodyBytes() : row.headBytes());
-    Index index = replica.state.index();
-    if (entry == null && withBody && replica.records.front(row) != null) {
-      // The head is kept, since a standby can supply a state but not its owner.
-      index.put(row.losingBody());
-      if (isCondemned(row.headAt())) {
-        move(replica, row.losingBody(), budget);
+  private void moveIfCondemned(Index index, int row, Budget budget) {
+    if (mover.mustMove(index.table(), row)) {
+      budget.spendOnRead(mover.move(index, row));
+      if (fetchedRows > 0 && --fetchedRows == 0) {
+        budget.spendAll();
       }
-      return;
     }
-    if (entry == null) {
-      // Its repair brings the whole record, so no part of it need hold a segment back.
-      Row lost = row.losing(row.headAt());
-      index.put(row.isTombstone() ? lost : lost.losing(row.bodyAt()));
-      return;
-    }
-    long at = log.append(Frame.loose(Frame.Op.MOVED, replica.id(), entry));
-    long bodyAt = withBody ? at : row.bodyAt();
-    int bodyBytes = withBody ? FrameCodec.bytes(entry) : row.bodyBytes();
-    index.put(new Row(row.key(), row.position(), at, bodyAt, row.headBytes(), bodyBytes));
   }
 
-  private boolean isCondemned(long address) {
-    Segment segment = segments.at(address);
-    return segment != null && segment.condemned;
+  /** Has other threads read the next records that must move, so that this one waits for none. */
+  private Async<?> fetch() {
+    var fetches = new ArrayList<Async<Done>>();
+    int looks = MOST_LOOKS_AHEAD;
+    int from = inReplica ? rowsLeft : Integer.MAX_VALUE;
+    for (LogReplica replica : unmoved) {
+      RowTable table = replica.state.index().table();
+      for (int row = Math.min(from, table.size()) - 1; row >= 0; row--) {
+        if (fetchedRows == MOST_FETCHED_ROWS || --looks < 0) {
+          return Async.all(fetches);
+        }
+        if (mover.mustMove(table, row)) {
+          mover.fetch(table, row, fetches);
+          fetchedRows++;
+        }
+      }
+      from = Integer.MAX_VALUE;
+    }
+    return Async.all(fetches);
   }
 }

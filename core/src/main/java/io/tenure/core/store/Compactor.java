@@ -44,6 +44,7 @@ final class Compactor {
   private final Segments segments;
   private final Collection<LogReplica> replicas;
 
+  private final Runnable afterCompaction;
   private LongUnaryOperator wantedFreeBytes = _ -> 0;
 
   /** The segment after the last compaction. */
@@ -77,7 +78,9 @@ final class Compactor {
       RollCall rollCall,
       LogWriter writer,
       Segments segments,
-      Collection<LogReplica> replicas) {
+      Collection<LogReplica> replicas,
+      Runnable afterCompaction) {
+    this.afterCompaction = afterCompaction;
     this.ports = ports;
     this.work = work;
     this.log = log;
@@ -209,12 +212,14 @@ final class Compactor {
     }
 
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
-    if (due || garbage > allowed) {
+    if (due || garbage > allowed || hasDoomed(sealed)) {
       long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
       long movable = Math.min(stride, leastMovable + borrowable + usable / 2);
       movable = Math.min(movable, (writable - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + lasting - allowed * 3 / 4, movable);
-      if (due || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
+      if (due
+          || hasDoomed(condemned)
+          || garbageBytes(condemned) > wasteBytes(condemned, checkpoint)) {
         sweepBytes = writtenBytes(condemned, checkpoint);
         condemnedBytes = condemned.stream().mapToLong(segment -> segment.file.size()).sum();
         long clientsBytes = Math.min(stride, spareRoom) - sweepBytes;
@@ -255,7 +260,7 @@ final class Compactor {
 
   /**
    * Every segment that is nearly empty, and more until enough is freed or too much must move. Then
-   * those that are sound only in memory.
+   * those that are doomed, or sound only in memory.
    */
   private static List<Segment> sparsest(List<Segment> sealed, long freeBytes, long movableBytes) {
     var candidates = new ArrayList<>(sealed);
@@ -273,7 +278,8 @@ final class Compactor {
     }
     moved = chosen.stream().mapToLong(segment -> segment.liveBytes).sum();
     for (Segment segment : candidates.subList(chosen.size(), candidates.size())) {
-      if (segment.restored && moved + segment.liveBytes <= movableBytes) {
+      boolean unwanted = segment.doomed || segment.restored;
+      if (unwanted && moved + segment.liveBytes <= movableBytes) {
         moved += segment.liveBytes;
         chosen.add(segment);
       }
@@ -296,6 +302,10 @@ final class Compactor {
     return checkpoint + condemned.stream().mapToLong(segment -> segment.liveBytes).sum();
   }
 
+  private static boolean hasDoomed(List<Segment> some) {
+    return some.stream().anyMatch(segment -> segment.doomed);
+  }
+
   private static double fullness(Segment segment) {
     return segment.liveBytes / (segment.file.size() + 1.0);
   }
@@ -311,6 +321,7 @@ final class Compactor {
           compaction = null;
           sweptThrough = Segment.numberOf(log.end());
           ports.probe().count("store_swept");
+          afterCompaction.run();
           consider();
         };
     var begun =

@@ -115,6 +115,31 @@ final class FrameCodec {
     return out.putInt(BODY_LENGTH, logged.bodyBytes());
   }
 
+  /**
+   * Makes a {@code MOVED} frame of a front and the body of the frame at an offset, over that one's
+   * own front. Returns where it begins.
+   */
+  static int moveWhole(ByteBuffer front, ByteBuffer out, int saved) {
+    int at = saved + (int) (frontBytesAt(out, saved) - frontBytesAt(front, 0));
+    int checksum = out.getInt(saved + BODY_CHECKSUM);
+    return move(front, out, at, ShardEntry.Kind.PUT_VALUE, checksum, bodyBytes(out, saved));
+  }
+
+  /** The same with no body. */
+  static int moveHead(ByteBuffer front, ByteBuffer out) {
+    return move(front, out, 0, front.get(FLAGS) & KIND_MASK, checksum(out, 0, 0), 0);
+  }
+
+  private static int move(
+      ByteBuffer front, ByteBuffer out, int at, int kind, int bodyChecksum, int bodyBytes) {
+    out.put(at, front, 0, (int) frontBytesAt(front, 0))
+        .putInt(at + BODY_CHECKSUM, bodyChecksum)
+        .putInt(at + BODY_LENGTH, bodyBytes)
+        .put(at + OP, (byte) Frame.Op.MOVED.code)
+        .put(at + FLAGS, (byte) kind);
+    return at;
+  }
+
   /** Fills in what is one log's own. */
   static void place(ByteBuffer out, int at, int tag, long previous, long committed) {
     out.putInt(at + TAG, tag).putLong(at + PREVIOUS, previous).putLong(at + COMMITTED, committed);

@@ -104,6 +104,10 @@ final class Index {
             && (position != rows.position(number)
                 || (headAt == Row.LOST) != (rows.headAt(number) == Row.LOST)
                 || (bodyAt == Row.LOST) != (rows.bodyAt(number) == Row.LOST));
+    if (bodyAt != rows.bodyAt(number) || bodyBytes != rows.bodyBytes(number)) {
+      chargeBody(rows.bodyAt(number), -rows.bodyBytes(number));
+      chargeBody(bodyAt, bodyBytes);
+    }
     count(number, -1);
     rows.set(number, position, headAt, bodyAt, headBytes, bodyBytes);
     count(number, 1);
@@ -184,18 +188,24 @@ final class Index {
   }
 
   private void remove(int number) {
+    chargeBody(rows.bodyAt(number), -rows.bodyBytes(number));
     count(number, -1);
     rows.remove(number);
     segments.chargeRows(-1);
   }
 
+  private void chargeBody(long address, int amount) {
+    if (address != Row.NONE) {
+      charge(address, amount);
+    }
+  }
+
+  /** All but the body's bytes, which most changes leave alone. */
   private void count(int number, int sign) {
     long headAt = rows.headAt(number);
     long bodyAt = rows.bodyAt(number);
     if (bodyAt == Row.NONE) {
       tombstones += sign;
-    } else {
-      charge(bodyAt, sign * rows.bodyBytes(number));
     }
     if (headAt != bodyAt) {
       charge(headAt, sign * rows.headBytes(number));

@@ -55,39 +55,58 @@ final class KeyHash {
     return new Digest(high, low);
   }
 
-  /** A step takes in one word of the key; two more steps each give half of the digest. */
   void take(ByteBuffer in, int at, int length) {
-    long v0 = k0 ^ 0x736f6d6570736575L;
-    long v1 = k1 ^ 0x646f72616e646f6dL ^ 0xee;
-    long v2 = k0 ^ 0x6c7967656e657261L;
-    long v3 = k1 ^ 0x7465646279746573L;
-    int words = length / Long.BYTES + 1;
-    for (int step = 0; step < words + 2; step++) {
-      long word = 0;
-      if (step < words) {
-        word = word(in, at, length, step * Long.BYTES);
-      } else if (step == words) {
-        v2 ^= 0xee;
-      } else {
-        low = v0 ^ v1 ^ v2 ^ v3;
-        v1 ^= 0xdd;
-      }
+    var state = new State(k0, k1);
+    for (int from = 0; from <= length; from += Long.BYTES) {
+      state.absorb(word(in, at, length, from));
+    }
+    state.v2 ^= 0xee;
+    low = state.squeeze();
+    state.v1 ^= 0xdd;
+    high = state.squeeze();
+  }
+
+  /** It never leaves the registers. */
+  private static final class State {
+    long v0;
+    long v1;
+    long v2;
+    long v3;
+
+    State(long k0, long k1) {
+      v0 = k0 ^ 0x736f6d6570736575L;
+      v1 = k1 ^ 0x646f72616e646f6dL ^ 0xee;
+      v2 = k0 ^ 0x6c7967656e657261L;
+      v3 = k1 ^ 0x7465646279746573L;
+    }
+
+    void absorb(long word) {
       v3 ^= word;
-      for (int rounds = step < words ? 2 : 4; rounds > 0; rounds--) {
-        v0 += v1;
-        v1 = Long.rotateLeft(v1, 13) ^ v0;
-        v0 = Long.rotateLeft(v0, 32);
-        v2 += v3;
-        v3 = Long.rotateLeft(v3, 16) ^ v2;
-        v0 += v3;
-        v3 = Long.rotateLeft(v3, 21) ^ v0;
-        v2 += v1;
-        v1 = Long.rotateLeft(v1, 17) ^ v2;
-        v2 = Long.rotateLeft(v2, 32);
-      }
+      round();
+      round();
       v0 ^= word;
     }
-    high = v0 ^ v1 ^ v2 ^ v3;
+
+    long squeeze() {
+      round();
+      round();
+      round();
+      round();
+      return v0 ^ v1 ^ v2 ^ v3;
+    }
+
+    private void round() {
+      v0 += v1;
+      v1 = Long.rotateLeft(v1, 13) ^ v0;
+      v0 = Long.rotateLeft(v0, 32);
+      v2 += v3;
+      v3 = Long.rotateLeft(v3, 16) ^ v2;
+      v0 += v3;
+      v3 = Long.rotateLeft(v3, 21) ^ v0;
+      v2 += v1;
+      v1 = Long.rotateLeft(v1, 17) ^ v2;
+      v2 = Long.rotateLeft(v2, 32);
+    }
   }
 
   /** Little-endian. The last word is short, and ends with the key's length. */
@@ -96,6 +115,11 @@ final class KeyHash {
       return Long.reverseBytes(in.getLong(at + from));
     }
     long word = (long) length << 56;
+    if (length >= Long.BYTES) {
+      // Two shifts, since one of 64 bits would do nothing.
+      long last = Long.reverseBytes(in.getLong(at + length - Long.BYTES));
+      return word | (last >>> Byte.SIZE >>> (Byte.SIZE * (Long.BYTES - 1 - length + from)));
+    }
     for (int i = from; i < length; i++) {
       word |= (in.get(at + i) & 0xffL) << (8 * (i - from));
     }

@@ -116,14 +116,19 @@ final class Log {
   }
 
   /**
-   * Gives a frame its address, but asks for it only when it is written or read. So any amount may
-   * be copied from earlier in the log in one step, and only a batch of it is ever in the heap.
+   * Gives a frame its address, but may ask for it only when it is written or read. So any amount
+   * may be copied from earlier in the log in one step, and only a batch of it is ever in the heap.
    *
    * @param bytes exactly what the frame will take
    */
   long appendLater(int bytes, Supplier<Frame> frame) {
     Batch batch = gathering(bytes);
-    batch.addLater(bytes, frame);
+    // Every frame that follows a promised one in its batch must wait as an object too.
+    if (unwritten.size() <= 2 && batch.takesAtOnce(bytes)) {
+      batch.add(frame.get());
+    } else {
+      batch.addLater(bytes, frame);
+    }
     return appended(batch);
   }
 

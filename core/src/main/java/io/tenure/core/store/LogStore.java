@@ -50,6 +50,7 @@ public final class LogStore implements Store {
   private final MarkFiles markFiles;
   private final LogWriter writer;
   private final Scrub scrub;
+  private final Purge purge;
   private final List<Consumer<Replica>> damageListeners = new ArrayList<>();
   private final Set<Long> newlyDamaged = new TreeSet<>();
   private final long mostUnsyncedBytes;
@@ -79,7 +80,17 @@ public final class LogStore implements Store {
     rollCall = new RollCall(log, markFiles, shared);
     vouches = new Vouches(log, rollCall, shared.states);
     writer = new LogWriter(ports, log, markFiles, rollCall, mark == null ? 0 : mark.end());
-    compactor = new Compactor(ports, work, log, rollCall, writer, segments, replicas.values());
+    purge = new Purge(log, segments, rollCall, writer, markFiles);
+    compactor =
+        new Compactor(
+            ports,
+            work,
+            log,
+            rollCall,
+            writer,
+            segments,
+            replicas.values(),
+            purge::afterCompaction);
     scrub = new Scrub(ports.scheduler(), work, replicas.values());
     log.onNewSegment(
         () -> {
@@ -111,11 +122,11 @@ public final class LogStore implements Store {
 
   @Override
   public void sync(Runnable synced) {
-    vouches.write();
     if (shared.hasNewReplica && !highWaterMovedInTick) {
       highWaterMovedInTick = true;
       moveHighWater();
     }
+    vouches.write();
     writer.sync(synced);
   }
 
@@ -130,6 +141,11 @@ public final class LogStore implements Store {
   @Override
   public void seal(Runnable sealed) {
     writer.seal(sealed);
+  }
+
+  @Override
+  public void purge(Runnable purged) {
+    purge.begin(purged);
   }
 
   @Override

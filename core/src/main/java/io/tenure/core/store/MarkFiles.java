@@ -39,6 +39,7 @@ public final class MarkFiles {
   private ByteBuffer spare = ByteBuffer.allocate(0);
   private boolean hasMark;
   private int nextFile;
+  private int wholeWritesOwed;
 
   public MarkFiles(Disk disk, String prefix) {
     this.disk = disk;
@@ -81,13 +82,19 @@ public final class MarkFiles {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();
     int bytes = Batch.wholePages(FrameCodec.bytes(mark.note()));
-    bytes = file.size() < FILE_BYTES ? Math.max(bytes, FILE_BYTES) : bytes;
+    bytes = file.size() < FILE_BYTES || wholeWritesOwed > 0 ? Math.max(bytes, FILE_BYTES) : bytes;
+    wholeWritesOwed = Math.max(0, wholeWritesOwed - 1);
     ByteBuffer out = bytes <= spare.capacity() ? spare.clear() : ByteBuffer.allocate(bytes);
     spare = bytes <= FILE_BYTES ? out : spare;
     FrameCodec.encode(
         new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
     Arrays.fill(out.array(), out.position(), bytes, (byte) 0);
     return new Disk.Write(file, 0, out.position(0).limit(bytes));
+  }
+
+  /** The next two marks leave nothing of longer ones before them. */
+  void overwriteBothWhole() {
+    wholeWritesOwed = names.size();
   }
 
   /** That write has synced. */

@@ -60,7 +60,7 @@ final class ReplicaState {
   }
 
   Index index() {
-    shared.commits.apply();
+    applyCommits();
     return index;
   }
 
@@ -118,7 +118,7 @@ final class ReplicaState {
 
   /** The entry that commits next. */
   int oldest() {
-    shared.commits.apply();
+    applyCommits();
     return first;
   }
 
@@ -232,6 +232,12 @@ final class ReplicaState {
     reset(ByteString.EMPTY, committed, List.of());
     index().removeThrough(Long.MAX_VALUE);
     shared.states.remove(slot);
+  }
+
+  private void applyCommits() {
+    if (unapplied > 0) {
+      shared.commits.apply();
+    }
   }
 
   private void merge(int entry) {

@@ -21,14 +21,26 @@ final class RowTable {
   private static final int BODY_AT = 4;
   private static final int SIZES = 5;
 
-  /** The first row of the bucket with this number, and the row after this one in its own bucket. */
-  private static final int LINKS = 6;
+  private static final int WORDS = 6;
 
-  private static final int WORDS = 7;
+  // The parts of a link, by their lowest bits. A row's number is stored plus one.
+  private static final int NUMBER_BITS = 28;
+  private static final int NEXT = 0;
+  private static final int FIRST = NUMBER_BITS;
+  private static final int FINGERPRINT = 2 * NUMBER_BITS;
+  private static final long NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+
   private static final int PAGE_BITS = 10;
   private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
   private long[][] pages = new long[0][];
+
+  /**
+   * For each number: the first row of that bucket; and of that row, the next in its own bucket and
+   * the top of its key. They lie apart from the rows, so a search reads only the row that it finds.
+   */
+  private long[] links = new long[0];
+
   private int size;
 
   int size() {
@@ -41,14 +53,23 @@ final class RowTable {
 
   int find(long high, long low) {
     int row = firstFor(low);
-    while (row != ABSENT && (word(row, LOW) != low || word(row, HIGH) != high)) {
+    while (row != ABSENT
+        && ((links[row] ^ low) >>> FINGERPRINT != 0
+            || word(row, LOW) != low
+            || word(row, HIGH) != high)) {
       row = next(row);
     }
     return row;
   }
 
-  int pageCount() {
-    return pages.length;
+  /** For a {@link RowLookahead}: reads the headers of its arrays. */
+  int touch() {
+    return pages.length + links.length;
+  }
+
+  /** The same for both ends of a row. */
+  long touch(int row) {
+    return row == ABSENT ? 0 : word(row, HIGH) + word(row, SIZES);
   }
 
   /** The first row in the bucket of the keys with this low half. */
@@ -56,13 +77,12 @@ final class RowTable {
     return size == 0 ? ABSENT : first(bucket(low));
   }
 
-  /** The same row if it matches, or else the next. No branch waits for the row to be read. */
+  /** The same row if it may match, or else the next. No branch waits for the row to be read. */
   int toward(long low, int row) {
     if (row == ABSENT) {
       return ABSENT;
     }
-    long difference = word(row, LOW) ^ low;
-    int differs = (int) ((difference | -difference) >> 63);
+    int differs = (int) (-((links[row] ^ low) >>> FINGERPRINT) >> 63);
     return (next(row) & differs) | (row & ~differs);
   }
 
@@ -119,7 +139,7 @@ final class RowTable {
   int add(long high, long low) {
     int row = size++;
     makeRoom(row);
-    setWord(row, LINKS, pair(ABSENT, ABSENT));
+    links[row] = 0;
     if (row > 0) {
       redistribute(row - Integer.highestOneBit(row));
     }
@@ -135,7 +155,7 @@ final class RowTable {
     if (row != last) {
       unlink(last);
       System.arraycopy(
-          pages[last >>> PAGE_BITS], start(last), pages[row >>> PAGE_BITS], start(row), LINKS);
+          pages[last >>> PAGE_BITS], start(last), pages[row >>> PAGE_BITS], start(row), WORDS);
       link(row);
     }
     size = last;
@@ -160,7 +180,9 @@ final class RowTable {
   }
 
   private void link(int row) {
-    int bucket = bucket(word(row, LOW));
+    long low = word(row, LOW);
+    int bucket = bucket(low);
+    links[row] ^= (links[row] ^ low) >>> FINGERPRINT << FINGERPRINT;
     setNext(row, first(bucket));
     setFirst(bucket, row);
   }
@@ -180,6 +202,10 @@ final class RowTable {
 
   /** The last page grows by a quarter at a time, as most replicas never fill one. */
   private void makeRoom(int row) {
+    if (row == links.length) {
+      // More rows than a link can number fail at the array's end.
+      links = Arrays.copyOf(links, (int) Math.min(NUMBER_MASK, row + 4 + row / 8));
+    }
     int page = row >>> PAGE_BITS;
     if (page == pages.length) {
       pages = Arrays.copyOf(pages, page + 1);
@@ -192,6 +218,9 @@ final class RowTable {
   }
 
   private void giveBackRoom() {
+    if (links.length > 2 * (size + 2)) {
+      links = Arrays.copyOf(links, size);
+    }
     if (pages.length > Math.ceilDiv(size + size / 4, PAGE_ROWS)) {
       pages = Arrays.copyOf(pages, pages.length - 1);
     } else if (pages[0].length > 2 * (size + 2) * WORDS) {
@@ -200,19 +229,23 @@ final class RowTable {
   }
 
   private int first(int bucket) {
-    return (int) (word(bucket, LINKS) >> 32);
+    return (int) (links[bucket] >>> FIRST & NUMBER_MASK) - 1;
   }
 
   private int next(int row) {
-    return (int) word(row, LINKS);
+    return (int) (links[row] >>> NEXT & NUMBER_MASK) - 1;
   }
 
   private void setFirst(int bucket, int row) {
-    setWord(bucket, LINKS, pair(row, next(bucket)));
+    setLink(bucket, FIRST, row);
   }
 
   private void setNext(int row, int after) {
-    setWord(row, LINKS, pair(first(row), after));
+    setLink(row, NEXT, after);
+  }
+
+  private void setLink(int number, int part, int row) {
+    links[number] = (links[number] & ~(NUMBER_MASK << part)) | ((row + 1L) << part);
   }
 
   private long word(int row, int field) {

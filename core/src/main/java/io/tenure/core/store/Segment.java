@@ -15,6 +15,7 @@ final class Segment {
   final String name;
   final Disk.File file;
   final SegmentHeader header;
+  private final long number;
 
   /** What committed records still need of it. */
   long liveBytes;
@@ -24,6 +25,9 @@ final class Segment {
 
   /** Some of it was restored from an {@link Echo}, which is not read once replay starts later. */
   boolean restored;
+
+  /** A {@link Purge} waits for its file to be deleted. */
+  boolean doomed;
 
   /** Mended bytes that the file may not show yet. */
   private final List<Parity.Patch> patches = new ArrayList<>(0);
@@ -35,6 +39,7 @@ final class Segment {
     this.name = name;
     this.file = file;
     this.header = header;
+    number = header.number();
   }
 
   static long address(long number, int offset) {
@@ -57,7 +62,7 @@ final class Segment {
   }
 
   long number() {
-    return header.number();
+    return number;
   }
 
   int tag(int offset) {

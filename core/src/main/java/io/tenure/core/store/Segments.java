@@ -19,6 +19,10 @@ final class Segments {
   private final long baseBytes;
   private final Long2ObjectLinkedOpenHashMap<Segment> byNumber =
       new Long2ObjectLinkedOpenHashMap<>(4);
+
+  /** By the low bits of its number, the segment that was last looked up. */
+  private final @Nullable Segment[] recent = new Segment[256];
+
   private long liveBytes;
   private long checkpointBytes;
   private long tailBytes;
@@ -78,7 +82,18 @@ final class Segments {
   }
 
   @Nullable Segment numbered(long number) {
-    return byNumber.get(number);
+    Segment segment = recent[recentSlot(number)];
+    if (segment == null || segment.number() != number) {
+      segment = byNumber.get(number);
+      if (segment != null) {
+        recent[recentSlot(number)] = segment;
+      }
+    }
+    return segment;
+  }
+
+  private int recentSlot(long number) {
+    return (int) number & (recent.length - 1);
   }
 
   @Nullable Segment at(long address) {
@@ -152,7 +167,8 @@ final class Segments {
         throw new IllegalStateException(segment.name + " has " + segment.liveBytes + " live bytes");
       }
       byNumber.remove(segment.number());
-      if (segment.file.size() <= 2L * targetBytes()) {
+      recent[recentSlot(segment.number())] = null;
+      if (!segment.doomed && segment.file.size() <= 2L * targetBytes()) {
         spares.add(segment.name);
       } else {
         disk.delete(segment.name);

@@ -114,6 +114,12 @@ final class Spares {
     }
   }
 
+  /** The held ones too, which are then made anew. */
+  void deleteAll() {
+    names.forEach(disk::delete);
+    names.clear();
+  }
+
   /** What is held is rounded down to whole files, so that a small store holds none. */
   private boolean hasUnheld() {
     return !names.isEmpty() && (heldBytes == 0 || bytes() > heldBytes);

@@ -82,6 +82,14 @@ public interface Store {
   }
 
   /**
+   * Calls back once no file has any state that was replaced or deleted by now. All records are
+   * written anew for that, when the host has time and room. A restart forgets the wish.
+   */
+  default void purge(Runnable purged) {
+    sync(purged);
+  }
+
+  /**
    * Whether the log ended in bad bytes when this process started. A torn write leaves those, and so
    * does damage to both the last changes and their mark. Any replica may then have lost those.
    */
