@@ -52,7 +52,7 @@ class ArchitectureTest {
           List.of("ownership", "directory"),
           List.of("move"),
           List.of("handover"),
-          List.of("catalog", "backup"),
+          List.of("catalog", "backup", "history"),
           List.of("transfer"),
           List.of("gateway"));
 

@@ -66,6 +66,14 @@ public final class ObjectCommand implements Subcommand {
       rows.add(List.of("owner", Objects.requireNonNullElse(object.owner(), "none")));
       rows.add(List.of("epoch", String.valueOf(object.epoch())));
       rows.add(List.of("version", object.version()));
+      ObjectInfo.Changed changed = object.changed();
+      if (changed != null) {
+        String by = (changed.by() + " " + changed.certificate()).strip();
+        rows.add(
+            List.of(
+                "changed",
+                changed.at() + ", " + changed.kind() + (by.isEmpty() ? "" : " by " + by)));
+      }
       if (object.directory() != null) {
         rows.add(List.of("directory", String.join(", ", object.directory())));
       }

@@ -99,7 +99,8 @@ final class SavedClasses {
                 .formatted(name, text, rules.getLast()));
       }
     }
-    return new ClassEntry(saved.replicas(), saved.survive(), rules, saved.standbys());
+    return new ClassEntry(
+        saved.replicas(), saved.survive(), rules, saved.standbys(), saved.history());
   }
 
   private static String keepable(String text, int replicas) {
@@ -125,6 +126,10 @@ final class SavedClasses {
             .formatted(
                 name, chosen.keySet().stream().filter(each -> !kept.containsKey(each)).toList()));
     return new ClassEntry(
-        saved.replicas(), saved.survive(), saved.rules(), kept.isEmpty() ? null : kept);
+        saved.replicas(),
+        saved.survive(),
+        saved.rules(),
+        kept.isEmpty() ? null : kept,
+        saved.history());
   }
 }

@@ -46,7 +46,8 @@ class SavedClassesTest {
         });
     host.start();
     var said = new ArrayList<String>();
-    var entry = new ClassEntry(3, ClassEntry.Survive.RACK, List.of("rack != r9", saved), null);
+    var entry =
+        new ClassEntry(3, ClassEntry.Survive.RACK, List.of("rack != r9", saved), null, null);
 
     try {
       new SavedClasses(

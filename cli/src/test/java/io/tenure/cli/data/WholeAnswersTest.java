@@ -68,7 +68,8 @@ class WholeAnswersTest {
         "/v1/catalog/c/page",
         asked ->
             asked.contains("seat=1") && readsOfHeir.incrementAndGet() > 1
-                ? page(new ObjectInfo("p", false, "heir", null, "1", 1, null, null, null, null))
+                ? page(
+                    new ObjectInfo("p", false, "heir", null, "1", 1, null, null, null, null, null))
                 : page());
 
     assertThat(Ran.at(url, "object", "list", "c").out().lines()).containsExactly("p  heir  1");
@@ -84,7 +85,7 @@ class WholeAnswersTest {
             asked.incrementAndGet() <= 3
                 ? new Pages.Sources("2.0", 1, List.of(HEIR), List.of(), List.of())
                 : new Pages.Sources("3.0", 1, List.of(HEIR, added), List.of(), List.of()));
-    var object = new ObjectInfo("p", false, "added", null, "1", 1, null, null, null, null);
+    var object = new ObjectInfo("p", false, "added", null, "1", 1, null, null, null, null, null);
     on(
         "/v1/catalog/c/page",
         path ->
@@ -253,7 +254,7 @@ class WholeAnswersTest {
   }
 
   private static ObjectInfo name(String id) {
-    return new ObjectInfo(id, false, null, null, null, 0, null, null, null, null);
+    return new ObjectInfo(id, false, null, null, null, 0, null, null, null, null, null);
   }
 
   private static Pages.Page page(ObjectInfo... objects) {

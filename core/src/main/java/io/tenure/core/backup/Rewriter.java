@@ -12,6 +12,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -25,6 +26,7 @@ import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Restore;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -164,11 +166,15 @@ final class Rewriter {
   }
 
   private Async<Done> bury(SeatRecord record, boolean lost, long postsAfterMs) {
-    return record.change(
+    Head.Builder tombstone =
         head(Head.Kind.DELETED)
             .setLost(lost)
-            .setPostsAfterMs(Math.max(postsAfterMs, record.head().getPostsAfterMs())),
-        ByteString.EMPTY);
+            .setPostsAfterMs(Math.max(postsAfterMs, record.head().getPostsAfterMs()));
+    return record.change(stamped(record, tombstone), ByteString.EMPTY);
+  }
+
+  private static Head.Builder stamped(SeatRecord record, Head.Builder draft) {
+    return Stamps.version(record, draft.setStamp(record.head().getStamp()), Stamp.Cause.RESTORE);
   }
 
   /** Zero for a name. */
@@ -251,7 +257,7 @@ final class Rewriter {
     if (isRewritten(head)) {
       // The first try may have reached too few replicas to count.
       ByteString state =
-          rewrite.hasObject()
+          rewrite.hasObject() && head.getKind() == Head.Kind.HELD
               ? bodyOf(rewrite.getObject()).body()
               : record.body(Memory.Use.LEAVING);
       return record.change(head.toBuilder(), state).map(done -> ClusterRpc.DONE);
@@ -269,7 +275,9 @@ final class Rewriter {
               held.addTrail(first);
             }
             Wrapped body = bodyOf(rewrite.getObject());
-            yield record.change(held.setWrapping(body.wrapping()), body.body());
+            yield Stamps.of(head).getErasedMs() > body.envelope().getErasedMs()
+                ? bury(record, false, 0)
+                : record.change(stamped(record, held.setWrapping(body.wrapping())), body.body());
           }
           case POINT_TO ->
               record.change(

@@ -1,6 +1,7 @@
 package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Feed;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -27,6 +28,7 @@ final class ShardCut implements ServedShard.Witness {
   private final ServedShard served;
   private final BeforeImages images;
   private final boolean inherited;
+  private final CutMark mark;
   private @Nullable ShardReading reading;
 
   /** Whether the mark has committed, and with it every change that is in the cut. */
@@ -39,6 +41,12 @@ final class ShardCut implements ServedShard.Witness {
     this.served = served;
     this.inherited = inherited;
     images = new BeforeImages(served, cut.id);
+    var fresh = CutMark.newBuilder().setCut(cut.id).setVersion(cut.version);
+    Feed feed = served.feed();
+    mark =
+        inherited
+            ? inherited(served)
+            : (feed == null ? fresh : fresh.setPosition(feed.position())).build();
     marked = inherited;
     markSent = inherited;
   }
@@ -59,17 +67,7 @@ final class ShardCut implements ServedShard.Witness {
   /** Commits the mark, and so completes after every change that was begun before. */
   Async<Done> commitMark() {
     markSent = true;
-    Async<Done> committed =
-        served
-            .primary()
-            .commit(
-                new Change.Mark(
-                    MARK,
-                    CutMark.newBuilder()
-                        .setCut(cut.id)
-                        .setVersion(cut.version)
-                        .build()
-                        .toByteString()));
+    Async<Done> committed = served.primary().commit(new Change.Mark(MARK, mark.toByteString()));
     committed.whenDone(_ -> marked = true, _ -> {});
     return committed;
   }
@@ -144,7 +142,9 @@ final class ShardCut implements ServedShard.Witness {
     ShardReading asked = reading;
     Async<CutPage> page = asked.page(request);
     page.whenDone(full -> forgetIf(full.getNext() == 0, asked), _ -> forgetIf(true, asked));
-    return page;
+    return mark.hasPosition()
+        ? page.map(full -> full.toBuilder().setPosition(mark.getPosition()).build())
+        : page;
   }
 
   private void forgetIf(boolean over, ShardReading asked) {

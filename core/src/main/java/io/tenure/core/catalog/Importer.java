@@ -148,8 +148,7 @@ public final class Importer {
     if (!restorer.isUnused(record) || record.list().getHolderSince() > 0) {
       return false;
     }
-    batch.change(
-        record, Restorer.fresh(record.head(), item.getHead().getVersion()), item.getBody());
+    batch.change(record, Restorer.fresh(record, item.getHead().getVersion()), item.getBody());
     return true;
   }
 
@@ -206,7 +205,11 @@ public final class Importer {
       for (Line line : lines) {
         var item = Parcel.Item.newBuilder().setId(line.id()).setBody(line.state());
         if (ifTaken == RestoreOutcome.RESTORE_CREATED) {
-          item.setHead(Restorer.fresh(Head.getDefaultInstance(), line.version()));
+          item.setHead(
+              Head.newBuilder()
+                  .setKind(Head.Kind.HELD)
+                  .setGeneration(1)
+                  .setVersion(line.version()));
         }
         parcel.addItems(item);
       }

@@ -393,7 +393,9 @@ public final class Pages {
    */
   private boolean list(
       PageAnswer.Listed.Builder listed, ServedShard served, Key key, @Nullable Permit states) {
-    if (key.kind() == Key.Kind.MARK || key.kind() == Key.Kind.BEFORE_IMAGE) {
+    if (key.kind() == Key.Kind.MARK
+        || key.kind() == Key.Kind.BEFORE_IMAGE
+        || key.kind() == Key.Kind.KEPT) {
       return false;
     }
     if (key.kind() == Key.Kind.DIRECTORY) {

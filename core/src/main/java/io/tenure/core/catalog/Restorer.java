@@ -12,6 +12,7 @@ import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -21,6 +22,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
@@ -132,11 +134,15 @@ public final class Restorer {
                     .restingOn(configView.version()));
   }
 
-  static Head.Builder fresh(Head before, long version) {
-    return Head.newBuilder()
-        .setKind(Head.Kind.HELD)
-        .setGeneration(before.getGeneration() + 1)
-        .setVersion(version);
+  static Head.Builder fresh(SeatRecord record, long version) {
+    Head before = record.head();
+    Head.Builder fresh =
+        Head.newBuilder()
+            .setKind(Head.Kind.HELD)
+            .setGeneration(before.getGeneration() + 1)
+            .setStamp(before.getStamp())
+            .setVersion(version);
+    return Stamps.version(record, fresh, Stamp.Cause.IMPORT);
   }
 
   boolean isUnused(SeatRecord record) {
@@ -167,9 +173,7 @@ public final class Restorer {
     requireOpen(fence);
     if (isUnused(record)) {
       return record
-          .change(
-              fresh(record.head(), contents.getVersion()).setWrapping(wrapping),
-              contents.getState())
+          .change(fresh(record, contents.getVersion()).setWrapping(wrapping), contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     return hasState(record, Wrapped.of(wrapping, contents.getState()).state())

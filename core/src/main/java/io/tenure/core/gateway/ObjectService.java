@@ -25,6 +25,7 @@ import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.handover.Recopier;
+import io.tenure.core.history.Feeds;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
@@ -71,6 +72,7 @@ public final class ObjectService {
   private final Restorer restorer;
   private final Importer importer;
   private final BackupService backupService;
+  private final Feeds feeds;
   private final HandoverTally tally;
   private final BulkHandover bulkHandover;
   private final Housekeeper housekeeper;
@@ -167,6 +169,7 @@ public final class ObjectService {
     restorer = new Restorer(configView, rpc, records, directory, survey);
     importer = new Importer(work, configView, rpc, records, restorer);
 
+    feeds = new Feeds(ports, work, configView, shards, servedShards, records);
     backupService =
         new BackupService(
             ports,
@@ -219,6 +222,10 @@ public final class ObjectService {
 
   public BackupService backupService() {
     return backupService;
+  }
+
+  public Feeds feeds() {
+    return feeds;
   }
 
   public Pages pages() {

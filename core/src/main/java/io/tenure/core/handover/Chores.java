@@ -205,6 +205,7 @@ public final class Chores {
       case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
       case COPY -> isPassedOn(served, key, KeeperList::getIndex);
       case BEFORE_IMAGE -> !served.isNeededByBackup(key);
+      case KEPT -> !served.isNeededByFeed(key);
       case DIRECTORY -> Keeping.isOver(configView, key.subject(), key.list());
     };
   }

@@ -292,6 +292,7 @@ public final class Departures {
             .setVersion(head.getVersion())
             .setWrapping(head.getWrapping())
             .setPostsAfterMs(head.getPostsAfterMs())
+            .setStamp(head.getStamp())
             .setLost(grants.isLost(head, fetch.getClaim()));
     if (configView.minted(id).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
@@ -320,7 +321,8 @@ public final class Departures {
           }
           return record
               .change(
-                  head.toBuilder().clearCarrying().clearVersion().clearTrail(), ByteString.EMPTY)
+                  head.toBuilder().clearCarrying().clearVersion().clearTrail().clearStamp(),
+                  ByteString.EMPTY)
               .map(done -> ClusterRpc.DONE);
         });
   }

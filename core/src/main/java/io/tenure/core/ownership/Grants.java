@@ -12,11 +12,13 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HeadOrBuilder;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
@@ -169,8 +171,10 @@ public final class Grants {
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
     requireOpen(record.served(), claim);
     rememberLast(record);
+    Head.Builder next = ownedBy(arrived.toBuilder(), claim);
     return record
-        .change(ownedBy(arrived.toBuilder(), claim), state)
+        .change(
+            arrived.getCreated() ? Stamps.version(record, next, Stamp.Cause.CREATE) : next, state)
         .map(done -> describe(record.head(), state));
   }
 
@@ -208,6 +212,7 @@ public final class Grants {
         .setGeneration(before.getGeneration() + 1)
         .addAllTrail(before.getTrailList())
         .setPostsAfterMs(before.getPostsAfterMs())
+        .setStamp(before.getStamp())
         .setCreated(true);
   }
 

@@ -9,11 +9,13 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Contents;
@@ -75,11 +77,11 @@ public final class OwnerCalls {
   public Async<Written.Builder> save(
       SeatRecord record, Write write, boolean repeat, Head.Builder next, ByteString body) {
     PrimaryHandle primary = record.served().primary();
+    next.setVersion(write.getVersion()).setOwned(!write.getRelease());
     Async<Done> commit =
         repeat && record.head().getOwned() != write.getRelease()
             ? record.saveAgain(body)
-            : record.change(
-                next.setVersion(write.getVersion()).setOwned(!write.getRelease()), body);
+            : record.change(repeat ? next : Stamps.version(record, next, Stamp.Cause.WRITE), body);
     return (write.getRelease() ? letGo(record, commit) : commit)
         .map(
             done ->
@@ -126,7 +128,7 @@ public final class OwnerCalls {
             throw Refusals.WRAPPED;
           }
           requireBare(record);
-          return bury(record, record.head().getPostsAfterMs());
+          return bury(record, hold, record.head().getPostsAfterMs());
         });
   }
 
@@ -135,7 +137,7 @@ public final class OwnerCalls {
    *
    * @param postsAfterMs for the next object of its name
    */
-  public Async<Done> bury(SeatRecord record, long postsAfterMs) {
+  public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs) {
     Head head = record.head();
     if (head.getKind() == Head.Kind.DELETED) {
       return Custody.secure(record);
@@ -150,9 +152,9 @@ public final class OwnerCalls {
     }
     var tombstone =
         head.toBuilder().setKind(Head.Kind.DELETED).clearWrapping().setPostsAfterMs(postsAfterMs);
-    return letGo(
-        record,
-        record.change(tombstone.clearOwned().clearCreated().clearVersion(), ByteString.EMPTY));
+    tombstone.clearOwned().clearCreated().clearVersion();
+    Stamp.Cause cause = hold.getErase() ? Stamp.Cause.ERASE : Stamp.Cause.DELETE;
+    return letGo(record, record.change(Stamps.version(record, tombstone, cause), ByteString.EMPTY));
   }
 
   private static void requireBare(SeatRecord record) {

@@ -102,6 +102,10 @@ public final class ClusterRpc {
     parcelHandlers.put(kind, (served, request) -> parcels.open(served, request, handler));
   }
 
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
   /** The account for the states that requests and their answers carry. */
   public Memory memory() {
     return memory;

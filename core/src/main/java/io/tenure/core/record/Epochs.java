@@ -18,6 +18,10 @@ public final class Epochs {
     return head.getGeneration() << GRANT_BITS | head.getGrant();
   }
 
+  public static long generationOf(long epoch) {
+    return epoch >> GRANT_BITS;
+  }
+
   /** Above every generation of an earlier era. */
   public static long generationOfEra(int era) {
     return (long) era << COUNT_BITS;

@@ -21,7 +21,9 @@ public record Key(Kind kind, int subject, int list, String id) {
     DIRECTORY('d'),
     MARK('m'),
     /** A record as it was at a backup's cut. */
-    BEFORE_IMAGE('b');
+    BEFORE_IMAGE('b'),
+    /** A change that was replaced before it was archived. */
+    KEPT('k');
 
     private final byte code;
 

@@ -67,6 +67,14 @@ public final class SeatRecord {
     return served;
   }
 
+  ConfigView configView() {
+    return configView;
+  }
+
+  long wallMillis() {
+    return rpc.scheduler().wallMillis();
+  }
+
   ByteString keyBytes() {
     return keyBytes;
   }

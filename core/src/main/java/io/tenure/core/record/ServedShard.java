@@ -43,6 +43,7 @@ public final class ServedShard {
   private long stamps;
   private long pinned;
   private @Nullable Witness witness;
+  private @Nullable Feed feed;
 
   /** Sees records before they change, while a backup is taken. */
   public interface Witness {
@@ -217,11 +218,27 @@ public final class ServedShard {
     witness = next;
   }
 
+  /** Null unless the class has history. */
+  public @Nullable Feed feed() {
+    return feed;
+  }
+
+  public void feed(@Nullable Feed next) {
+    feed = next;
+  }
+
+  public boolean isNeededByFeed(Key kept) {
+    return feed != null && feed.needs(kept);
+  }
+
   public boolean isNeededByBackup(Key image) {
     return witness != null && witness.needs(image);
   }
 
   Async<Done> beforeChange(Change.Single change) {
+    if (feed != null && change.kind() != ShardEntry.Kind.HEAD) {
+      feed.beforeChange(change);
+    }
     if (witness == null) {
       return Async.DONE;
     }

@@ -43,7 +43,7 @@ public final class ServedShards {
 
   /** Told of each shard before anything is done with it here. It may refuse, as a read may. */
   public void onOpen(Consumer<ServedShard> listener) {
-    openListener = listener;
+    openListener = openListener.andThen(listener);
   }
 
   public ShardId shardOf(int table, long hash) {

@@ -58,12 +58,14 @@ public record Wrapped(Envelope envelope, ByteString state) {
 
   /** The envelope for such a line, without what matters only to the present owner. Often empty. */
   public ByteString exported(Head head) {
-    if (envelope.equals(NONE) && head.getPostsAfterMs() == 0) {
+    long erasedMs = Stamps.of(head).getErasedMs();
+    if (envelope.equals(NONE) && head.getPostsAfterMs() == 0 && erasedMs == 0) {
       return ByteString.EMPTY;
     }
     return envelope.toBuilder()
         .clearLastWrite()
         .clearAtomicEpoch()
+        .setErasedMs(Math.max(envelope.getErasedMs(), erasedMs))
         .setPostsAfterMs(Math.max(envelope.getPostsAfterMs(), head.getPostsAfterMs()))
         .build()
         .toByteString();

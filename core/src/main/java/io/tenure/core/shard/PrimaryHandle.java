@@ -58,6 +58,9 @@ public interface PrimaryHandle {
    */
   void requireRules();
 
+  /** Whether no member is short of memory or disk. */
+  boolean hasRoomToSpare();
+
   /** Completes if the members, asked after this call, still follow this primary. Batched. */
   Async<Done> confirm();
 

@@ -2,11 +2,13 @@ package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
 
@@ -76,7 +78,11 @@ final class Draft {
   Async<Done> commit() {
     Wrapped after = wrapped();
     if (!after.envelope().equals(before.envelope())) {
-      return record.change(head(after), after.body());
+      Head.Builder next = head(after);
+      boolean isStep = next.getVersion() == record.head().getVersion();
+      return record.change(
+          isStep ? Stamps.step(record, next) : Stamps.version(record, next, Stamp.Cause.WRITE),
+          after.body());
     }
     return isHeld() ? record.confirm() : Async.DONE;
   }

@@ -6,9 +6,11 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.protocol.wire.Empty;
@@ -69,7 +71,11 @@ record Reception(
       case POST -> answer.setPosted(Posts.take(draft, step.getPost(), mail.newId()));
       case LOOK -> {
         Tickets.requireSettled(draft);
-        answer.setContents(draft.contents());
+        Stamp stamp = Stamps.of(draft.record.head());
+        answer.setContents(
+            draft.contents().toBuilder()
+                .setChangedAtMs(stamp.getTimeMs())
+                .setWriter(stamp.getWriter()));
       }
       case PREPARE, KIND_NOT_SET -> throw Refusals.unavailable("this host does not know the step");
     }

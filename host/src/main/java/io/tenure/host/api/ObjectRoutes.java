@@ -71,7 +71,8 @@ public final class ObjectRoutes {
       @Nullable List<TransferRoutes.Sending> send,
       @Nullable List<String> consume) {}
 
-  record Removal(String session, String epoch, @Nullable String version, boolean discard) {}
+  record Removal(
+      String session, String epoch, @Nullable String version, boolean discard, boolean erase) {}
 
   record Granted(
       @Nullable String id,
@@ -259,7 +260,9 @@ public final class ObjectRoutes {
 
   private static Request.Builder delete(Call call, Removal body) {
     Hold.Builder hold =
-        hold(call, new Proof(body.session(), body.epoch())).setDiscard(body.discard());
+        hold(call, new Proof(body.session(), body.epoch()))
+            .setDiscard(body.discard())
+            .setErase(body.erase());
     return Request.newBuilder()
         .setDelete(
             body.version() == null ? hold : hold.setVersion(unsigned("version", body.version())));

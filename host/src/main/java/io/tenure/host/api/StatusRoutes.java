@@ -28,12 +28,16 @@ public final class StatusRoutes implements RouteSet {
             call ->
                 reporter
                     .status()
-                    .then(status -> HttpAddresses.of(node, status, call.query("cluster"))))
+                    .then(
+                        status ->
+                            HttpAddresses.of(
+                                node, status, call.query("cluster"), call.flag("all"))))
         .describe(
             "httpAddresses",
             HttpAddresses.Listing.class,
             "Lists a cluster's HTTP addresses",
-            "cluster");
+            "cluster",
+            "all");
     router
         .get(
             "/health",

@@ -66,6 +66,8 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
+  record Seen(long version, byte[] state, long changedAt, String writer) {}
+
   record Posting(String key, String issuedAt, byte[] body) {}
 
   record Delivered(boolean repeat) {}
@@ -118,12 +120,12 @@ public final class TransferRoutes {
                     .map(Response::getContents)
                     .map(
                         seen ->
-                            new ObjectRoutes.State(
-                                seen.getVersion(), seen.getState().toByteArray())))
-        .describe(
-            "look",
-            ObjectRoutes.State.class,
-            "Gives the last saved state without owning the object");
+                            new Seen(
+                                seen.getVersion(),
+                                seen.getState().toByteArray(),
+                                seen.getChangedAtMs(),
+                                seen.getWriter())))
+        .describe("look", Seen.class, "Gives the last saved state without owning the object");
   }
 
   static Part.Builder part(

@@ -5,6 +5,7 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally;
+import io.tenure.core.history.Feeds;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Release;
@@ -77,6 +78,19 @@ final class Gauges {
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
     flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
+    Feeds.Backlog backlog = node.objects().feeds().backlog();
+    add(
+        "history_lag_seconds",
+        "How far the archivers are behind this host",
+        backlog.lagNanos() / 1e9);
+    add(
+        "history_kept_bytes",
+        "Replaced states that wait for an archiver",
+        (double) backlog.keptBytes());
+    add(
+        "history_lapsed_shards",
+        "Shards that have stopped keeping them",
+        (double) backlog.lapsed());
     Memory memory = node.work().memory();
     add(
         "memory_kept_bytes",

@@ -47,14 +47,15 @@ public final class HttpAddresses {
   }
 
   /** A null cluster is this host's own. */
-  public static Async<Listing> of(Node node, Status status, @Nullable String cluster) {
+  public static Async<Listing> of(
+      Node node, Status status, @Nullable String cluster, boolean every) {
     String name = cluster == null ? node.ports().self().cluster() : cluster;
     List<Async<Stream<Entry>>> answers =
         status.clusters().stream()
             .filter(each -> each.name().equals(name))
             .flatMap(each -> each.hosts().stream())
             .filter(Member::up)
-            .limit(MOST)
+            .limit(every ? Long.MAX_VALUE : MOST)
             .map(host -> ask(node, new Address(host.address())))
             .toList();
     return Async.all(answers).map(all -> new Listing(all.stream().flatMap(each -> each).toList()));

@@ -184,6 +184,7 @@ final class Faults {
           BACKUPS,
           LOST_SHARDS,
           TRANSFERS,
+          HISTORY,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };

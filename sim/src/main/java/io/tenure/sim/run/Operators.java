@@ -177,6 +177,7 @@ final class Operators {
     if (dice.oneIn(2)) {
       rules.add((replicas == 2 ? "" : "prefer ") + "host != h" + dice.between(1, 3));
     }
-    return new ClassSpec(Plan.CHANGING, replicas, dice.oneIn(2), rules);
+    boolean history = group.configurations().latest().getClasses(0).getHistory();
+    return new ClassSpec(Plan.CHANGING, replicas, dice.oneIn(2), rules, Map.of(), history);
   }
 }

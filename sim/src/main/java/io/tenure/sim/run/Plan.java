@@ -150,7 +150,8 @@ record Plan(
   private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {
     var troubles = EnumSet.noneOf(Trouble.class);
     for (Trouble trouble :
-        EnumSet.complementOf(EnumSet.of(Trouble.BACKUPS, Trouble.LOST_SHARDS, Trouble.TRANSFERS))) {
+        EnumSet.complementOf(
+            EnumSet.of(Trouble.BACKUPS, Trouble.LOST_SHARDS, Trouble.TRANSFERS, Trouble.HISTORY))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }

@@ -31,6 +31,7 @@ public final class SeededRun {
   private static final int LOST_SHARDS_ONE_IN = 6;
 
   private static final int MARKETS_ONE_IN = 4;
+  private static final int HISTORY_ONE_IN = 5;
 
   /** Most past bugs lay where two features met, so a market has more of both. */
   private static final int EITHER_BESIDE_A_MARKET_ONE_IN = 4;
@@ -44,6 +45,7 @@ public final class SeededRun {
   private final LossWatch losses;
   private final @Nullable Archivist archivist;
   private final @Nullable Market market;
+  private final @Nullable FeedCheck feeds;
 
   /**
    * Prepares a run.
@@ -65,6 +67,11 @@ public final class SeededRun {
     market =
         allowed.contains(Trouble.TRANSFERS) && traders.oneIn(MARKETS_ONE_IN)
             ? new Market(group, traders, plan)
+            : null;
+    var archivers = new Dice(new SplittableRandom(seed * 41));
+    feeds =
+        allowed.contains(Trouble.HISTORY) && archivers.oneIn(HISTORY_ONE_IN)
+            ? new FeedCheck(group, archivers)
             : null;
     archivist =
         allowed.contains(Trouble.BACKUPS)
@@ -96,6 +103,9 @@ public final class SeededRun {
             () -> {
               group.check(steadyClusters());
               losses.check();
+              if (feeds != null) {
+                feeds.check(!plan.allows(Trouble.CLOCKS));
+              }
               if (archivist != null) {
                 archivist.checkBackups();
               }
@@ -127,6 +137,9 @@ public final class SeededRun {
     var load = new Workload(group, dice, plan);
     var operators = new Operators(group, dice, plan);
     var faults = new Faults(group, dice, plan, operators);
+    if (feeds != null) {
+      feeds.start(plan.classes());
+    }
     load.start();
     if (market != null) {
       market.start();
@@ -201,7 +214,9 @@ public final class SeededRun {
     if (plan.sites().size() > 1 && dice.oneIn(25)) {
       FalseStart.make(group, dice);
     }
-    group.found(plan.joined(), plan.classes());
+    group.found(
+        plan.joined(),
+        plan.classes().stream().map(type -> feeds == null ? type : type.withHistory()).toList());
     if (plan.allows(Trouble.STRANGER) && !blankMeetsStranger) {
       world.runUntil(
           () ->

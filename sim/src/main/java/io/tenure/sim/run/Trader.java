@@ -211,7 +211,8 @@ final class Trader {
         .map(
             seen -> {
               boolean noLoss = market.group.configurations().latest().getEra() == 0;
-              if (noLoss && purse.holding.isOwned() && !seen.equals(purse.holding.contents())) {
+              var contents = seen.toBuilder().clearChangedAtMs().clearWriter().build();
+              if (noLoss && purse.holding.isOwned() && !contents.equals(purse.holding.contents())) {
                 throw new BrokenInvariant("A_LOOK_IS_CURRENT", purse.name + " is shown as " + seen);
               }
               world.count("market_look");

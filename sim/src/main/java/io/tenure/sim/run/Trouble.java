@@ -38,7 +38,8 @@ public enum Trouble {
   SLOW_HANDOVER,
   BACKUPS,
   LOST_SHARDS,
-  TRANSFERS;
+  TRANSFERS,
+  HISTORY;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -17,11 +17,25 @@ public record ClassSpec(
     int replicas,
     boolean survivesCluster,
     List<String> rules,
-    Map<String, List<String>> standbys) {
+    Map<String, List<String>> standbys,
+    boolean history) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
   public ClassSpec(String name, int replicas, boolean survivesCluster, List<String> rules) {
     this(name, replicas, survivesCluster, rules, Map.of());
+  }
+
+  public ClassSpec(
+      String name,
+      int replicas,
+      boolean survivesCluster,
+      List<String> rules,
+      Map<String, List<String>> standbys) {
+    this(name, replicas, survivesCluster, rules, standbys, false);
+  }
+
+  public ClassSpec withHistory() {
+    return new ClassSpec(name, replicas, survivesCluster, rules, standbys, true);
   }
 
   /**

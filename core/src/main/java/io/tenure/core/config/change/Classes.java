@@ -39,6 +39,9 @@ final class Classes {
           build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next)
               .setAlwaysSurvivedCluster(always)
               .build();
+      if (spec.history() && (at < 0 || !next.getClasses(at).getHistory())) {
+        requireFeeds(spec, Gate.keptShutBy(next, world, Release.V0_4));
+      }
       if (at < 0) {
         next.addClasses(type);
         changes.add("add class " + spec.name());
@@ -61,6 +64,9 @@ final class Classes {
     if (old.getSurvivesCluster() != type.getSurvivesCluster()) {
       words.add("survive rack to cluster");
     }
+    if (old.getHistory() != type.getHistory()) {
+      words.add(type.getHistory() ? "history on" : "history off");
+    }
     old.getRulesList().stream()
         .filter(rule -> !type.getRulesList().contains(rule))
         .forEach(rule -> words.add("drop '" + rule + "'"));
@@ -77,6 +83,14 @@ final class Classes {
     return type.getStandbysList().stream()
         .map(named -> named.getHolder() + ": " + String.join("+", named.getStandbysList()))
         .toList();
+  }
+
+  private static void requireFeeds(ClassSpec spec, List<String> older) {
+    if (!older.isEmpty()) {
+      throw invalid(
+          "class %s: history needs release %s on every host; finish the upgrade of %s first",
+          spec.name(), Release.V0_4, String.join(" and ", older));
+    }
   }
 
   private static void requireAsSafe(ObjectClass old, ObjectClass type) {
@@ -112,6 +126,7 @@ final class Classes {
             .setName(spec.name())
             .setReplicas(spec.replicas())
             .setSurvivesCluster(spec.survivesCluster())
+            .setHistory(spec.history())
             .addAllRules(spec.rules());
     List<String> known = Seats.names(next.getSeatsList());
     new TreeMap<>(spec.standbys())

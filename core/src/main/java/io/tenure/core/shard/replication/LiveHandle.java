@@ -123,6 +123,13 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean hasRoomToSpare() {
+    Members members = primary.members();
+    return members.whyCannotGrow(MemoryState.MEMORY_TIGHT) == null
+        && members.whyOneObjects() == null;
+  }
+
+  @Override
   public Async<Done> commit(Change change) {
     Refusal refusal = serving ? whyNot(change) : ended();
     if (refusal != null) {

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas three unless given
  * @param standbys for a cluster, the standbys to use in place of the nearest
+ * @param history whether its changes are kept for an archiver
  */
 public record ClassEntry(
     @Nullable Integer replicas,
     Survive survive,
     @Nullable List<String> rules,
-    @Nullable Map<String, List<String>> standbys) {
+    @Nullable Map<String, List<String>> standbys,
+    @Nullable Boolean history) {
   private static final int USUAL_REPLICAS = 3;
 
   /** The largest loss that the class's objects outlive. */
@@ -43,7 +45,8 @@ public record ClassEntry(
         Objects.requireNonNullElse(replicas, USUAL_REPLICAS),
         survive == Survive.CLUSTER,
         Objects.requireNonNullElse(rules, List.of()),
-        Objects.requireNonNullElse(standbys, Map.of()));
+        Objects.requireNonNullElse(standbys, Map.of()),
+        Objects.requireNonNullElse(history, false));
   }
 
   static ClassEntry of(ObjectClass type) {
@@ -53,6 +56,7 @@ public record ClassEntry(
         type.getReplicas(),
         type.getSurvivesCluster() ? Survive.CLUSTER : Survive.RACK,
         type.getRulesList(),
-        standbys.isEmpty() ? null : standbys);
+        standbys.isEmpty() ? null : standbys,
+        type.getHistory() ? true : null);
   }
 }

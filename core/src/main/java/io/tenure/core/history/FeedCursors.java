@@ -1,0 +1,133 @@
+package io.tenure.core.history;
+
+import io.tenure.core.wire.FeedChange;
+import io.tenure.core.wire.FeedPage;
+import io.tenure.core.wire.FeedPages;
+import io.tenure.core.wire.FeedPull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An archiver's place in the feeds of one class, cluster and part. It is only in memory: the shards
+ * know what is stored, so an archiver that begins again only repeats what was not confirmed.
+ */
+public final class FeedCursors {
+  private final FeedPull blank;
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+  private FeedPages group = FeedPages.getDefaultInstance();
+  private long storedThroughMs;
+  private int era;
+  private long gapThroughMs;
+
+  /** Changes from between these times may be missing. */
+  public record Gap(long fromMs, long throughMs) {}
+
+  private static final class Shard {
+    final FeedPull.Cursor.Builder cursor = FeedPull.Cursor.newBuilder();
+    String host = "";
+    long throughMs;
+    long gapThroughMs;
+    boolean ended;
+  }
+
+  /**
+   * Goes on from what the archive has.
+   *
+   * @param era negative if it has nothing
+   */
+  public FeedCursors(FeedPull blank, long storedThroughMs, int era) {
+    this.blank = blank;
+    this.storedThroughMs = storedThroughMs;
+    this.era = era;
+  }
+
+  /** A shard that has just come to the host has no cursor in it, and begins at what is stored. */
+  public FeedPull pull(String host, boolean onlyConfirms) {
+    FeedPull.Builder pull = blank.toBuilder().setOnlyConfirms(onlyConfirms);
+    shards.values().stream()
+        .filter(shard -> shard.host.equals(host))
+        .forEach(shard -> pull.addCursors(shard.cursor));
+    return pull.build();
+  }
+
+  /** Gives the changes that are new. */
+  public List<FeedChange> accept(String host, FeedPages pages) {
+    var fresh = new ArrayList<FeedChange>();
+    for (FeedPage page : pages.getPagesList()) {
+      Shard shard = shards.computeIfAbsent(page.getShard(), _ -> new Shard());
+      FeedPull.Cursor.Builder cursor = shard.cursor;
+      if (cursor.getFeed() != page.getRead().getFeed()) {
+        cursor.clear().setFeed(page.getRead().getFeed());
+      }
+      page.getChangesList().stream()
+          .filter(
+              change -> change.getStamp().getEntry().getPosition().getSerial() > cursor.getRead())
+          .forEach(fresh::add);
+      cursor
+          .setShard(page.getShard())
+          .setRead(Math.max(cursor.getRead(), page.getRead().getSerial()));
+      shard.host = host;
+      shard.throughMs = Math.max(shard.throughMs, page.getThroughMs());
+      shard.ended = pages.getEnded() && page.getThroughMs() >= pages.getNowMs();
+      shard.gapThroughMs = page.getGapThroughMs();
+      if (shard.gapThroughMs != cursor.getGapStoredMs()) {
+        gapThroughMs = Math.max(gapThroughMs, shard.gapThroughMs);
+      }
+    }
+    if (pages.getPagesCount() > 0 && pages.getEra() >= era) {
+      // An era begins when objects are lost or put back, which no feed tells of.
+      if (pages.getEra() > era && era >= 0) {
+        gapThroughMs = Math.max(gapThroughMs, pages.getNowMs());
+      }
+      era = pages.getEra();
+      group = pages.toBuilder().clearPages().build();
+    }
+    return fresh;
+  }
+
+  /** What a host last said of its cluster and group. */
+  public FeedPages group() {
+    return group;
+  }
+
+  public int era() {
+    return era;
+  }
+
+  /** Every change from before this time has been given, but for gaps. */
+  public long throughMs() {
+    long least = shards.values().stream().mapToLong(shard -> shard.throughMs).min().orElse(0);
+    return Math.max(storedThroughMs, hasEveryShard() ? least : 0);
+  }
+
+  /** Whether the cluster is retired, and has given all that it ever will. */
+  public boolean ended() {
+    return hasEveryShard() && shards.values().stream().allMatch(shard -> shard.ended);
+  }
+
+  /** One that has yet to be stored. */
+  public @Nullable Gap gap() {
+    return gapThroughMs == 0
+        ? null
+        : new Gap(Math.min(storedThroughMs, gapThroughMs), Math.max(storedThroughMs, gapThroughMs));
+  }
+
+  /** All that has been given is durable, with the {@link #gap}. */
+  public void stored() {
+    storedThroughMs = throughMs();
+    gapThroughMs = 0;
+    shards
+        .values()
+        .forEach(
+            shard ->
+                shard.cursor.setStored(shard.cursor.getRead()).setGapStoredMs(shard.gapThroughMs));
+  }
+
+  private boolean hasEveryShard() {
+    return !shards.isEmpty()
+        && shards.size() >= Math.ceilDiv(group.getShardCount() - blank.getPart(), blank.getParts());
+  }
+}

@@ -1,0 +1,71 @@
+package io.tenure.core.record;
+
+import io.tenure.core.port.Release;
+import io.tenure.core.session.Sessions;
+import io.tenure.core.wire.FeedEntry;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.HeadOrBuilder;
+import io.tenure.core.wire.Stamp;
+
+/**
+ * Notes in a head who made the change and when. A draft is stamped last of all, in the step that
+ * commits it. Grants, moves and handover change no object, so they carry the stamp unread.
+ */
+public final class Stamps {
+  private Stamps() {}
+
+  /** Blank if the last change was made before every host ran 0.4.0. */
+  public static Stamp of(HeadOrBuilder head) {
+    return ServedShard.parse(head.getStamp(), Stamp.getDefaultInstance());
+  }
+
+  /** For a new version or a tombstone, made by the draft's session if it has one. */
+  public static Head.Builder version(SeatRecord record, Head.Builder draft, Stamp.Cause cause) {
+    ConfigView configView = record.configView();
+    // An older host would leave the stamp on the versions that it makes.
+    if (record.served().feed() == null
+        && !configView.groupRuns(Release.V0_4)
+        && draft.getStamp().isEmpty()) {
+      return draft;
+    }
+    Stamp before = of(draft);
+    Stamp.Builder stamp = Stamp.newBuilder().setTimeMs(record.wallMillis()).setCause(cause);
+    stamp.setErasedMs(
+        cause == Stamp.Cause.ERASE
+            ? Math.max(stamp.getTimeMs(), before.getErasedMs() + 1)
+            : before.getErasedMs());
+    Sessions.Session writer = configView.view().sessions().live(draft.getSession());
+    if (writer != null) {
+      stamp.setWriter(writer.label()).setPrincipal(writer.principal());
+    }
+    Feed feed = record.served().feed();
+    if (feed != null) {
+      stamp.setEntry(entry(record, feed, draft, before).setTimeMs(stamp.getTimeMs()));
+    }
+    return draft.setStamp(stamp.build().toByteString());
+  }
+
+  /** For a change to the envelope alone, which only a feed tells of. */
+  public static Head.Builder step(SeatRecord record, Head.Builder draft) {
+    Feed feed = record.served().feed();
+    if (feed == null) {
+      return draft;
+    }
+    Stamp before = of(draft);
+    FeedEntry.Builder entry =
+        entry(record, feed, draft, before).setTimeMs(record.wallMillis()).setStep(true);
+    return draft.setStamp(before.toBuilder().setEntry(entry).build().toByteString());
+  }
+
+  private static FeedEntry.Builder entry(
+      SeatRecord record, Feed feed, Head.Builder draft, Stamp before) {
+    return FeedEntry.newBuilder()
+        .setPosition(feed.next())
+        .setGeneration(draft.getGeneration())
+        .setSequence(record.head().getSequence() + 1)
+        .setDeleted(draft.getKind() != Head.Kind.HELD)
+        .setSeat(ConfigView.holder(record.list()))
+        .setPreviousSeat(before.getEntry().getSeat())
+        .setPreviousMs(before.getEntry().getTimeMs());
+  }
+}
