@@ -15,6 +15,7 @@ VERDICTS = {
     "down": r"(\S+) is down:",
     "elected": r"(\S+) leads its controller",
 }
+ROUTINE = re.compile(r"\] GC\(|asks POST /v1/catalog")
 LINES_KEPT = 1000
 
 
@@ -35,7 +36,9 @@ def read(host: Any) -> dict[str, Any]:
             (round(_time(stamp), 1), round(float(ms)), int(heap))
             for stamp, heap, ms in PAUSE.findall(text)
         ],
-        "lines": [line[:300] for line in text.splitlines() if "] GC(" not in line][-LINES_KEPT:],
+        "lines": [line[:300] for line in text.splitlines() if not ROUTINE.search(line)][
+            -LINES_KEPT:
+        ],
     }
 
 

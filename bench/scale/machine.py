@@ -5,6 +5,7 @@ import json
 import lzma
 import os
 import re
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -53,14 +54,18 @@ class Machine:
             self._save("copies", [copies.scan(host) for host in self._hosts()])
         return 0
 
-    def preload(self, history: bool, preloaded: int) -> int:
-        options = ["--preload-only", "--preloaded", str(preloaded)]
-        return self._load("preload", {}, options, history) if self.drives else 0
+    def preload(self, by_calls: bool) -> int:
+        if not self.drives:
+            return 0
+        own = self.plan["drivers"][self.name][1].partition(",")[0]
+        imports = ["--import", "--host", self.plan["http"][own]["r1"]]
+        return self._load("preload", {}, ["--preload-only"] if by_calls else imports, by_calls)
 
     def read_back(self, without: list[str]) -> int:
         """The objects of a cluster that is off are asked for at the next one, its heir."""
         clusters = self.plan["workload"]["clusters"]
         asked = {name: clusters[heir(name, list(clusters), without)] for name in clusters}
+        self._switch_off(set(without) & set(clusters))
         if not self.drives:
             return 0
         return self._load("read-back", {"clusters": asked}, ["--read-back"], history=True)
@@ -93,6 +98,22 @@ class Machine:
             for part in parts:
                 part.result()
         return status
+
+    def _switch_off(self, retired: set[str]) -> None:
+        """Any that the play ended too soon for."""
+        url, deadline = (
+            f"http://{self.plan['http']['use']['r1']}/v1/config/status",
+            time.time() + 60,
+        )
+        hosts = [h for h in self._hosts() if h["cluster"] in retired] if self.serves else []
+        if not (self.drives or any(map(costs.running, hosts))):
+            return
+        while needed := retired - set(ask(url).get("safeToSwitchOff", [])):
+            if time.time() > deadline:
+                raise SystemExit(f"FAILED: {sorted(needed)} cannot be switched off yet")
+            time.sleep(2)
+        for host in filter(costs.running, hosts):
+            os.kill(host["pid"], signal.SIGKILL)
 
     def _await_group(self) -> int:
         deadline = time.time() + 200

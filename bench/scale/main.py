@@ -25,8 +25,7 @@ def main() -> int:
     step("down", "keep the end of each host's log, and end the hosts")
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
-    preload.add_argument("--history", action="store_true", help="record the calls")
-    preload.add_argument("--preloaded", type=int, default=0, help="the last plan's --objects")
+    preload.add_argument("--history", action="store_true", help="by recorded calls, not by import")
     step("read-back", "check that every object is there, and whole").add_argument(
         "--without", default="", metavar="CLUSTER,...", help="those that are switched off"
     )
@@ -81,6 +80,6 @@ def main() -> int:
     if args.step == "read-back":
         return machine.read_back(args.without.split(","))
     if args.step == "preload":
-        return machine.preload(args.history, args.preloaded)
+        return machine.preload(args.history)
     plain = {"up": machine.up, "down": machine.down, "idle": machine.idle, "scan": machine.scan}
     return plain[args.step]()

@@ -20,7 +20,7 @@ class Phase(NamedTuple):
     second: int
     span: range
     events: list[Event]
-    stayed: tuple[str, ...]  # The clusters that no event has yet named whole.
+    stayed: tuple[str, ...]  # The clusters that no event has named whole by its end.
 
     def label(self) -> str:
         return "; ".join(f"{each.kind} {each.what[:24]}" for each in self.events) or "steady"
@@ -124,7 +124,7 @@ class Results:
         return 10 * ticks / max(1, sum(self.values("served", span, self.clusters)))
 
     def _phase(self, number: int, start: int, end: int) -> Phase:
-        struck = {who for e in self.events if e.second <= start for who in e.what.split(",")}
+        struck = {who for e in self.events if e.second <= end for who in e.what.split(",")}
         return Phase(
             number,
             start,

@@ -4,10 +4,10 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.protocol.wire.ErrorCode;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clusters that an import's lines may name as their home. The host is asked once for each. */
@@ -20,7 +20,7 @@ final class Homes {
   }
 
   /** A null home is the host's own cluster. */
-  void requireJoined(@Nullable String home, Path file, long line) {
+  void requireJoined(@Nullable String home, Supplier<String> where) {
     if (joined.containsKey(home)) {
       return;
     }
@@ -29,9 +29,9 @@ final class Homes {
     if (home == null ? !ownIsJoined() : !clusters.contains(home)) {
       throw CommandFailure.of(
           ErrorCode.NOT_JOINED,
-          "%s:%d: %s is not joined, so nothing was loaded; name one of %s with --home"
+          "%s: %s is not joined, so nothing was loaded; name one of %s with --home"
               .formatted(
-                  file, line, home == null ? "the host's cluster" : "cluster " + home, clusters));
+                  where.get(), home == null ? "the host's cluster" : "cluster " + home, clusters));
     }
     joined.put(home, new Entrances(host, home));
   }

@@ -62,76 +62,34 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     if (!Files.isRegularFile(file)) {
       throw CommandFailure.badInput(file + " is not a file");
     }
-    var homes = new Homes(host.client());
-    check(homes);
-    Loader.Tally loaded = pass(false, homes);
-    // Sent again, each object is compared with what its home has, which also finds an id that the
-    // file gives twice with different states.
-    Loader.Tally verified = pass(true, homes);
-    // Verifying creates a line from before --from-line that no run has loaded.
-    long created = loaded.created() + verified.created();
-    var report =
-        new Loader.Tally(
-            created,
-            Math.max(0, total - created - verified.kept()),
-            verified.kept(),
-            verified.minted(),
-            verified.examples());
-    out.print(report, () -> describe(report));
+    var job = new Import(host.client(), className, rate, 1, out::progress);
+    Import.Source source =
+        each -> BackupReader.read(file, (object, line) -> each.accept(homed(object), line));
+    check(source, job);
+    Import.Tally report =
+        job.run(
+            source,
+            total,
+            fromLine,
+            line -> out.progress("Stopped. To go on, run it again with --from-line " + line));
+    out.print(report, report::describe);
     return report.kept() == 0 ? 0 : CommandFailure.REFUSED;
   }
 
   /** Finds every fault that can be known beforehand, so that a bad file loads nothing. */
-  private void check(Homes homes) {
+  private void check(Import.Source source, Import job) {
     var progress = new Ticker(out::progress);
-    BackupReader.read(
-        file,
+    source.read(
         (object, line) -> {
           total++;
-          homes.requireJoined(homed(object).home(), file, line);
+          job.requireJoined(object.home(), () -> file + ":" + line);
           progress.accept("checking line " + line);
         });
-  }
-
-  private Loader.Tally pass(boolean verify, Homes homes) {
-    String doing = verify ? "verifying" : "loading";
-    var loader = new Loader(homes, className, verify, rate);
-    var progress = new Ticker(out::progress);
-    try {
-      BackupReader.read(
-          file,
-          (object, line) -> {
-            // The run that stopped reported nothing, so its lines are verified too.
-            if (verify || line >= fromLine) {
-              loader.add(homed(object), line);
-              progress.accept(doing + " " + total + " objects: at line " + loader.firstOpenLine());
-            }
-          });
-      return loader.finish();
-    } catch (CommandFailure failure) {
-      out.progress("Stopped. To go on, run it again with --from-line " + loader.firstOpenLine());
-      throw failure;
-    }
   }
 
   private Saved homed(Saved object) {
     return home == null
         ? object
         : new Saved(object.id(), object.state(), object.envelope(), object.version(), home);
-  }
-
-  private static String describe(Loader.Tally tally) {
-    String summary =
-        "%d created and verified, %d were there already"
-            .formatted(tally.created(), tally.identical());
-    if (tally.minted() > 0) {
-      summary +=
-          "\n%d were left alone, since this group minted their ids, and only a mint creates such an id; give them names"
-              .formatted(tally.minted());
-    }
-    return tally.kept() == tally.minted()
-        ? summary
-        : "%s\n%d were left alone, since they differ, were deleted, are LOST or have moved: %s"
-            .formatted(summary, tally.kept() - tally.minted(), String.join(", ", tally.examples()));
   }
 }

@@ -2,12 +2,12 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.data.Import.Tally;
 import io.tenure.host.api.CatalogRoutes.Batch;
 import io.tenure.host.api.CatalogRoutes.Outcome;
 import io.tenure.host.api.CatalogRoutes.Outcomes;
 import io.tenure.host.api.CatalogRoutes.Result;
 import io.tenure.host.api.CatalogRoutes.Saved;
-import io.tenure.protocol.Ids;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends objects to the hosts of their homes in paced batches, and counts what became of them. It
- * sorts a window of lines by hash first, so that a batch is for few shards and travels in few
- * parcels.
+ * sorts a window of lines into {@link ImportOrder} first, so that a batch is for few shards and
+ * travels in few parcels.
  */
 final class Loader {
   private static final int BATCH_OBJECTS = 256;
@@ -32,7 +32,7 @@ final class Loader {
    */
   private static final int FEWEST_AT_ONCE = 32;
 
-  private static final int AT_ONCE_FOR_A_HOST = 4;
+  private static final int AT_ONCE_FOR_A_HOST = 8;
   private static final int MOST_AT_ONCE = 512;
   private static final int WINDOW_OBJECTS = 64 << 10;
   private static final int EXAMPLES = 10;
@@ -53,19 +53,11 @@ final class Loader {
 
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
   private final List<String> kept = new ArrayList<>();
-  private List<Hashed> window = new ArrayList<>();
+  private List<Placed> window = new ArrayList<>();
   private long characters;
   private long lastLine;
   private long minted;
   private long nextNanos = System.nanoTime();
-
-  /**
-   * What became of the lines.
-   *
-   * @param minted those of the {@code kept} whose ids this group minted
-   * @param examples the first few of the others that were kept
-   */
-  record Tally(long created, long identical, long kept, long minted, List<String> examples) {}
 
   /** A batch that has yet to be sent. */
   private static final class Filling {
@@ -78,13 +70,14 @@ final class Loader {
     }
   }
 
-  private record Hashed(long hash, Saved object) {}
+  private record Placed(int place, Saved object) {}
 
-  Loader(Homes homes, String className, boolean verify, long perSecond) {
+  Loader(Homes homes, String className, boolean verify, long perSecond, int senders) {
     this.homes = homes;
     workers =
         new Workers(
-            Math.clamp((long) homes.hosts() * AT_ONCE_FOR_A_HOST, FEWEST_AT_ONCE, MOST_AT_ONCE));
+            Math.clamp(
+                (long) homes.hosts() * AT_ONCE_FOR_A_HOST / senders, FEWEST_AT_ONCE, MOST_AT_ONCE));
     this.path = "/v1/catalog/" + HostClient.encode(className) + (verify ? "?verify" : "");
     this.perSecond = perSecond;
   }
@@ -93,7 +86,7 @@ final class Loader {
     if (window.isEmpty()) {
       open(line);
     }
-    window.add(new Hashed(Ids.hash(object.id()), object));
+    window.add(new Placed(ImportOrder.of(object.id()), object));
     characters += object.characters();
     // At a low rate a window is a second's worth, so that a run that stops has little to repeat.
     if (window.size() >= Math.min(WINDOW_OBJECTS, perSecond) || characters >= windowCharacters) {
@@ -128,7 +121,7 @@ final class Loader {
   }
 
   private void closeWindow() {
-    List<Hashed> full = window;
+    List<Placed> full = window;
     long firstLine = lastLine;
     window = new ArrayList<>();
     characters = 0;
@@ -140,10 +133,10 @@ final class Loader {
     }
   }
 
-  private void flush(List<Hashed> lines, long firstLine) {
-    lines.sort(Comparator.comparingLong(Hashed::hash));
+  private void flush(List<Placed> lines, long firstLine) {
+    lines.sort(Comparator.comparingInt(Placed::place));
     var byHome = new HashMap<@Nullable String, Filling>();
-    for (Hashed line : lines) {
+    for (Placed line : lines) {
       Saved object = line.object();
       Filling batch = byHome.get(object.home());
       if (batch == null || !batch.hasRoomFor(object)) {

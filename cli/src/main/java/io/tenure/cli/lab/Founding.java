@@ -42,8 +42,9 @@ record Founding(
         .forEach(host -> await(host, () -> foundGroup(host)));
 
     progress.accept("Waiting until the group serves");
-    hosts.stream().limit(1).forEach(host -> await(host, () -> unready(status(host))));
+    // A host answers this by itself, where a status from every machine would keep the leaders busy.
     hosts.forEach(host -> await(host, () -> unhealthy(host)));
+    hosts.stream().limit(1).forEach(host -> await(host, () -> unready(status(host))));
   }
 
   /** Waits for every host, since shards placed on the first to arrive would have to move again. */

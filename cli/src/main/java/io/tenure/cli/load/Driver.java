@@ -4,9 +4,7 @@ import io.tenure.client.ClientCore;
 import io.tenure.client.Observer;
 import io.tenure.client.Options;
 import io.tenure.client.net.EventLoop;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -175,12 +173,9 @@ final class Driver implements AutoCloseable {
     }
   }
 
-  /** The region's own cluster, and then those that follow it in the list. */
   private List<Options> choices(
       List<Region> regions, Region own, Function<String, Observer> observers) {
-    var order = new ArrayList<>(regions);
-    Collections.rotate(order, -regions.indexOf(own));
-    return order.stream()
+    return own.andNext(regions).stream()
         .filter(region -> !region.hosts().isEmpty())
         .map(
             region ->

@@ -2,9 +2,11 @@ package io.tenure.cli.load;
 
 import io.tenure.check.HistoryWriter;
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
+import io.tenure.cli.data.Import;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Observer;
 import io.tenure.protocol.Ids;
@@ -75,6 +77,11 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   boolean preloadOnly;
 
   @Option(
+      names = "--import",
+      description = "Create the objects by an import, which is far quicker, and stop.")
+  boolean imports;
+
+  @Option(
       names = "--read-back",
       description = "Check that every preloaded object is there and whole, and stop.")
   boolean readBack;
@@ -104,6 +111,13 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
+    if (imports) {
+      Workload workload = workload();
+      Import.Tally tally =
+          Population.load(workload, regions(workload), part(), entrance(), out::progress);
+      out.print(tally, tally::describe);
+      return tally.kept() == 0 ? 0 : CommandFailure.REFUSED;
+    }
     Results results = merge.isEmpty() ? run() : merged();
     if (save != null) {
       results.write(save);
@@ -127,6 +141,15 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
         !readBack || !(preloadOnly || skipPreload || preloaded != 0 || !merge.isEmpty()),
         "--read-back goes with no option about preloading, nor with --merge");
     require(merge.isEmpty() || file == null, "--merge offers no load, so it takes no workload");
+    require(
+        !imports
+            || !(readBack
+                || skipPreload
+                || preloaded != 0
+                || history != null
+                || save != null
+                || !merge.isEmpty()),
+        "--import only creates the objects; run the load afterwards, with --skip-preload");
     requireWritable(save);
     requireWritable(history);
   }
@@ -142,24 +165,19 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   }
 
   private Results run() throws IOException, InterruptedException {
-    Workload workload = file == null ? Workload.standard() : Workload.read(file);
+    Workload workload = workload();
     require(
         preloaded >= 0 && preloaded <= workload.objects,
         "--preloaded must be from 0 to the workload's " + workload.objects + " objects");
     Stripe process = part();
     int stripes = process.count() * threads;
-    List<Region> regions =
-        Regions.of(
-            workload,
-            clusters,
-            () -> dir != null ? Regions.inLab(dir) : Regions.through(host.client()));
+    List<Region> regions = regions(workload);
     for (Region region : regions) {
       require(
           region.size(Region.Pool.HOME, workload) >= stripes,
           "too few objects for " + stripes + " threads in cluster " + region.name());
     }
-    SSLContext tls =
-        (dir != null ? Lab.open(dir).hosts().getFirst().client() : host.client()).tls();
+    SSLContext tls = entrance().tls();
     var drivers = new ArrayList<Driver>();
     try (HistoryWriter writer = history == null ? null : new HistoryWriter(history)) {
       for (int thread = 0; thread < threads; thread++) {
@@ -189,6 +207,21 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
     } finally {
       drivers.forEach(Driver::close);
     }
+  }
+
+  private Workload workload() {
+    return file == null ? Workload.standard() : Workload.read(file);
+  }
+
+  private List<Region> regions(Workload workload) {
+    return Regions.of(
+        workload,
+        clusters,
+        () -> dir != null ? Regions.inLab(dir) : Regions.through(host.client()));
+  }
+
+  private HostClient entrance() {
+    return dir != null ? Lab.open(dir).hosts().getFirst().client() : host.client();
   }
 
   private Stripe part() {

@@ -4,13 +4,18 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.client.Callback;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Brings one pool's objects into being and home, many at a time. It overwrites nothing. */
 final class Preload {
@@ -22,6 +27,9 @@ final class Preload {
 
   private static final int FEWEST_AT_ONCE = 32;
 
+  /** So many at a time go by shard, so that their calls share packets and syncs. */
+  private static final int SORTED_TOGETHER = 16 << 10;
+
   /** Longer than any round trip, so an object that takes longer has been standing in queues. */
   private static final long PROMPT_NANOS = 600_000_000L;
 
@@ -31,6 +39,7 @@ final class Preload {
   private final BiConsumer<Holding, Callback<Empty>> lastStep;
   private final LongAdder progress;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private final Queue<String> sorted = new ArrayDeque<>();
   private double window = FEWEST_AT_ONCE;
   private int next;
   private int loaded;
@@ -83,8 +92,23 @@ final class Preload {
 
   private void loadMore() {
     while (next - loaded < window && next < site.count(pool) && !finished.isDone()) {
-      load(site.id(pool, next++), site.loop.nowNanos(), TRIES);
+      load(nextId(), site.loop.nowNanos(), TRIES);
     }
+  }
+
+  private String nextId() {
+    if (sorted.isEmpty()) {
+      // Or every thread would begin at the same shard.
+      long turn = site.loop.random().nextLong(1L << Integer.SIZE);
+      IntStream.range(next, site.count(pool))
+          .limit(SORTED_TOGETHER)
+          .mapToObj(position -> site.id(pool, position))
+          .map(id -> Map.entry(Ids.hash(id) ^ turn, id))
+          .sorted(Map.Entry.comparingByKey())
+          .forEach(entry -> sorted.add(entry.getValue()));
+    }
+    next++;
+    return sorted.remove();
   }
 
   private void load(String id, long began, int triesLeft) {

@@ -1,6 +1,8 @@
 package io.tenure.cli.load;
 
 import io.tenure.client.Options;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,13 @@ record Region(
   Options options() {
     Options options = Options.of(hosts);
     return group == null ? options : options.withGroup(group);
+  }
+
+  /** This region, and then those that follow it in the list. */
+  List<Region> andNext(List<Region> all) {
+    var order = new ArrayList<>(all);
+    Collections.rotate(order, -all.indexOf(this));
+    return order;
   }
 
   String id(Pool pool, int index) {

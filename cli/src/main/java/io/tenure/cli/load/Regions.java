@@ -52,7 +52,7 @@ final class Regions {
     return host.get("/v1/status", Status.class);
   }
 
-  private static List<String> joined(HostClient host) {
+  static List<String> joined(HostClient host) {
     return host.get("/v1/config", ConfigDocument.class).clusters();
   }
 

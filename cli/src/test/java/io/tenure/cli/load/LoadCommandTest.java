@@ -76,7 +76,10 @@ class LoadCommandTest {
     Path history = folder.resolve("history.jsonl");
     try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
       String host = lab.host("use/h1").http();
-      run("load", small, "--host", host, "--preload-only");
+      run("load", small, "--host", host, "--import", "--part=1/2");
+      run("load", small, "--host", host, "--import", "--part=2/2");
+      assertThat(run("load", small, "--host", host, "--import"))
+          .startsWith("0 created and verified, 704 were there already");
       run("load", small, "--host", host, "--read-back");
       String[] tooMany = {"load", large.toString(), "--host", host, "--read-back"};
       var err = new StringWriter();
