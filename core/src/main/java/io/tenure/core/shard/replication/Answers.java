@@ -35,11 +35,18 @@ final class Answers {
   private final PlacementCheck placementCheck;
   private final Queue<Taken> unsynced = new ArrayDeque<>();
   private final Coalesced telling;
+  private final Runnable onSync;
 
   /** How many of the last of those the store has yet to be asked to sync. */
   private int fresh;
 
-  Answers(Ports ports, Messenger messenger, Store store, PlacementCheck placementCheck) {
+  Answers(
+      Ports ports,
+      Messenger messenger,
+      Store store,
+      PlacementCheck placementCheck,
+      Runnable onSync) {
+    this.onSync = onSync;
     this.ports = ports;
     readsFlat = ports.release().atLeast(Release.V0_4);
     this.messenger = messenger;
@@ -64,6 +71,7 @@ final class Answers {
     int count = fresh;
     fresh = 0;
     store.timedSync(markingNanos -> sendOldest(count, markingNanos));
+    onSync.run();
   }
 
   private void sendOldest(int count, long markingNanos) {

@@ -58,7 +58,7 @@ public final class Backup {
     this.primaries = primaries;
 
     this.onJoined = onJoined;
-    answers = new Answers(ports, messenger, store, placementCheck);
+    answers = new Answers(ports, messenger, store, placementCheck, primaries.outbox()::shareSync);
     if (answers.readsFlat) {
       messenger.onFlat(this::receive);
     }

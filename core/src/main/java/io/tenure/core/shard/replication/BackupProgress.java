@@ -80,6 +80,7 @@ final class BackupProgress {
   private String objection = "";
   private MemoryState memory = MemoryState.MEMORY_ROOMY;
   private boolean queued;
+  private boolean held;
   private boolean retired;
 
   /**
@@ -145,7 +146,22 @@ final class BackupProgress {
   void owe(long work) {
     unsentWork += work;
     link.arrears().owe(work);
-    wake();
+  }
+
+  /** Has a run sent; if it is patient, by the next pulse. */
+  void wake(boolean patient) {
+    if (!patient) {
+      wake();
+    } else if (!queued && !held) {
+      held = true;
+      link.hold(this);
+    }
+  }
+
+  void hurry() {
+    if (held) {
+      wake();
+    }
   }
 
   /** Has a run sent in the next batch. */
@@ -181,6 +197,7 @@ final class BackupProgress {
   /** Writes the next run, with entries until the batch has about so many bytes. */
   Sent write(BatchWriter batch, int limit) {
     queued = false;
+    held = false;
     Tail tail = primary.tail;
     toldCommitted = tail.committed();
     long word = isOwedWord() ? machine.vouch() : 0;

@@ -67,11 +67,15 @@ final class Link {
   private final Arrears arrears;
   private final PeerTimer timer;
   private final Consumer<Link> onReady;
+  private final Consumer<Link> onHolding;
 
   private final List<Flight> flights = new ArrayList<>(WINDOW);
 
   /** Made anew once it is empty: the collector charges for each store into an old array. */
   private Queue<BackupProgress> waiting = new ArrayDeque<>();
+
+  /** Those with only patient news. They join any batch for which the peer must sync anyway. */
+  private List<BackupProgress> held = new ArrayList<>();
 
   private long flightBytes;
   private long lastBatch;
@@ -93,7 +97,8 @@ final class Link {
       ShardLookahead lookahead,
       Arrears arrears,
       PeerTimer timer,
-      Consumer<Link> onReady) {
+      Consumer<Link> onReady,
+      Consumer<Link> onHolding) {
     this.peer = peer;
     this.address = address;
     this.lastBatch = lastBatch;
@@ -103,6 +108,7 @@ final class Link {
     this.arrears = arrears;
     this.timer = timer;
     this.onReady = onReady;
+    this.onHolding = onHolding;
   }
 
   Arrears arrears() {
@@ -146,6 +152,20 @@ final class Link {
   void enqueue(BackupProgress backup) {
     waiting.add(backup);
     checkReady();
+  }
+
+  void hold(BackupProgress backup) {
+    if (held.isEmpty()) {
+      onHolding.accept(this);
+    }
+    held.add(backup);
+  }
+
+  void releaseHeld() {
+    if (!held.isEmpty()) {
+      held.forEach(BackupProgress::hurry);
+      held = new ArrayList<>(held.size());
+    }
   }
 
   void flush() {
@@ -257,6 +277,9 @@ final class Link {
         runs.add(sent);
         work += sent.work();
         syncs |= sent.syncs();
+        if (sent.waitsForDisk()) {
+          releaseHeld();
+        }
       }
     }
     if (!runs.isEmpty()) {

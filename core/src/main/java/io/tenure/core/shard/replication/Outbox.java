@@ -1,10 +1,8 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.controller.Roster;
-import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.store.Store;
@@ -12,22 +10,23 @@ import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.StillSyncing;
+import io.tenure.core.work.Pulse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
- * Sends what all of this host's primaries appended, and syncs it here at the same time. Its one
- * timer runs only while something is unanswered.
+ * Sends what all of this host's primaries appended, and syncs it here at the same time. What is
+ * patient goes at the next {@link Pulse}, or with an earlier batch or sync that it costs nothing to
+ * join.
  */
 public final class Outbox {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A seal that nobody waits for is put off for so long, as any later sync makes it needless. */
-  private static final long LATE_SEAL_NANOS = Duration.ofMillis(10).toNanos();
+  /** After a pulse, this host's own sync waits so long to share one with its peers' batches. */
+  private static final long SHARING_NANOS = Duration.ofMillis(1).toNanos();
 
   private record PeerKey(String host, long incarnation) {}
 
@@ -41,11 +40,11 @@ public final class Outbox {
   private final List<Link> ready = new ArrayList<>();
 
   private final BatchWriter batch = new BatchWriter();
-  private final Arrears ownArrears;
-  private final Coalesced lateSeal;
-  private List<Primary> unsynced = new ArrayList<>();
-  private boolean sealAwaited;
-  private long unsyncedWork;
+  private final List<Link> holding = new ArrayList<>();
+  private final OwnSyncs syncs;
+  private final Crowd crowd;
+  private final Pulse pulse;
+  private boolean syncDue;
   private boolean flushDue;
   private boolean ticking;
 
@@ -54,9 +53,9 @@ public final class Outbox {
     this.messenger = messenger;
     this.views = views;
     this.store = store;
-
-    ownArrears = new Arrears(ports.scheduler());
-    lateSeal = new Coalesced(ports.scheduler(), LATE_SEAL_NANOS, () -> store.seal(() -> {}));
+    pulse = new Pulse(ports.scheduler(), Pulse.PERIOD_NANOS, this::sendHeld);
+    syncs = new OwnSyncs(ports.scheduler(), store, lookahead, pulse::request);
+    crowd = new Crowd(ports.scheduler().nowNanos());
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
     messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, this::hear);
@@ -78,29 +77,48 @@ public final class Outbox {
               lookahead,
               new Arrears(ports.scheduler()),
               lookout.timer(member),
-              this::ready);
+              this::ready,
+              this::holding);
         });
   }
 
-  void sync(Primary primary) {
-    unsynced.add(primary);
-    flushSoon();
+  /** Whether a change that nobody is in a hurry for should be patient. */
+  boolean hasCrowd() {
+    return crowd.join(ports.scheduler().nowNanos(), links.size());
+  }
+
+  /** The primary has a part in the next sync. */
+  void include(Primary primary) {
+    syncs.add(primary);
+  }
+
+  void sync(boolean patient) {
+    if (patient) {
+      pulse.request();
+    } else {
+      syncDue = true;
+      flushSoon();
+    }
+  }
+
+  /** The store is about to sync anyway. */
+  void shareSync() {
+    syncs.begin();
   }
 
   /** Something waits for the sync that has been asked for to be sealed too. */
-  void seal() {
-    sealAwaited = true;
+  void seal(boolean patient) {
+    syncs.awaitSeal(patient);
   }
 
   /** A primary has a new entry, and has asked for a sync. */
   void owe(long work) {
-    unsyncedWork += work;
-    ownArrears.owe(work);
+    syncs.owe(work);
   }
 
   /** How long a further change would wait for this host's own disk. */
   long waitNanos() {
-    return ownArrears.waitNanos();
+    return syncs.waitNanos();
   }
 
   /** For how long this host's own disk has been over one write. */
@@ -119,6 +137,17 @@ public final class Outbox {
     flushSoon();
   }
 
+  private void holding(Link link) {
+    holding.add(link);
+    pulse.request();
+  }
+
+  private void sendHeld() {
+    holding.forEach(Link::releaseHeld);
+    holding.clear();
+    syncs.beginWithin(SHARING_NANOS);
+  }
+
   private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
@@ -133,39 +162,10 @@ public final class Outbox {
       ready.clear();
       tickSoon();
     }
-    if (!unsynced.isEmpty()) {
-      var marks = new ArrayList<Primary.SyncMark>(unsynced.size());
-      unsynced.forEach(primary -> marks.add(primary.mark()));
-      unsynced = new ArrayList<>(marks.size());
-      Arrears.Lot lot = ownArrears.begin(unsyncedWork);
-      unsyncedWork = 0;
-      boolean seals = sealAwaited;
-      sealAwaited = false;
-      Runnable synced =
-          () -> {
-            ownArrears.clear(lot);
-            advance(marks, Primary.SyncMark::synced);
-            if (!seals) {
-              lateSeal.request();
-            }
-          };
-      if (seals) {
-        store.syncSealed(synced, () -> advance(marks, Primary.SyncMark::sealed));
-      } else {
-        store.sync(synced);
-      }
+    if (syncDue) {
+      syncDue = false;
+      syncs.begin();
     }
-  }
-
-  private void advance(List<Primary.SyncMark> marks, Predicate<Primary.SyncMark> step) {
-    lookahead.forMarks(marks);
-    var due = new ArrayList<Primary>();
-    for (Primary.SyncMark mark : marks) {
-      if (step.test(mark)) {
-        due.add(mark.primary());
-      }
-    }
-    Prefetcher.inGroups(due, lookahead::forAdvancing, Primary::advance);
   }
 
   private void acknowledge(Peer from, ShardBatchAck ack) {

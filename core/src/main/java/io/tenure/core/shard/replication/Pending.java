@@ -115,6 +115,11 @@ final class Pending {
     onSynced = null;
   }
 
+  /** Whether its caller is told once it is synced, whatever is before it. */
+  boolean overtakes() {
+    return onSynced != null;
+  }
+
   /** Every member has synced it, and an earlier entry holds up its commit. */
   void overtake() {
     Runnable listener = onSynced;

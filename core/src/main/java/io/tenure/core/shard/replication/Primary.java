@@ -64,6 +64,10 @@ final class Primary implements CommitMachine.Effects {
   /** A handle starts only once nothing from before it can still commit. */
   private long serveAfter;
 
+  // The last patient entry, and the last whose caller is in a hurry for all up to it to commit.
+  private long lastPatient;
+  private long lastHurried;
+
   private long stepsAtTick;
   private int stalledTicks;
   private boolean needsFormerMembers;
@@ -122,8 +126,9 @@ final class Primary implements CommitMachine.Effects {
     }
     members.backups = List.copyOf(backups);
     loans.enter(next);
-    syncSoon();
-    host.outbox().seal();
+    lastHurried = tail.last();
+    send(false);
+    host.outbox().seal(false);
   }
 
   /** A lone replica has nobody to go on without it, and a rebuild keeps no directory. */
@@ -188,13 +193,22 @@ final class Primary implements CommitMachine.Effects {
   }
 
   /** Adds an entry, which is sent and synced once a caller {@linkplain #await waits} for it. */
-  void append(Change.Single change, boolean needsBody) {
+  void append(Change.Single change, boolean needsBody, boolean patient) {
     var entry = Pending.of(shard, tail.last() + 1, change, needsBody);
     entry.appendTo(disk);
     tail.add(entry);
     if (!machine.needsVouch(tail.last())) {
-      host.outbox().seal();
+      host.outbox().seal(patient);
     }
+    if (patient) {
+      lastPatient = tail.last();
+    } else if (!entry.overtakes()) {
+      lastHurried = tail.last();
+    }
+  }
+
+  void append(Change.Single change, boolean needsBody) {
+    append(change, needsBody, false);
   }
 
   /** The entries since the last call count as one change, of their joint size. */
@@ -205,9 +219,24 @@ final class Primary implements CommitMachine.Effects {
     for (BackupProgress backup : members.backups) {
       backup.owe(work);
     }
-    syncSoon();
+    send(lastPatient == tail.last());
     host.outbox().owe(work);
     return result;
+  }
+
+  /** Whether a change of that size gains by being patient. A large one is a batch by itself. */
+  boolean gainsByPatience(int bytes) {
+    return bytes <= SMALL_TAIL_BYTES && host.outbox().hasCrowd();
+  }
+
+  /** Makes all of the tail go on at once. */
+  void hurry() {
+    if (lastPatient > Math.max(tail.committed(), lastHurried)) {
+      lastHurried = tail.last();
+      members.backups.forEach(BackupProgress::hurry);
+      sync(false);
+      host.outbox().seal(false);
+    }
   }
 
   /** How long a further change would wait for the slowest member. */
@@ -261,8 +290,7 @@ final class Primary implements CommitMachine.Effects {
   @Override
   public void vouch(long before) {
     replica.vouch().write(before);
-    wakeBackups();
-    syncSoon();
+    send(lastPatient > tail.committed() && lastHurried <= tail.committed());
   }
 
   @Override
@@ -280,14 +308,14 @@ final class Primary implements CommitMachine.Effects {
     }
     if (entry.bytes > SMALL_TAIL_BYTES) {
       // Until a backup hears of the commit, each of its compactions writes the entry again.
-      wakeBackups();
+      wakeBackups(false);
     }
     disk.commit(position);
   }
 
   @Override
   public void ask() {
-    wakeBackups();
+    wakeBackups(false);
   }
 
   /** What this host's own sync, begun now, will prove. */
@@ -355,17 +383,23 @@ final class Primary implements CommitMachine.Effects {
         || members.backups.stream().anyMatch(backup -> backup.stuckNanos() >= STUCK_NANOS);
   }
 
-  private void wakeBackups() {
+  private void send(boolean patient) {
+    wakeBackups(patient);
+    sync(patient);
+  }
+
+  private void wakeBackups(boolean patient) {
     for (int backup = 0; backup < members.backups.size(); backup++) {
-      members.backups.get(backup).wake();
+      members.backups.get(backup).wake(patient);
     }
   }
 
-  private void syncSoon() {
+  private void sync(boolean patient) {
     if (!syncDue) {
       syncDue = true;
-      host.outbox().sync(this);
+      host.outbox().include(this);
     }
+    host.outbox().sync(patient);
   }
 
   private void endHandle(String why) {

@@ -1,0 +1,37 @@
+package io.tenure.core.shard.replication;
+
+import java.time.Duration;
+
+/** Says whether patient changes gain by waiting for the {@link io.tenure.core.work.Pulse}. */
+final class Crowd {
+  /** With fewer, batches fill by themselves once a host is busy enough for that to matter. */
+  private static final int LEAST_PEERS = 6;
+
+  /**
+   * That is 160 a second. A lone caller, who would only lose, gives no host of such a cluster so
+   * many.
+   */
+  private static final int LEAST_CHANGES = 40;
+
+  private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
+
+  private long windowBeganNanos;
+  private int changes;
+  private boolean crowded;
+
+  Crowd(long nowNanos) {
+    windowBeganNanos = nowNanos;
+  }
+
+  /** Counts a patient change, and says whether it should wait. */
+  boolean join(long nowNanos, int peers) {
+    long age = nowNanos - windowBeganNanos;
+    if (age >= WINDOW_NANOS) {
+      crowded = changes >= LEAST_CHANGES && age < 2 * WINDOW_NANOS;
+      windowBeganNanos = nowNanos;
+      changes = 0;
+    }
+    changes++;
+    return crowded && peers >= LEAST_PEERS;
+  }
+}
