@@ -91,6 +91,11 @@ public interface PrimaryHandle {
   /** Runs the listener once, as soon as this host's copy has a damaged record. */
   void onDamage(Runnable listener);
 
+  /** About how much disk its records need. */
+  long bytes();
+
+  long records();
+
   /** Meets every record that exists throughout the scan at least once. */
   Scan scan();
 

@@ -270,6 +270,16 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public long bytes() {
+    return disk().bytes();
+  }
+
+  @Override
+  public long records() {
+    return disk().records();
+  }
+
+  @Override
   public Scan scan() {
     Store.Keys keys = disk().keys();
     return limit -> {
