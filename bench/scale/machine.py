@@ -61,10 +61,10 @@ class Machine:
         imports = ["--import", "--host", self.plan["http"][own]["r1"]]
         return self._load("preload", {}, ["--preload-only"] if by_calls else imports, by_calls)
 
-    def read_back(self, without: list[str]) -> int:
-        """The objects of a cluster that is off are asked for at the next one, its heir."""
+    def read_back(self, without: list[str], added: list[str]) -> int:
+        """The objects of a cluster that is off or new are asked for in the next, where they lie."""
         clusters = self.plan["workload"]["clusters"]
-        asked = {name: clusters[heir(name, list(clusters), without)] for name in clusters}
+        asked = {name: clusters[heir(name, list(clusters), without + added)] for name in clusters}
         self._switch_off(set(without) & set(clusters))
         if not self.drives:
             return 0

@@ -26,7 +26,9 @@ def main() -> int:
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="by recorded calls, not by import")
-    step("read-back", "check that every object is there, and whole").add_argument(
+    read = step("read-back", "check that every object is there, and whole")
+    read.add_argument("--added", default="", metavar="CLUSTER,...", help="those that began empty")
+    read.add_argument(
         "--without", default="", metavar="CLUSTER,...", help="those that are switched off"
     )
     play = step("play", "offer load while the events happen")
@@ -78,7 +80,7 @@ def main() -> int:
         script.check(machine.plan["hosts"])
         return machine.play(script._replace(start_at=machine.agree(args.name, args.start_in)))
     if args.step == "read-back":
-        return machine.read_back(args.without.split(","))
+        return machine.read_back(args.without.split(","), args.added.split(","))
     if args.step == "preload":
         return machine.preload(args.history)
     plain = {"up": machine.up, "down": machine.down, "idle": machine.idle, "scan": machine.scan}

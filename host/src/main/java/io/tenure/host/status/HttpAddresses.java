@@ -9,8 +9,11 @@ import io.tenure.core.wire.HttpAddress;
 import io.tenure.core.wire.HttpInquiry;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +53,16 @@ public final class HttpAddresses {
   public static Async<Listing> of(
       Node node, Status status, @Nullable String cluster, boolean every) {
     String name = cluster == null ? node.ports().self().cluster() : cluster;
-    List<Async<Stream<Entry>>> answers =
+    List<Member> up =
         status.clusters().stream()
             .filter(each -> each.name().equals(name))
             .flatMap(each -> each.hosts().stream())
             .filter(Member::up)
+            .collect(Collectors.toCollection(ArrayList::new));
+    // So that several senders between them use every host of a large cluster.
+    Collections.shuffle(up, node.ports().random());
+    List<Async<Stream<Entry>>> answers =
+        up.stream()
             .limit(every ? Long.MAX_VALUE : MOST)
             .map(host -> ask(node, new Address(host.address())))
             .toList();
