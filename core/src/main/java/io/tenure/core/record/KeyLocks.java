@@ -34,6 +34,10 @@ final class KeyLocks {
       this.key = key;
     }
 
+    boolean isWanted() {
+      return line != null && !line.isEmpty();
+    }
+
     /** The work will hold this lock when it runs. False if too many wait already. */
     boolean join(Runnable work) {
       line = line == null ? new ArrayDeque<>(1) : line;

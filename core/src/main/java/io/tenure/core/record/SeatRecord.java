@@ -167,7 +167,7 @@ public final class SeatRecord {
   /** Commits a new head that standbys need not know, such as a release's. */
   public Async<Done> changeAtHome(Head next) {
     return served
-        .commit(new Change.Amend(keyBytes, next.toByteString()))
+        .commit(new Change.Amend(keyBytes, next.toByteString()), access instanceof Access.Owner)
         .map(done -> committed(next));
   }
 
@@ -210,7 +210,10 @@ public final class SeatRecord {
     requireMaySave();
     Head next = number(draft);
     heldBody = null;
-    return replicate(served.commit(ServedShard.saving(keyBytes, next, body)), next, body);
+    return replicate(
+        served.commit(ServedShard.saving(keyBytes, next, body), access instanceof Access.Owner),
+        next,
+        body);
   }
 
   /**

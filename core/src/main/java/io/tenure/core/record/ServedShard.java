@@ -167,6 +167,7 @@ public final class ServedShard {
     KeyLocks.Lock free = tryLock(key);
     if (free == null) {
       KeyLocks.Lock held = locks.held(lockSpace, key);
+      primary.hurry();
       return held.join(() -> work.accept(held));
     }
     // A record that must come from the device makes only its own key wait.
@@ -185,8 +186,14 @@ public final class ServedShard {
 
   /** Commits a change to a record that a backup may have to see first. */
   Async<Done> commit(Change.Single change) {
+    return commit(change, false);
+  }
+
+  /** An owner's change, under its key's lock, is patient for as long as nothing else wants that. */
+  Async<Done> commit(Change.Single change, boolean byOwner) {
+    boolean patient = byOwner && !locks.held(lockSpace, change.key()).isWanted();
     Async<Done> pause = beforeChange(change);
-    return toldAfter(pause, primary().commit(change));
+    return toldAfter(pause, primary().commit(change, patient));
   }
 
   /**

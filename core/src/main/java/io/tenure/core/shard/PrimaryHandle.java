@@ -47,7 +47,20 @@ public interface PrimaryHandle {
   int bodyBytes(ByteString key);
 
   /** Commits the change on what its type {@linkplain Change#need needs}, or is refused. */
-  Async<Done> commit(Change change);
+  default Async<Done> commit(Change change) {
+    return commit(change, false);
+  }
+
+  /**
+   * The same.
+   *
+   * @param patient whether no claim waits for it, so that its stages may wait for a {@link
+   *     io.tenure.core.work.Pulse}
+   */
+  Async<Done> commit(Change change, boolean patient);
+
+  /** Ends the patience of the changes under way. */
+  void hurry();
 
   /** The strict rule that the members break by where they are, whatever their disks; or null. */
   @Nullable Refusal whyMisplaced();

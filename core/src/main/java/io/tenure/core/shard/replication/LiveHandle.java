@@ -130,7 +130,7 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
-  public Async<Done> commit(Change change) {
+  public Async<Done> commit(Change change, boolean patient) {
     Refusal refusal = serving ? whyNot(change) : ended();
     if (refusal != null) {
       return Async.refused(refusal);
@@ -149,8 +149,15 @@ final class LiveHandle implements PrimaryHandle {
       primary.count("shard_save_without_room");
       return Async.refused(noRoom);
     }
-    append(change);
+    append(change, patient && primary.gainsByPatience(bytes));
     return primary.await(bytes, change.need());
+  }
+
+  @Override
+  public void hurry() {
+    if (serving) {
+      primary.hurry();
+    }
   }
 
   /**
@@ -173,10 +180,10 @@ final class LiveHandle implements PrimaryHandle {
     return change.kind() == ShardEntry.Kind.HEAD && primary.needsBody(change.key());
   }
 
-  private void append(Change change) {
+  private void append(Change change, boolean patient) {
     switch (change) {
-      case Change.Single single -> primary.append(single, needsBody(single));
-      case Change.Batch batch -> batch.changes().forEach(this::append);
+      case Change.Single single -> primary.append(single, needsBody(single), patient);
+      case Change.Batch batch -> batch.changes().forEach(each -> append(each, patient));
     }
   }
 
