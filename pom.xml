@@ -17,6 +17,7 @@
     <module>sim</module>
     <module>examples</module>
     <module>cli</module>
+    <module>archive</module>
   </modules>
 
   <properties>

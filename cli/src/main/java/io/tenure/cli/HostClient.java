@@ -69,7 +69,7 @@ public final class HostClient {
     return new HostClient(this, url, timeout);
   }
 
-  String url() {
+  public String url() {
     return base;
   }
 

@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Gives each object in a group of clusters at most one owner.",
     footer = {
       "%n`tenure prepare` makes the cache that a build's first host would wait for.",
+      "`tenure archive` keeps a history of changes, and `tenure history` reads it.",
       "%nExit status: 0 done, 1 refused or a check failed, 2 bad usage or input."
     })
 public final class Main {

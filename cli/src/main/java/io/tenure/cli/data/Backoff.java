@@ -9,12 +9,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Waits out a failover or a busy spell: about fifteen seconds in all, in growing steps. */
-final class Backoff {
+public final class Backoff {
   private static final int TRIES = 9;
 
   private int failures;
 
-  static boolean isPassing(@Nullable ErrorCode code) {
+  public static boolean isPassing(@Nullable ErrorCode code) {
     return code == ErrorCode.UNAVAILABLE
         || code == ErrorCode.OVERLOADED
         || code == ErrorCode.UNKNOWN;

@@ -3,6 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.LostIds;
+import io.tenure.core.wire.FeedPosition;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
@@ -31,6 +32,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -40,14 +42,14 @@ import tools.jackson.core.JacksonException;
  * a manifest, and the checksums of them all. The checksums are written last, so a folder without
  * them is incomplete.
  */
-final class BackupFolder {
+public final class BackupFolder {
   static final int FORMAT = 1;
 
   /** Release 0.3.0 must refuse a backup with losses, as it would restore them as deleted. */
   static final int FORMAT_WITH_LOSSES = 2;
 
   /** Release 0.3.1 must refuse a backup with envelopes, as it would drop their letters. */
-  static final int FORMAT_WITH_ENVELOPES = 3;
+  public static final int FORMAT_WITH_ENVELOPES = 3;
 
   private static final String MANIFEST = "backup.json";
   private static final String ABSENT = "absent.jsonl";
@@ -62,6 +64,7 @@ final class BackupFolder {
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
   private final Map<String, String> sums = new TreeMap<>();
+  private final Map<Long, Long> feeds = new ConcurrentSkipListMap<>();
   private volatile boolean hasEnvelopes;
 
   /**
@@ -69,8 +72,10 @@ final class BackupFolder {
    *
    * @param version of the configuration at the cut
    * @param losses null if a release before 0.3.1 took part
+   * @param feeds for each feed of a class with history, the serial of its last change in the cut
+   * @param partial whether the group had other classes, which a restore must leave alone
    */
-  record Manifest(
+  public record Manifest(
       int format,
       String taken,
       long version,
@@ -79,8 +84,10 @@ final class BackupFolder {
       Map<String, ClassEntry> classes,
       int pausedMs,
       List<ClassSize> parts,
-      @Nullable Losses losses) {
-    long objects() {
+      @Nullable Losses losses,
+      @Nullable Map<Long, Long> feeds,
+      boolean partial) {
+    public long objects() {
       return parts.stream().mapToLong(ClassSize::objects).sum();
     }
   }
@@ -90,16 +97,16 @@ final class BackupFolder {
    *
    * @param absent how many lines name an id that was lost, or that is among {@code ids} and was not
    */
-  record Losses(long absent, List<LostIds> ids) {}
+  public record Losses(long absent, List<LostIds> ids) {}
 
   private record Format(int format) {}
 
-  BackupFolder(Path folder) {
+  public BackupFolder(Path folder) {
     this.folder = folder;
   }
 
   /** Takes one file's lines, from several threads. */
-  final class Writer implements Closeable {
+  public final class Writer implements Closeable {
     private final String name;
     private final MessageDigest digest = sha256();
     private final FileChannel file;
@@ -107,7 +114,7 @@ final class BackupFolder {
     private long bytes;
     private long unsynced;
 
-    Writer(String className, String cluster) throws IOException {
+    public Writer(String className, String cluster) throws IOException {
       this(name(className, cluster));
     }
 
@@ -116,8 +123,12 @@ final class BackupFolder {
       file = create(name);
     }
 
+    void note(FeedPosition atCut) {
+      feeds.put(atCut.getFeed(), atCut.getSerial());
+    }
+
     /** Base64 needs no escapes, and the JDK's is many times faster than a JSON writer's. */
-    void append(List<SavedObject> lines) {
+    public void append(List<SavedObject> lines) {
       var text =
           new ByteArrayOutputStream(
               lines.stream().mapToInt(each -> each.getSerializedSize() * 4 / 3 + LINE_BYTES).sum());
@@ -137,7 +148,7 @@ final class BackupFolder {
       append(text.toByteArray(), lines.size(), stateBytes);
     }
 
-    void appendAbsent(List<BackupRoutes.Absent> lines) {
+    public void appendAbsent(List<BackupRoutes.Absent> lines) {
       var text = new ByteArrayOutputStream();
       for (BackupRoutes.Absent line : lines) {
         if (line.postsAfterMs() != null) {
@@ -171,13 +182,13 @@ final class BackupFolder {
     }
 
     /** Gives the number of lines. */
-    synchronized long finish() throws IOException {
+    public synchronized long finish() throws IOException {
       file.force(true);
       sums.put(name, HexFormat.of().formatHex(digest.digest()));
       return objects;
     }
 
-    synchronized long stateBytes() {
+    public synchronized long stateBytes() {
       return bytes;
     }
 
@@ -185,6 +196,10 @@ final class BackupFolder {
     public void close() throws IOException {
       file.close();
     }
+  }
+
+  @Nullable Map<Long, Long> feeds() {
+    return feeds.isEmpty() ? null : feeds;
   }
 
   /** The oldest format that can hold what has been written. */
@@ -195,19 +210,19 @@ final class BackupFolder {
     return withLosses ? FORMAT_WITH_LOSSES : FORMAT;
   }
 
-  Writer absentWriter() throws IOException {
+  public Writer absentWriter() throws IOException {
     return new Writer(ABSENT);
   }
 
   /** Deletes what this one has written. Its first file keeps other backups out, so goes last. */
-  void discard() throws IOException {
+  public void discard() throws IOException {
     for (Path file : created.reversed()) {
       Files.delete(file);
     }
   }
 
   /** Makes the backup whole, once every part is finished. */
-  void seal(Manifest manifest) throws IOException {
+  public void seal(Manifest manifest) throws IOException {
     byte[] json = Json.TOLERANT.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest);
     sums.put(MANIFEST, sum(json));
     writeSynced(MANIFEST, json);
@@ -225,7 +240,7 @@ final class BackupFolder {
   }
 
   /** Reads the manifest, and checks it against its checksum. */
-  Manifest open() {
+  public Manifest open() {
     try {
       if (!Files.exists(folder.resolve(SUMS))) {
         throw CommandFailure.badInput(
@@ -257,12 +272,12 @@ final class BackupFolder {
   }
 
   /** Hands out a part's objects, and fails at the end unless they were the ones that were saved. */
-  void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
+  public void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
     read(name(part.className(), part.cluster()), part.objects(), BackupRoutes.Line.class, each);
   }
 
   /** The same for the ids that had no object. Some come more than once. */
-  void readAbsent(Losses losses, Consumer<BackupRoutes.Absent> each) {
+  public void readAbsent(Losses losses, Consumer<BackupRoutes.Absent> each) {
     read(ABSENT, losses.absent(), BackupRoutes.Absent.class, each);
   }
 
@@ -328,7 +343,7 @@ final class BackupFolder {
     return text.getBytes(StandardCharsets.US_ASCII);
   }
 
-  private static String sum(byte[] bytes) {
+  public static String sum(byte[] bytes) {
     return HexFormat.of().formatHex(sha256().digest(bytes));
   }
 

@@ -1,7 +1,5 @@
 package io.tenure.cli.data;
 
-import io.tenure.cli.CommandFailure;
-import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
@@ -17,8 +15,13 @@ import picocli.CommandLine.Parameters;
 /** {@code tenure object}. */
 @Command(
     name = "object",
-    description = "Looks at objects without claiming them.",
-    subcommands = {ObjectCommand.Show.class, ObjectCommand.Listing.class})
+    description = "Looks at objects without claiming them, or changes one.",
+    subcommands = {
+      ObjectCommand.Show.class,
+      ObjectCommand.Listing.class,
+      EditCommands.Write.class,
+      EditCommands.Delete.class
+    })
 public final class ObjectCommand implements Subcommand {
   @Command(name = "show", description = "An object's home, owner, epoch, version and replicas.")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -36,16 +39,7 @@ public final class ObjectCommand implements Subcommand {
 
     @Override
     public void run() {
-      int slash = name.indexOf('/');
-      if (slash < 1 || slash == name.length() - 1) {
-        throw CommandFailure.badInput("name the object as CLASS/ID, such as inventory/player-1");
-      }
-      String path =
-          "/v1/objects/%s/%s?placement&state=%b"
-              .formatted(
-                  HostClient.encode(name.substring(0, slash)),
-                  HostClient.encode(name.substring(slash + 1)),
-                  state);
+      String path = ObjectName.parse(name).path() + "?placement&state=" + state;
       ObjectInfo object = host.client().get(path, ObjectInfo.class);
       out.print(object, () -> Output.table(rows(object)) + "\n" + places(object));
     }

@@ -184,6 +184,9 @@ final class PartReader {
           pages.get(i).getAbsencesList().stream()
               .map(each -> BackupRoutes.Absent.of(reading.className(), each))
               .toList());
+      if (pages.get(i).hasPosition()) {
+        writer.note(pages.get(i).getPosition());
+      }
       shard.token = pages.get(i).getNext();
       if (shard.token == 0) {
         noteSize(shard);

@@ -104,6 +104,9 @@ public final class RestoreCommand implements Subcommand, Runnable {
     named = host.client();
     folder = new BackupFolder(dir);
     manifest = folder.open();
+    if (manifest.partial() && classes == null && ids == null) {
+      classes = List.copyOf(manifest.classes().keySet());
+    }
     selection = Selection.of(classes, ids, manifest.classes().keySet());
     if (!selection.isAll() && !force && !dryRun) {
       throw CommandFailure.refused(PART_WARNING + ". --force does it all the same");

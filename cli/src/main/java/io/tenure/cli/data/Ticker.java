@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Passes on a line of progress every two seconds, and drops those between. */
-final class Ticker implements Consumer<String> {
+public final class Ticker implements Consumer<String> {
   private static final long PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Consumer<String> out;
   private long lastNanos = System.nanoTime();
 
-  Ticker(Consumer<String> out) {
+  public Ticker(Consumer<String> out) {
     this.out = out;
   }
 

@@ -5,18 +5,18 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs a bounded number of tasks side by side, and stops at the first that fails. */
-final class Workers {
+public final class Workers {
   private final int limit;
   private final Semaphore free;
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
 
-  Workers(int limit) {
+  public Workers(int limit) {
     this.limit = limit;
     free = new Semaphore(limit);
   }
 
   /** Waits for a free worker. Throws an earlier task's {@link CommandFailure}, if there was one. */
-  void run(Runnable task) {
+  public void run(Runnable task) {
     if (failure.get() != null) {
       finish();
     }
@@ -33,7 +33,7 @@ final class Workers {
         });
   }
 
-  void finish() {
+  public void finish() {
     free.acquireUninterruptibly(limit);
     free.release(limit);
     RuntimeException failed = failure.get();

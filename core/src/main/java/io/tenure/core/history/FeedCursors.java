@@ -115,6 +115,12 @@ public final class FeedCursors {
         : new Gap(Math.min(storedThroughMs, gapThroughMs), Math.max(storedThroughMs, gapThroughMs));
   }
 
+  /** Whether a shard waits to hear that more is stored, though it may have given no change. */
+  public boolean hasUnconfirmed() {
+    return shards.values().stream()
+        .anyMatch(shard -> shard.cursor.getRead() > shard.cursor.getStored());
+  }
+
   /** All that has been given is durable, with the {@link #gap}. */
   public void stored() {
     storedThroughMs = throughMs();

@@ -18,6 +18,7 @@ import io.tenure.core.wire.FeedPull;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.WorkScheduler;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,16 @@ public final class Feeds {
         feeds.values().stream().filter(each -> each.feed.mark().getLapsed()).count());
   }
 
+  public long group() {
+    return configView.group().configuration().getGroup();
+  }
+
+  public ShardId shardOf(String className, String id) {
+    return new ShardId(
+        configView.objectClass(className).getTable(),
+        Ids.shard(Ids.hash(id), servedShards.shardCount()));
+  }
+
   /** A page of each shard that can give one. The archiver asks again for the others. */
   public Async<FeedPages> pull(FeedPull pull) {
     if (pull.getArchive() == 0 || pull.getPart() < 0 || pull.getPart() >= pull.getParts()) {
@@ -127,6 +138,7 @@ public final class Feeds {
     List<Seat> joined = configView.joined();
     return FeedPages.newBuilder()
         .setNowMs(ports.scheduler().wallMillis())
+        .setConfiguredMs(configuration.getTimestampMs())
         .setShardCount(servedShards.shardCount())
         .setClassCount(configuration.getClassesCount())
         .addAllSeats(configuration.getSeatsList().stream().map(Seat::getCluster).toList())

@@ -1,0 +1,156 @@
+package io.tenure.archive;
+
+import io.tenure.archive.files.Archive;
+import io.tenure.archive.files.Upkeep;
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.HostOption;
+import io.tenure.cli.Output;
+import io.tenure.cli.data.ObjectName;
+import io.tenure.cli.data.Ticker;
+import io.tenure.cli.data.Visit;
+import io.tenure.host.api.PurgeRoutes;
+import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.host.status.Status;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tenure history erase}. Every step is safe to repeat. */
+@Command(
+    name = "erase",
+    description =
+        "Deletes objects, and removes all their states from the hosts' disks and the archive. Ends when that is done.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class EraseCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  @Mixin HostOption host;
+  @Mixin ArchiveOption place;
+  @Mixin Output out;
+
+  @Parameters(
+      paramLabel = "CLASS/ID",
+      arity = "1..*",
+      description = "Every host rewrites its log, so name many at once.")
+  List<String> names;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "1h",
+      description = "How long to wait for the hosts. Default: 1h.")
+  Duration timeout;
+
+  private record Report(int erased, int hosts, boolean archive) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<ObjectName> objects = names.stream().map(ObjectName::parse).distinct().toList();
+    HostClient named = host.client();
+    Map<String, ClassEntry> classes = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
+    Map<String, List<String>> ids =
+        objects.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ObjectName::className,
+                    Collectors.mapping(ObjectName::id, Collectors.toList())));
+    if (!classes.keySet().containsAll(ids.keySet())) {
+      throw CommandFailure.badInput("the group's classes are " + classes.keySet());
+    }
+    String group = named.get("/v1/status", Status.class).group();
+    Archive archive =
+        place.place == null && Collections.disjoint(ids.keySet(), Archiver.withHistory(classes))
+            ? null
+            : place.open();
+    if (archive != null) {
+      archive.requireGroup(group);
+    }
+    var erased = new ArrayList<PurgeRoutes.Erased>();
+    for (ObjectName object : objects) {
+      try (var visit = new Visit(named, object)) {
+        erased.add(new PurgeRoutes.Erased(object.className(), object.id(), visit.erase()));
+      }
+      if (archive != null) {
+        archive.noteErased(object.className(), object.id(), erased.getLast().generation());
+      }
+    }
+    out.progress("Deleted. Waiting for every host to rewrite its log");
+    // Hosts keep a change until it is archived, so after this none is on its way there.
+    int hosts = purge(named, new PurgeRoutes.Wish(new SecureRandom().nextLong(1L << 53), erased));
+    if (archive != null) {
+      for (var each : ids.entrySet()) {
+        new Upkeep(archive).scrub(each.getKey(), each.getValue());
+      }
+    }
+    out.print(
+        new Report(objects.size(), hosts, archive != null),
+        () ->
+            "%d objects are erased from %d hosts%s. Backups and exports that you keep still have them"
+                .formatted(objects.size(), hosts, archive == null ? "" : " and the archive"));
+    return 0;
+  }
+
+  private int purge(HostClient named, PurgeRoutes.Wish wish) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    var ticker = new Ticker(out::progress);
+    while (true) {
+      var awaited = new ArrayList<String>();
+      int hosts = 0;
+      Status status = named.get("/v1/status", Status.class);
+      for (Status.Cluster cluster : status.clusters()) {
+        if (cluster.state().equals("unjoined")) {
+          continue;
+        }
+        String path =
+            "/v1/archive/purge?group="
+                + status.group()
+                + "&cluster="
+                + HostClient.encode(cluster.name());
+        List<HostClient> up = Archiver.hostsOf(named, cluster.name());
+        if (up.size() < Math.max(1, cluster.hostCount()) && mayHaveObjects(cluster)) {
+          awaited.add(
+              cluster.name()
+                  + " has hosts that do not answer; start them, or remove them and wipe their disks");
+        }
+        up.forEach(
+            each -> ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why)));
+        hosts += up.size();
+      }
+      if (awaited.isEmpty()) {
+        return hosts;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw CommandFailure.refused(
+            "the objects are deleted, but not yet erased; run this again. " + awaited.getFirst());
+      }
+      ticker.accept("Waiting for " + awaited.getFirst());
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** The disks of one that was switched off are the operator's to wipe. */
+  private static boolean mayHaveObjects(Status.Cluster cluster) {
+    return !List.of("retired", "abandoned").contains(cluster.state());
+  }
+
+  private static Optional<String> ask(HostClient host, String path, PurgeRoutes.Wish wish) {
+    try {
+      return Optional.ofNullable(host.post(path, wish, PurgeRoutes.Progress.class).awaited());
+    } catch (CommandFailure unheard) {
+      return Optional.of(String.valueOf(unheard.getMessage()));
+    }
+  }
+}

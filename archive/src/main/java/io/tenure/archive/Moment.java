@@ -1,0 +1,231 @@
+package io.tenure.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tenure.archive.bucket.Bucket;
+import io.tenure.archive.files.Archive;
+import io.tenure.archive.files.Base;
+import io.tenure.archive.files.Bases;
+import io.tenure.archive.files.Change;
+import io.tenure.archive.files.Changes;
+import io.tenure.archive.files.Erasures;
+import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.Series;
+import io.tenure.archive.files.Timeline;
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.data.BackupFolder;
+import io.tenure.cli.data.ClassSize;
+import io.tenure.core.backup.LostIds;
+import io.tenure.core.wire.Envelope;
+import io.tenure.protocol.Requests;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the backup of one moment: a base, and each object's changes from there to that time. */
+final class Moment {
+  private final Archive archive;
+  private final Bases bases;
+  private final Base base;
+  private final Instant at;
+  private final Erasures erasures;
+  private final Causes causes;
+
+  /** By class. Both passes read the same files. */
+  private final Map<String, List<Series>> series = new TreeMap<>();
+
+  private boolean partial;
+
+  /**
+   * What was built.
+   *
+   * @param setBack how many objects are from earlier, so that no transfer is split
+   */
+  record Built(BackupFolder.Manifest manifest, int setBack) {}
+
+  private interface Visitor {
+    /** False to skip the rest of the object's changes. */
+    boolean takes(int number, @Nullable Change before, Change change);
+  }
+
+  /** Refuses unless the archive has every change from a base to that time. */
+  Moment(Archive archive, Instant at) throws IOException {
+    this.archive = archive;
+    this.at = at;
+    bases = new Bases(archive);
+    List<Base> all = bases.all();
+    base =
+        all.reversed().stream()
+            .filter(each -> each.cutByMs() <= at.toEpochMilli())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    CommandFailure.refused(
+                        all.isEmpty()
+                            ? "the archive has no base yet; see the archiver's log"
+                            : "the archive's first moment is "
+                                + all.getFirst().manifest().taken()
+                                + "; name a later one"));
+    erasures = archive.erasures();
+    causes =
+        new Causes(
+            object ->
+                !base.runs().containsKey(object.getClassName())
+                    || erasures.has(object.getClassName(), object.getId(), base.beganMs()));
+    partial = base.classCount() > base.runs().size();
+    for (String className : base.runs().keySet()) {
+      series.put(className, requireWhole(className));
+    }
+  }
+
+  private List<Series> requireWhole(String className) throws IOException {
+    long atMs = at.toEpochMilli();
+    List<Series> all = archive.series(className);
+    Timeline timeline = archive.timeline(all);
+    var clusters = new TreeSet<>(base.manifest().parts().stream().map(ClassSize::cluster).toList());
+    var gaps = new ArrayList<Gap>();
+    for (Series each : all) {
+      for (Series.Piece piece : each.after(base.batchOf(each))) {
+        archive
+            .coverage(piece.item())
+            .clustersSince()
+            .forEach(
+                (cluster, sinceMs) -> {
+                  // A merged file also tells of those that had gone before the base.
+                  if (sinceMs < atMs
+                      && (piece.first() > base.batchOf(each)
+                          || sinceMs >= base.beganMs() - Timeline.BEHIND_MS)) {
+                    clusters.add(cluster);
+                  }
+                });
+      }
+      timeline.of(each.name()).gaps().stream()
+          .filter(gap -> gap.batch() > base.batchOf(each))
+          .forEach(gaps::add);
+    }
+    clusters.forEach(
+        cluster -> gaps.add(new Gap(cluster, timeline.throughMs(cluster), Gap.OPEN, 0)));
+    for (Gap gap : gaps) {
+      if (gap.fromMs() <= atMs && clusters.contains(gap.cluster())) {
+        throw CommandFailure.refused(
+            "class %s: %s. Name a moment before that, or after the next base"
+                .formatted(className, gap.describe()));
+      }
+    }
+    partial |= timeline.classCountAt(atMs) > base.classCount();
+    return all;
+  }
+
+  Built build(Path dir) throws IOException {
+    for (String className : series.keySet()) {
+      walk(className, (number, before, change) -> note(className, number, before, change), _ -> {});
+    }
+    int setBack = causes.settle();
+    var folder = new BackupFolder(dir);
+    try {
+      return new Built(write(folder), setBack);
+    } catch (IOException | RuntimeException failure) {
+      folder.discard();
+      throw failure;
+    }
+  }
+
+  private boolean note(String className, int number, @Nullable Change before, Change change) {
+    if (change.envelope().length > 0 || (before != null && before.envelope().length > 0)) {
+      causes.add(
+          Requests.name(className, change.id()),
+          number,
+          before == null ? Envelope.getDefaultInstance() : before.parsedEnvelope(),
+          change.parsedEnvelope(),
+          before != null && change.version() > before.version());
+    }
+    return true;
+  }
+
+  private BackupFolder.Manifest write(BackupFolder folder) throws IOException {
+    BackupFolder.Manifest saved = base.manifest();
+    List<LostIds> lostIds =
+        requireNonNull(saved.losses()).ids().stream()
+            .filter(each -> series.containsKey(each.className()))
+            .toList();
+    try (var out = new MomentWriter(folder, lostIds)) {
+      for (String className : series.keySet()) {
+        walk(
+            className,
+            (number, _, change) -> causes.has(Requests.name(className, change.id()), number),
+            last -> out.add(className, last));
+      }
+      List<ClassSize> parts = out.finishParts();
+      var manifest =
+          new BackupFolder.Manifest(
+              BackupFolder.FORMAT_WITH_ENVELOPES,
+              at.toString(),
+              saved.version(),
+              saved.era(),
+              saved.clusters(),
+              saved.classes(),
+              0,
+              parts,
+              new BackupFolder.Losses(out.finishAbsent(), lostIds),
+              null,
+              partial);
+      folder.seal(manifest);
+      return manifest;
+    }
+  }
+
+  /** Offers each object's changes in order, and hands on the last one that was taken. */
+  private void walk(String className, Visitor visitor, Consumer<Change> eachLast)
+      throws IOException {
+    Changes all = changes(className);
+    Change next = all.next();
+    while (next != null) {
+      String id = next.id();
+      Change last = null;
+      boolean taking = true;
+      for (int number = next.isInBase() ? 0 : 1; next != null && next.id().equals(id); number++) {
+        taking = taking && follows(last, next) && visitor.takes(number, last, next);
+        last = taking ? next : last;
+        next = all.next();
+      }
+      if (last != null) {
+        eachLast.accept(last);
+      }
+    }
+  }
+
+  /** With a clock ahead, the change before this one may have yet to be archived. */
+  private boolean follows(@Nullable Change last, Change next) {
+    boolean afterHole =
+        last != null
+            && !last.isInBase()
+            && next.previousMs() != 0
+            && next.previousMs() != last.timeMs();
+    return !afterHole
+        && next.timeMs() <= at.toEpochMilli()
+        && next.previousMs() <= at.toEpochMilli();
+  }
+
+  private Changes changes(String className) throws IOException {
+    var sources = new ArrayList<Changes>();
+    for (Bucket.Item run : bases.runs(base, className)) {
+      sources.add(archive.read(run, null, true));
+    }
+    for (Series each : requireNonNull(series.get(className))) {
+      for (Series.Piece piece : each.after(base.batchOf(each))) {
+        sources.add(archive.read(piece.item(), null, true).where(base::precedes));
+        if (archive.coverage(piece.item()).throughMs() > at.toEpochMilli()) {
+          break;
+        }
+      }
+    }
+    return Changes.merged(sources).where(change -> !erasures.hide(className, change));
+  }
+}

@@ -1,0 +1,239 @@
+package io.tenure.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.archive.files.Archive;
+import io.tenure.archive.files.Change;
+import io.tenure.archive.files.Coverage;
+import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.Series;
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.data.Backoff;
+import io.tenure.core.history.FeedCursors;
+import io.tenure.core.wire.FeedChange;
+import io.tenure.core.wire.FeedPage;
+import io.tenure.core.wire.FeedPages;
+import io.tenure.core.wire.FeedPull;
+import io.tenure.host.api.HistoryRoutes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one series: pulls from every host of its cluster, stores a batch, and says that it has. */
+final class Puller implements Chore.Step {
+  private static final long BATCH_BYTES = 64 << 20;
+
+  /** A batch with no change still says that there was none. */
+  private static final long QUIET_MS = 10_000;
+
+  /** Longer than a live archiver is quiet. */
+  private static final Duration STAND_BY = Duration.ofSeconds(15);
+
+  private static final Duration ANSWER_TIME = Duration.ofMillis(500);
+
+  private final Archive archive;
+  private final Series.Name name;
+  private final FeedPull blank;
+  private final Duration interval;
+  private final Supplier<List<HostClient>> hosts;
+  private final Consumer<String> log;
+
+  /** By host. One that is slow or frozen is not waited for, and not asked again meanwhile. */
+  private final Map<String, Future<byte[]>> asked = new HashMap<>();
+
+  private @Nullable FeedCursors cursors;
+  private @Nullable RuntimeException lastingRefusal;
+  private Coverage last = Coverage.NOTHING;
+  private long lastBatch;
+  private long latestChangeMs;
+  private boolean hasRival;
+  private final List<Change> batch = new ArrayList<>();
+  private long batchBytes;
+
+  Puller(
+      Archive archive,
+      Series.Name name,
+      boolean takeOver,
+      Duration interval,
+      Supplier<List<HostClient>> hosts,
+      Consumer<String> log) {
+    this.archive = archive;
+    this.name = name;
+    this.interval = interval;
+    this.hosts = hosts;
+    this.log = log;
+    blank =
+        FeedPull.newBuilder()
+            .setClassName(name.className())
+            .setArchive(archive.id())
+            .setTakeOver(takeOver)
+            .setPart(name.part() - 1)
+            .setParts(name.parts())
+            .build();
+  }
+
+  @Override
+  public Duration run() throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    if (cursors == null && !resume()) {
+      return STAND_BY;
+    }
+    FeedCursors at = requireNonNull(cursors);
+    lastingRefusal = null;
+    for (List<HostClient> due = hosts.get(); !due.isEmpty() && batchBytes < BATCH_BYTES; ) {
+      due = pull(at, due);
+    }
+    boolean full = batchBytes >= BATCH_BYTES;
+    if (hasNews(at) && store(at)) {
+      hosts.get().forEach(host -> ask(host, at.pull(host.url(), true)));
+    }
+    if (lastingRefusal != null) {
+      throw lastingRefusal;
+    }
+    return full ? Duration.ZERO : interval.minusNanos(System.nanoTime() - began);
+  }
+
+  /** False while another archiver fills the series. */
+  private boolean resume() throws IOException {
+    Series series = archive.series(name);
+    hasRival &= series.lastBatch() != lastBatch;
+    lastBatch = series.lastBatch();
+    if (!hasRival) {
+      last = lastBatch == 0 ? Coverage.NOTHING : archive.coverage(series.pieces().getLast().item());
+      cursors = new FeedCursors(blank, last.throughMs(), last.era());
+    }
+    return !hasRival;
+  }
+
+  /** Gives the hosts that have more. */
+  private List<HostClient> pull(FeedCursors at, List<HostClient> due)
+      throws IOException, InterruptedException {
+    for (HostClient host : due) {
+      collect(at, host, 0);
+      ask(host, at.pull(host.url(), false));
+    }
+    long deadline = System.nanoTime() + ANSWER_TIME.toNanos();
+    var more = new ArrayList<HostClient>();
+    for (HostClient host : due) {
+      if (collect(at, host, deadline - System.nanoTime())) {
+        more.add(host);
+      }
+    }
+    return more;
+  }
+
+  private void ask(HostClient host, FeedPull pull) {
+    var call =
+        new FutureTask<>(
+            () ->
+                host.post(
+                    "/v1/archive/pages?group="
+                        + archive.group()
+                        + "&cluster="
+                        + HostClient.encode(name.cluster()),
+                    new HistoryRoutes.Pull(pull.toByteArray()),
+                    byte[].class));
+    if (asked.putIfAbsent(host.url(), call) == null) {
+      Thread.startVirtualThread(call);
+    }
+  }
+
+  private boolean collect(FeedCursors at, HostClient host, long waitNanos)
+      throws IOException, InterruptedException {
+    Future<byte[]> call = asked.remove(host.url());
+    if (call == null) {
+      return false;
+    }
+    try {
+      CodedInputStream in =
+          UnsafeByteOperations.unsafeWrap(call.get(waitNanos, TimeUnit.NANOSECONDS))
+              .newCodedInput();
+      in.enableAliasing(true);
+      FeedPages pages = FeedPages.parseFrom(in);
+      for (FeedChange change : at.accept(host.url(), pages)) {
+        batch.add(Change.of(change, name.cluster(), pages.getSeatsList(), lastBatch + 1));
+        batchBytes += batch.getLast().bytes();
+      }
+      return pages.getPagesList().stream().anyMatch(FeedPage::getMore);
+    } catch (TimeoutException late) {
+      asked.put(host.url(), call);
+    } catch (ExecutionException failed) {
+      // A host that is down has no shards. One that refuses for good needs an operator.
+      if (CommandFailure.unwrap(failed) instanceof CommandFailure refusal
+          && (refusal.code() == null || Backoff.isPassing(refusal.code()))) {
+        return false;
+      }
+      lastingRefusal = CommandFailure.unwrap(failed);
+    }
+    return false;
+  }
+
+  private boolean hasNews(FeedCursors at) {
+    boolean advanced = at.throughMs() > last.throughMs();
+    return !batch.isEmpty()
+        || at.gap() != null
+        || at.hasUnconfirmed()
+        || (advanced && at.ended() != last.ended())
+        || (advanced
+            && !at.ended()
+            && (last.throughMs() <= latestChangeMs
+                || at.throughMs() - last.throughMs() >= QUIET_MS));
+  }
+
+  private boolean store(FeedCursors at) throws IOException {
+    long number = lastBatch + 1;
+    Coverage coverage = coverage(at, number);
+    // A name is free again once a rival has merged that batch, and a file there counts for nothing.
+    hasRival =
+        !archive.append(name, number, batch, coverage)
+            || archive.series(name).lastBatch() != number;
+    latestChangeMs = batch.stream().mapToLong(Change::timeMs).max().orElse(latestChangeMs);
+    batch.clear();
+    batchBytes = 0;
+    if (hasRival) {
+      log.accept(name + ": another archiver has it, so this one stands by");
+      cursors = null;
+      asked.clear();
+      return false;
+    }
+    coverage.gaps().stream()
+        .filter(gap -> gap.fromMs() > 0)
+        .forEach(gap -> log.accept(name + ": " + gap.describe()));
+    last = coverage;
+    lastBatch = number;
+    at.stored();
+    return true;
+  }
+
+  private Coverage coverage(FeedCursors at, long number) {
+    FeedCursors.Gap gap = at.gap();
+    List<String> joined = at.group().getJoinedList();
+    long sinceMs = last.throughMs() == 0 ? at.group().getConfiguredMs() : last.throughMs();
+    return new Coverage(
+        System.currentTimeMillis(),
+        at.throughMs(),
+        at.ended(),
+        at.era(),
+        List.copyOf(joined),
+        gap == null
+            ? List.of()
+            : List.of(new Gap(name.cluster(), gap.fromMs(), gap.throughMs(), number)),
+        joined.stream().collect(Collectors.toMap(cluster -> cluster, _ -> sinceMs)),
+        Map.of(at.group().getClassCount(), sinceMs));
+  }
+}

@@ -1,0 +1,109 @@
+package io.tenure.archive.bucket;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tenure.host.disk.OwnerOnly;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** A file gets its name by a hard link, which unlike a rename fails if the name is taken. */
+record FolderBucket(Path root) implements Bucket {
+  @Override
+  public List<Item> list(String prefix) throws IOException {
+    var items = new ArrayList<Item>();
+    Files.walkFileTree(
+        root.resolve(prefix),
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            items.add(
+                new Item(
+                    root.relativize(file).toString(),
+                    attributes.size(),
+                    attributes.lastModifiedTime().toMillis()));
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
+          }
+        });
+    return items;
+  }
+
+  @Override
+  public boolean create(String name, Path contents) throws IOException {
+    Path file = root.resolve(name);
+    Path partial = folder(root.resolve(PARTIAL)).resolve(UUID.randomUUID().toString());
+    try (var out =
+        OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      Files.copy(contents, Channels.newOutputStream(out));
+      out.force(true);
+      Path parent = folder(requireNonNull(file.getParent()));
+      try {
+        Files.createLink(file, partial);
+      } catch (FileAlreadyExistsException taken) {
+        return false;
+      }
+      sync(parent);
+      return true;
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  @Override
+  public void read(String name, long offset, ByteBuffer into) throws IOException {
+    try (var file = FileChannel.open(root.resolve(name))) {
+      file.position(offset);
+      while (into.hasRemaining()) {
+        if (file.read(into) < 0) {
+          throw new EOFException(name + " is cut short");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(root.resolve(name));
+  }
+
+  private static Path folder(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Path parent = folder(requireNonNull(path.getParent()));
+      Files.createDirectories(path);
+      sync(parent);
+    }
+    return path;
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (var entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+  }
+}

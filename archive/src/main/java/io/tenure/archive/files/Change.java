@@ -1,0 +1,135 @@
+package io.tenure.archive.files;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.FeedChange;
+import io.tenure.core.wire.FeedEntry;
+import io.tenure.core.wire.Stamp;
+import io.tenure.host.api.BackupRoutes;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * One row: an object as a change left it.
+ *
+ * @param kind a stamp's cause, or {@link #TRANSFER}; in a base, {@link #BASE} or {@link #LOST}
+ * @param batch the number of the file that it first came in
+ * @param previousCluster where the change before it was made; empty if that is in no feed
+ */
+@SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
+public record Change(
+    String id,
+    long generation,
+    long sequence,
+    long version,
+    String kind,
+    boolean deleted,
+    long timeMs,
+    String writer,
+    String certificate,
+    String cluster,
+    long batch,
+    long feed,
+    long serial,
+    String previousCluster,
+    long previousMs,
+    byte[] envelope,
+    byte[] state) {
+  public static final String TRANSFER = "transfer";
+  public static final String ERASE = "erase";
+  public static final String BASE = "base";
+  public static final String LOST = "lost";
+
+  /** Of every file. */
+  public static final Comparator<Change> ORDER =
+      Comparator.comparing(Change::id)
+          .thenComparingLong(Change::generation)
+          .thenComparingLong(Change::sequence);
+
+  public static Change of(FeedChange change, String cluster, List<String> seats, long batch) {
+    Stamp stamp = change.getStamp();
+    FeedEntry entry = stamp.getEntry();
+    int previous = entry.getPreviousSeat();
+    boolean step = entry.getStep();
+    return new Change(
+        change.getId(),
+        entry.getGeneration(),
+        entry.getSequence(),
+        change.getVersion(),
+        step ? TRANSFER : stamp.getCause().name().toLowerCase(Locale.ROOT),
+        entry.getDeleted(),
+        entry.getTimeMs(),
+        step ? "" : stamp.getWriter(),
+        step ? "" : stamp.getPrincipal(),
+        cluster,
+        batch,
+        entry.getPosition().getFeed(),
+        entry.getPosition().getSerial(),
+        previous == 0 || previous > seats.size() ? "" : seats.get(previous - 1),
+        entry.getPreviousMs(),
+        change.getEnvelope().toByteArray(),
+        change.getState().toByteArray());
+  }
+
+  public static Change inBase(BackupRoutes.Line line, String cluster, long timeMs) {
+    byte[] envelope = Objects.requireNonNullElse(line.envelope(), new byte[0]);
+    return new Change(
+        line.id(),
+        0,
+        0,
+        line.version(),
+        BASE,
+        false,
+        timeMs,
+        "",
+        "",
+        cluster,
+        0,
+        0,
+        0,
+        "",
+        0,
+        envelope,
+        line.state());
+  }
+
+  public static Change inBase(BackupRoutes.Absent absent, long timeMs) {
+    long postsAfterMs = Objects.requireNonNullElse(absent.postsAfterMs(), 0L);
+    byte[] envelope = Envelope.newBuilder().setPostsAfterMs(postsAfterMs).build().toByteArray();
+    return new Change(
+        absent.id(),
+        0,
+        0,
+        0,
+        absent.lost() ? LOST : BASE,
+        true,
+        timeMs,
+        "",
+        "",
+        "",
+        0,
+        0,
+        0,
+        "",
+        0,
+        envelope,
+        new byte[0]);
+  }
+
+  public boolean isInBase() {
+    return batch == 0;
+  }
+
+  /** About what it takes of the heap. */
+  public int bytes() {
+    return 400 + state.length + envelope.length;
+  }
+
+  public Envelope parsedEnvelope() {
+    return ServedShard.parse(
+        UnsafeByteOperations.unsafeWrap(envelope), Envelope.getDefaultInstance());
+  }
+}

@@ -1,0 +1,96 @@
+package io.tenure.archive.files;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** How much of one class's past an archive has, going by its files' footers. */
+public final class Timeline {
+  /** A cluster that is further behind the others is no longer waited for. */
+  public static final long BEHIND_MS = 30_000;
+
+  private final Map<Series.Name, Coverage> bySeries = new HashMap<>();
+  private final Map<Series.Name, Long> lastBatches = new HashMap<>();
+
+  /** For each series, in order. Batches that are skipped have expired or were lost: a gap. */
+  public void add(Series.Name name, Series.Piece piece, Coverage coverage) {
+    Coverage before = of(name);
+    if (piece.first() > lastBatches.getOrDefault(name, 0L) + 1) {
+      var gap =
+          new Gap(name.cluster(), before.throughMs(), coverage.throughMs(), piece.first() - 1);
+      before =
+          before.then(new Coverage(0, 0, false, 0, List.of(), List.of(gap), Map.of(), Map.of()));
+    }
+    bySeries.put(name, before.then(coverage));
+    lastBatches.put(name, piece.last());
+  }
+
+  public Coverage of(Series.Name name) {
+    return bySeries.getOrDefault(name, Coverage.NOTHING);
+  }
+
+  /** For each cluster that was ever joined, a time before it was seen to be. */
+  public Map<String, Long> clustersSince() {
+    return all().clustersSince();
+  }
+
+  public int classCountAt(long timeMs) {
+    return all().classCountsSince().entrySet().stream()
+        .filter(each -> each.getValue() < timeMs)
+        .mapToInt(Map.Entry::getKey)
+        .max()
+        .orElse(0);
+  }
+
+  /** Every change that the cluster made before this is there, but for gaps. */
+  public long throughMs(String cluster) {
+    boolean retired = !latest().joined().contains(cluster);
+    var byParts = new HashMap<Integer, List<Long>>();
+    bySeries.forEach(
+        (name, coverage) -> {
+          if (name.cluster().equals(cluster)) {
+            byParts
+                .computeIfAbsent(name.parts(), _ -> new ArrayList<>())
+                .add(retired && coverage.ended() ? Long.MAX_VALUE : coverage.throughMs());
+          }
+        });
+    return byParts.entrySet().stream()
+        .filter(each -> each.getValue().size() == each.getKey())
+        .mapToLong(each -> Collections.min(each.getValue()))
+        .max()
+        .orElse(0);
+  }
+
+  public boolean isBehind(String cluster) {
+    return throughMs(cluster) < latest().throughMs() - BEHIND_MS;
+  }
+
+  /** For the clusters that are behind. */
+  public List<Gap> openGaps() {
+    return clustersSince().keySet().stream()
+        .filter(this::isBehind)
+        .sorted()
+        .map(cluster -> new Gap(cluster, throughMs(cluster), Gap.OPEN, 0))
+        .toList();
+  }
+
+  public List<Gap> gaps() {
+    return Stream.concat(all().gaps().stream(), openGaps().stream())
+        .sorted(Comparator.comparingLong(Gap::throughMs))
+        .toList();
+  }
+
+  private Coverage all() {
+    return bySeries.values().stream().reduce(Coverage.NOTHING, Coverage::then);
+  }
+
+  private Coverage latest() {
+    return bySeries.values().stream()
+        .max(Comparator.comparingLong(Coverage::throughMs))
+        .orElse(Coverage.NOTHING);
+  }
+}

@@ -1,0 +1,2 @@
+/** What an archive has in its bucket. It talks to no host. */
+package io.tenure.archive.files;

@@ -1,0 +1,122 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
+import io.tenure.core.record.Epochs;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An operator's hold on one object: an ordinary take, in a session of its own. */
+public final class Visit implements AutoCloseable {
+  private static final int TAKE_MS = 60_000;
+
+  private final HostClient host;
+  private final ObjectName object;
+  private final String session;
+  private final int apiLevel;
+  private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
+  private Granted grant = new Granted("0", 0);
+
+  private record Opened(String session, int ttlMs, int apiLevel) {}
+
+  private record Granted(String epoch, long version) {}
+
+  public Visit(HostClient host, ObjectName object) {
+    this.host = host;
+    this.object = object;
+    var label = Map.of("label", "operator " + System.getProperty("user.name"));
+    Opened opened = Backoff.retrying(() -> host.post("/v1/sessions", label, Opened.class));
+    session = opened.session();
+    apiLevel = opened.apiLevel();
+    long everyMs = Math.max(100, opened.ttlMs() / 5);
+    var _ = renewer.scheduleAtFixedRate(this::renew, everyMs, everyMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Its owner is asked to save and let go. Gives the version that it then has. */
+  long take(boolean create) {
+    var claim =
+        Map.of(
+            "session",
+            session,
+            "request",
+            1,
+            "create",
+            create,
+            "acceptLoss",
+            create,
+            "ifOwned",
+            "take",
+            "waitMs",
+            TAKE_MS);
+    grant = Backoff.retrying(() -> host.post(object.path() + "/activate", claim, Granted.class));
+    return grant.version();
+  }
+
+  void write(byte[] state) {
+    call("write", Map.of("version", grant.version() + 1, "state", state));
+  }
+
+  void delete(boolean withLetters) {
+    call("delete", withLetters ? Map.of("discard", true) : Map.of());
+  }
+
+  /** Gives a generation that no earlier object of the name has passed. */
+  public long erase() {
+    if (apiLevel < Requests.TRANSFERS_LEVEL) {
+      throw CommandFailure.refused("erasing needs release 0.4.0 on every host; upgrade them first");
+    }
+    try {
+      take(true);
+    } catch (CommandFailure failure) {
+      if (failure.code() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return Epochs.generationOf(Long.MAX_VALUE); // A minted id, which is never made again.
+    }
+    call("delete", Map.of("discard", true, "erase", true));
+    return Epochs.generationOf(Long.parseLong(grant.epoch()));
+  }
+
+  @Override
+  public void close() {
+    renewer.shutdownNow();
+    try {
+      host.delete("/v1/sessions/" + session, Map.class);
+    } catch (CommandFailure unheard) {
+      // The session runs out, and frees the object then.
+    }
+  }
+
+  private void call(String verb, Map<String, Object> keys) {
+    var body = new HashMap<>(keys);
+    body.putAll(Map.of("session", session, "epoch", grant.epoch()));
+    var tries = new AtomicInteger();
+    try {
+      Backoff.retrying(
+          () -> {
+            tries.incrementAndGet();
+            return host.post(object.path() + "/" + verb, body, Map.class);
+          });
+    } catch (CommandFailure failure) {
+      throw tries.get() == 1
+          ? failure
+          : failure.reworded(
+              failure.getMessage()
+                  + ". An earlier try may have taken effect; see `tenure object show`");
+    }
+  }
+
+  private void renew() {
+    try {
+      host.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class);
+    } catch (CommandFailure unheard) {
+      // The next call says so if the session has ended.
+    }
+  }
+}

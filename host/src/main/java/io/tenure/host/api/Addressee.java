@@ -1,0 +1,20 @@
+package io.tenure.host.api;
+
+import io.tenure.core.Node;
+import io.tenure.core.record.Refusals;
+import io.tenure.host.http.Call;
+import io.tenure.protocol.Ids;
+import java.util.Objects;
+
+/** A host's address may lead to another group or cluster from where the caller is. */
+final class Addressee {
+  private Addressee() {}
+
+  static void require(Node node, Call call) {
+    String own = node.ports().self().cluster();
+    if (!Ids.groupTag(node.objects().feeds().group()).equals(call.query("group"))
+        || !own.equals(Objects.requireNonNullElse(call.query("cluster"), own))) {
+      throw Refusals.unavailable("this host is of another group or cluster");
+    }
+  }
+}

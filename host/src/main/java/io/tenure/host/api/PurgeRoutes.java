@@ -1,0 +1,76 @@
+package io.tenure.host.api;
+
+import io.tenure.core.Node;
+import io.tenure.core.history.Feeds;
+import io.tenure.core.history.Remains;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.http.Role;
+import io.tenure.host.http.RouteSet;
+import io.tenure.host.http.Router;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A host's part of {@code tenure history erase}, which asks until it is done. */
+public final class PurgeRoutes implements RouteSet {
+  private static final int MOST_REMEMBERED = 64;
+
+  private final LinkedHashMap<Long, Async<Done>> purges = new LinkedHashMap<>();
+
+  /** An object whose states up to a generation must go. */
+  public record Erased(String className, String id, long generation) {}
+
+  /** The same number means the same wish. */
+  public record Wish(long number, List<Erased> objects) {}
+
+  /** What the host still waits for; nothing once it is done. */
+  public record Progress(@Nullable String awaited) {}
+
+  @Override
+  public void addTo(Router router, Node node) {
+    router.post(
+        "/v1/archive/purge",
+        Role.OPERATOR_STEP,
+        Wish.class,
+        (call, wish) -> {
+          Addressee.require(node, call);
+          Async<Done> purge = purges.computeIfAbsent(wish.number(), _ -> begin(node, wish));
+          if (purges.size() > MOST_REMEMBERED) {
+            purges.pollFirstEntry();
+          }
+          Refusal notYet = purge.refusal();
+          if (notYet != null) {
+            purges.remove(wish.number());
+            return Async.of(new Progress(notYet.reason()));
+          }
+          return Async.of(new Progress(purge.isDone() ? null : "it is going through its log"));
+        });
+  }
+
+  private static Async<Done> begin(Node node, Wish wish) {
+    var remains = new Remains(node.store(), node.work());
+    Feeds feeds = node.objects().feeds();
+    return Async.all(
+            wish.objects().stream()
+                .map(
+                    each ->
+                        remains.exist(
+                            feeds.shardOf(each.className(), each.id()),
+                            each.id(),
+                            each.generation()))
+                .toList())
+        .then(
+            found -> {
+              if (found.contains(true)) {
+                throw Refusals.unavailable(
+                    "it still keeps a state for an archiver, a backup or another cluster");
+              }
+              var purged = new Async<Done>();
+              node.store().purge(() -> purged.complete(Done.DONE));
+              return purged;
+            });
+  }
+}
