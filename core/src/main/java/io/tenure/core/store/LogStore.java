@@ -79,7 +79,14 @@ public final class LogStore implements Store {
     log = new Log(ports, segments, new Echoes(shared.commits));
     rollCall = new RollCall(log, markFiles, shared);
     vouches = new Vouches(log, rollCall, shared.states);
-    writer = new LogWriter(ports, log, markFiles, rollCall, mark == null ? 0 : mark.end());
+    writer =
+        new LogWriter(
+            ports,
+            log,
+            markFiles,
+            rollCall,
+            mark == null ? 0 : mark.end(),
+            segments.spares::isRoomy);
     purge = new Purge(log, segments, rollCall, writer, markFiles);
     compactor =
         new Compactor(

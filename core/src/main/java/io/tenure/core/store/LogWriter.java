@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +26,6 @@ final class LogWriter {
   /** The store has one log for as long as it has its disk. */
   static final long LOG = 0;
 
-  /** A mark that has a copy of this much need not wait for it to sync. Half may be echoes. */
-  static final int MOST_COPIED_BYTES = 16 << 10;
-
   /**
    * Frames that nobody waits for, a compaction's above all, leave the disk free up to these bounds.
    */
@@ -38,6 +36,9 @@ final class LogWriter {
   /** A mark would wait too long for a larger batch, and its own flush is little beside that. */
   private static final int MOST_SHARING_BYTES = 1 << 20;
 
+  /** The marks' files grow once so many batches were too large for them. */
+  private static final int UNCOPIED_TO_GROW = 32;
+
   private record Waiter(long end, Runnable action) {}
 
   private final Disk disk;
@@ -45,6 +46,7 @@ final class LogWriter {
   private final Log log;
   private final MarkFiles files;
   private final RollCall rollCall;
+  private final BooleanSupplier mayGrow;
   private final Coalesced unawaited;
   private final Runnable pump = this::pump;
 
@@ -62,6 +64,7 @@ final class LogWriter {
   private long markedEnd;
   private long sealedEnd;
 
+  private long uncopiedBatches;
   private int writesUnderWay;
   private long roundBeganNanos;
   private long batchBeganNanos;
@@ -70,7 +73,14 @@ final class LogWriter {
   private boolean spacing;
   private boolean pumpScheduled;
 
-  LogWriter(Ports ports, Log log, MarkFiles files, RollCall rollCall, long markedEnd) {
+  LogWriter(
+      Ports ports,
+      Log log,
+      MarkFiles files,
+      RollCall rollCall,
+      long markedEnd,
+      BooleanSupplier roomy) {
+    mayGrow = () -> ++uncopiedBatches > UNCOPIED_TO_GROW && roomy.getAsBoolean();
     disk = ports.disk();
     scheduler = ports.scheduler();
     this.log = log;
@@ -142,11 +152,13 @@ final class LogWriter {
     if (!started) {
       return;
     }
-    boolean batchIsDue = writesUnderWay == 0 && isBatchWanted() && isBatchDue();
+    boolean batchIsWanted = writesUnderWay == 0 && isBatchWanted();
+    boolean batchIsDue = batchIsWanted && isBatchDue();
     if (batchIsDue || log.hasFullBatch()) {
       makeMark();
     }
-    if (writesUnderWay == 0) {
+    // A mark waits for a batch that is about to go, and shares its flush.
+    if (writesUnderWay == 0 && batchIsDue == batchIsWanted) {
       startRound(batchIsDue);
     }
     if (log.unwrittenBytes() > 0) {
@@ -221,7 +233,7 @@ final class LogWriter {
   private @Nullable Mark nextMark() {
     // Never across segments, whose addresses are far apart: a new one's file may not last.
     long copiable =
-        log.writtenEnd() - log.syncedEnd() <= MOST_COPIED_BYTES
+        files.canCopy(log.writtenEnd() - log.syncedEnd(), mayGrow)
             ? log.writtenEnd()
             : log.syncedEnd();
     Mark mark = null;

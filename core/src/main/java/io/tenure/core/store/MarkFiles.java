@@ -6,6 +6,7 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,14 @@ public final class MarkFiles {
 
   private static final int TAG_OF_0_3_0 = 0x4d41524b;
 
-  /** Holds any mark of the store's, so that after its first a file needs no more of the disk. */
-  private static final int FILE_BYTES = 2 * Batch.PAGE_BYTES + LogWriter.MOST_COPIED_BYTES;
+  /** Half of it may be echoes. */
+  private static final int SMALL_COPY_BYTES = 16 << 10;
+
+  /** Writing this much a second time costs about as much as one more flush. */
+  private static final int LARGE_COPY_BYTES = 128 << 10;
+
+  /** The roll call, and the log's last page. */
+  private static final int OTHER_BYTES = 2 * Batch.PAGE_BYTES;
 
   private final Disk disk;
   private final List<String> names;
@@ -77,15 +84,28 @@ public final class MarkFiles {
     return hasMark;
   }
 
+  /** Whether the next mark can have a copy of so much, and so need not wait for that to sync. */
+  boolean canCopy(long bytes, BooleanSupplier mayGrow) {
+    return bytes <= SMALL_COPY_BYTES
+        || (bytes <= LARGE_COPY_BYTES
+            && (disk.open(names.get(nextFile)).size() >= OTHER_BYTES + LARGE_COPY_BYTES
+                || mayGrow.getAsBoolean()));
+  }
+
   /** The write of a mark to the file whose turn it is. Its bytes last until the next call. */
   public Disk.Write next(Mark mark) {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();
     int bytes = Batch.wholePages(FrameCodec.bytes(mark.note()));
-    bytes = file.size() < FILE_BYTES || wholeWritesOwed > 0 ? Math.max(bytes, FILE_BYTES) : bytes;
+    // A file takes its room at once, so that later marks need no more of the disk.
+    int room =
+        OTHER_BYTES
+            + (bytes <= OTHER_BYTES + SMALL_COPY_BYTES ? SMALL_COPY_BYTES : LARGE_COPY_BYTES);
+    bytes = file.size() < room ? Math.max(bytes, room) : bytes;
+    bytes = wholeWritesOwed > 0 ? Math.max(bytes, (int) file.size()) : bytes;
     wholeWritesOwed = Math.max(0, wholeWritesOwed - 1);
     ByteBuffer out = bytes <= spare.capacity() ? spare.clear() : ByteBuffer.allocate(bytes);
-    spare = bytes <= FILE_BYTES ? out : spare;
+    spare = bytes <= OTHER_BYTES + LARGE_COPY_BYTES ? out : spare;
     FrameCodec.encode(
         new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
     Arrays.fill(out.array(), out.position(), bytes, (byte) 0);

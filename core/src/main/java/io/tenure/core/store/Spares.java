@@ -19,6 +19,8 @@ final class Spares {
   /** Short enough not to hold up the syncs that clients wait for. */
   private static final int FILL_BYTES = 256 << 10;
 
+  private static final long ROOMY_BYTES = 256 << 20;
+
   /** Where its first frame will go, to tell a new spare from a segment that was zeroed. */
   private static final long UNUSED = 0x7370617265L;
 
@@ -123,6 +125,11 @@ final class Spares {
   /** What is held is rounded down to whole files, so that a small store holds none. */
   private boolean hasUnheld() {
     return !names.isEmpty() && (heldBytes == 0 || bytes() > heldBytes);
+  }
+
+  /** Whether a little more of the disk would not be missed. */
+  boolean isRoomy() {
+    return fits(ROOMY_BYTES);
   }
 
   private boolean fits(long bytes) {

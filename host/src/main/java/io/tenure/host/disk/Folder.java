@@ -83,7 +83,7 @@ final class Folder implements AutoCloseable {
    * to know that, so it leaves files that were last written before they were born.
    */
   long copiedAtMillis() throws IOException {
-    Path canary = files().resolve(CANARY);
+    Path canary = canary();
     try {
       if (!Files.exists(canary)) {
         replace(canary, new byte[0]);
@@ -108,6 +108,10 @@ final class Folder implements AutoCloseable {
 
   private static BasicFileAttributes attributes(Path file) throws IOException {
     return Files.readAttributes(file, BasicFileAttributes.class);
+  }
+
+  Path canary() {
+    return files().resolve(CANARY);
   }
 
   Path reserve() {

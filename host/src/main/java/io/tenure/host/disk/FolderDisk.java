@@ -37,6 +37,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Folder folder;
   private final FileStore fileSystem;
   private final boolean sharesFlushes;
+  private final @Nullable DeviceCache deviceCache;
   private final long lock;
   private final long copiedAtMillis;
   private final long quotaBytes;
@@ -67,6 +68,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
             Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
     copiedAtMillis = folder.copiedAtMillis();
+    deviceCache = DeviceCache.under(folder.canary(), fileSystem);
   }
 
   private FolderDisk(FolderDisk first, Executor thread) {
@@ -77,6 +79,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
     lock = first.lock;
     fileSystem = first.fileSystem;
     sharesFlushes = first.sharesFlushes;
+    deviceCache = first.deviceCache;
     quotaBytes = first.quotaBytes;
     room = first.room;
     copiedAtMillis = first.copiedAtMillis;
@@ -126,7 +129,13 @@ public final class FolderDisk implements Disk, AutoCloseable {
       Long size = sizes.get(name);
       file =
           new LargeFile(
-              path, folder.failedRead(name), lanes, coldReads, room, grown -> resize(name, grown));
+              path,
+              folder.failedRead(name),
+              lanes,
+              coldReads,
+              room,
+              deviceCache,
+              grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {
@@ -216,6 +225,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
     lanes.close();
     coldReads.close();
     if (ownsFolder) {
+      if (deviceCache != null) {
+        deviceCache.close();
+      }
       folder.close();
     }
   }

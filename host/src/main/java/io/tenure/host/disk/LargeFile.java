@@ -27,13 +27,18 @@ final class LargeFile implements Disk.File {
   /**
    * @param rider another file's write, which shares this one's flush
    */
-  private record Write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {}
+  private record Write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {
+    long end() {
+      return offset + data.remaining();
+    }
+  }
 
   private final Path path;
   private final String name;
   private final Lanes lanes;
   private final ColdReads coldReads;
   private final Room room;
+  private final @Nullable DeviceCache deviceCache;
   private final BadPages badPages;
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
@@ -55,7 +60,9 @@ final class LargeFile implements Disk.File {
       Lanes lanes,
       ColdReads coldReads,
       Room room,
+      @Nullable DeviceCache deviceCache,
       LongConsumer onResize) {
+    this.deviceCache = deviceCache;
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;
@@ -217,7 +224,9 @@ final class LargeFile implements Disk.File {
   private void writeWaiting() throws IOException {
     FileChannel out = requireNonNull(channel);
     List<Write> writes = takeWaiting();
+    boolean inPlace = true;
     for (Write write : writes) {
+      inPlace &= write.end() <= placedBytes;
       Disk.Write rider = write.rider();
       if (rider == null) {
         put(write.offset(), write.data());
@@ -233,10 +242,14 @@ final class LargeFile implements Disk.File {
         }
       }
     }
-    out.force(false);
+    if (inPlace && deviceCache != null && writeBack().finish()) {
+      deviceCache.flush();
+    } else {
+      out.force(false);
+    }
     for (Write write : writes) {
-      if (write.offset() == 0) {
-        placedBytes = Math.max(placedBytes, write.data().remaining());
+      if (write.offset() <= placedBytes) {
+        placedBytes = Math.max(placedBytes, write.end());
       }
     }
     lanes.reply(() -> writes.forEach(write -> write.synced().run()));
