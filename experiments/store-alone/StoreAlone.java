@@ -1,5 +1,4 @@
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -30,10 +29,11 @@ import java.util.concurrent.TimeUnit;
 
 /** One host's store on a real disk, under the changes and reads that cycles give it. */
 final class StoreAlone implements Scheduler {
-  private static final int REPLICAS = 1024;
-  private static final int RECORDS = 128_000;
+  private static final int REPLICAS = Integer.getInteger("replicas", 1024);
+  private static final int RECORDS = Integer.getInteger("records", 128_000);
   private static final ByteString HEAD = ByteString.copyFrom(new byte[36]);
-  private static final ByteString STATE = ByteString.copyFrom(new byte[1024]);
+  private static final ByteString STATE = 
+      ByteString.copyFrom(new byte[Integer.getInteger("state", 1024)]);
 
   private record Due(long nanos, Runnable task) {}
 
@@ -43,13 +43,16 @@ final class StoreAlone implements Scheduler {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Store.Replica[] replicas = new Store.Replica[REPLICAS];
   private final ByteString[] keys = new ByteString[RECORDS];
-  private final ByteBuffer frame = ByteBuffer.allocate(2048);
+  private final ByteBuffer frame = ByteBuffer.allocate(STATE.size() + 1024);
 
   /** The records of the last four turns, which are granted, saved, vouched for and released. */
   private final int[][] stages = {{}, {}, {}, {}};
 
   private LogStore store;
   private int synced;
+  private int compactions;
+  private long longestNanos;
+  private long inLongNanos;
 
   /** Arguments: an empty folder, the cycles begun for each sync, the syncs in a lap, the format. */
   public static void main(String[] args) throws Exception {
@@ -65,7 +68,7 @@ final class StoreAlone implements Scheduler {
   private void run(Path folder, int cycles, int turns, boolean latestFormat) throws Exception {
     FolderDisk disk = FolderDisk.open(folder, OptionalLong.empty(), input::add);
     var self = new Peer("alone", "h1", 1, new Address("alone:1"));
-    var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, _ -> {});
+    var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, this::count);
     store = new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
     if (latestFormat) {
       // By name, so that builds with no such method can be measured too.
@@ -82,21 +85,25 @@ final class StoreAlone implements Scheduler {
       }
     }
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    var process = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     var laps = new double[4][9];
     for (int lap = -3; lap < laps[0].length; lap++) {
       long[] before = {
         threads.getCurrentThreadCpuTime(),
-        process.getProcessCpuTime(),
+        diskNanos(threads),
         threads.getCurrentThreadAllocatedBytes(),
         written()
       };
       for (int turn = 0; turn < turns; turn++) {
         turn(cycles);
       }
+      System.out.printf(
+          "Longest task %.1f ms, %d ms in tasks over 1 ms, %d compactions, %d files%n",
+          longestNanos / 1e6, inLongNanos / 1_000_000, compactions, disk.list().size());
+      longestNanos = 0;
+      inLongNanos = 0;
       long[] after = {
         threads.getCurrentThreadCpuTime(),
-        process.getProcessCpuTime(),
+        diskNanos(threads),
         threads.getCurrentThreadAllocatedBytes(),
         written()
       };
@@ -109,8 +116,19 @@ final class StoreAlone implements Scheduler {
     new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
     long replayMillis = (threads.getCurrentThreadCpuTime() - began) / 1_000_000;
     System.out.printf(
-        "A cycle: core %.0f ns, process %.0f ns, garbage %.0f B, written %.0f B. Replay: %d ms%n",
+        "A cycle: core %.0f ns, disk %.0f ns, garbage %.0f B, written %.0f B. Replay: %d ms%n",
         laps[0][4], laps[1][4], laps[2][4], laps[3][4], replayMillis);
+  }
+
+  private static long diskNanos(ThreadMXBean threads) {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("disk-"))
+        .mapToLong(thread -> threads.getThreadCpuTime(thread.threadId()))
+        .sum();
+  }
+
+  private void count(String event) {
+    compactions += event.equals("store_swept") ? 1 : 0;
   }
 
   private static long written() throws Exception {
@@ -167,7 +185,11 @@ final class StoreAlone implements Scheduler {
         task = wait <= 0 ? timers.remove().task() : input.poll(wait, TimeUnit.NANOSECONDS);
       }
       if (task != null) {
+        long began = nowNanos();
         task.run();
+        long took = nowNanos() - began;
+        longestNanos = Math.max(longestNanos, took);
+        inLongNanos += took > 1_000_000 ? took : 0;
       }
     }
   }

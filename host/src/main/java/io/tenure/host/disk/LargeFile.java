@@ -78,6 +78,8 @@ final class LargeFile implements Disk.File {
         name,
         () -> {
           room.patiently(() -> channel = OwnerOnly.open(path, CREATE_NEW, READ, WRITE));
+          // With no journal, a name could otherwise outlast an inode that was never written.
+          requireNonNull(channel).force(true);
           Folder.syncName(path);
         });
   }
