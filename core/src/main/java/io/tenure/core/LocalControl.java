@@ -1,6 +1,9 @@
 package io.tenure.core;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.GroupMember;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
@@ -9,13 +12,16 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.SessionCalls;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.view.Control;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
-/** Control, as the shards that share its thread reach it. */
-record LocalControl(Controller controller, Group group, ShardMap map, SessionCalls sessions)
+/** Control, on its own thread. */
+record LocalControl(Controller controller, GroupMember group, ShardMap map, SessionCalls sessions)
     implements Control {
   @Override
   public Async<Done> catchUp(long position) {
@@ -48,8 +54,27 @@ record LocalControl(Controller controller, Group group, ShardMap map, SessionCal
   }
 
   @Override
-  public void contacted(Seat seat, Address contact, boolean answered) {
+  public Async<Done> contacted(Seat seat, Address contact, boolean answered) {
     group.contacted(seat, contact, answered);
+    return Async.DONE;
+  }
+
+  @Override
+  public Async<Boolean> isSettled(long version) {
+    return Async.of(group.settled() && group.configuration().getVersion() == version);
+  }
+
+  @Override
+  public Async<BiPredicate<Seat, ObjectClass>> savers() {
+    return group.operator().savers();
+  }
+
+  @Override
+  public Async<Configuration> change(ConfigChange change, long after, String author) {
+    return group
+        .operator()
+        .change(new ChangeRequest(change, after, "", author, false))
+        .map(ChangeOutcome::configuration);
   }
 
   @Override

@@ -5,13 +5,16 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.gateway.SessionGateway;
 import io.tenure.core.layout.Aftermath;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Side;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
-import io.tenure.core.shard.service.ShardService;
+import io.tenure.core.shard.service.ShardControl;
 import io.tenure.core.shard.terms.GiveUps;
 import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
@@ -19,22 +22,27 @@ import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** One host's core: every protocol, wired together. A real host and the simulator both run this. */
+/**
+ * One host's core: every protocol, wired together. A real host and the simulator both run this.
+ *
+ * <p>Its parts belong to control's thread, but for the {@link #loop} and those listed after that.
+ */
 public final class Node {
   private final Ports ports;
 
   private final Messenger messenger;
-  private final WorkScheduler work;
+
   private final ClusterController controller;
   private final GroupMember group;
   private final ClusterSessions sessions;
-  private final LogStore store;
-  private final ShardService shards;
+  private final ShardControl shards;
   private final GiveUps giveUps;
   private final Layout layout;
   private final Aftermath aftermath;
-  private final ObjectService objects;
+  private final SessionGateway sessionGateway;
+  private final ShardLoop loop;
 
   /**
    * Builds the parts from the bottom up, each from those before it.
@@ -45,46 +53,23 @@ public final class Node {
     this.ports = ports;
 
     messenger = new Messenger(ports);
-    work = new WorkScheduler(ports.scheduler(), ports.probe(), ports.heapBytes());
+
     controller = new ClusterController(ports, settings, messenger, tags, seeds);
     Roster roster = controller.roster();
     group = new GroupMember(ports, settings, messenger, controller, roster, seeds);
     sessions = new ClusterSessions(ports, settings, messenger, controller, group);
     var publisher = new ViewPublisher(ports.scheduler(), controller, roster);
     publisher.follow(group, sessions);
-    store = new LogStore(ports, work, controller::noteLostReplicas);
-    controller.onUpgrade(() -> store.noteFloor(controller.leastRelease()));
-    shards = new ShardService(ports, messenger, work, controller, roster, publisher, store);
+    shards = new ShardControl(ports, messenger, controller, roster, publisher);
     shards.receipts().onHeard(group::noteShardCommit);
     new Reopener(ports.scheduler(), controller, group, shards.map()).listen();
     giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
-    layout =
-        new Layout(
-            ports,
-            messenger,
-            work.memory(),
-            store,
-            controller,
-            roster,
-            group,
-            shards,
-            shards.map(),
-            shards.health());
-    shards.setPolicy(layout.hostPolicy());
+    layout = new Layout(ports, messenger, controller, roster, group, shards, publisher);
     aftermath = new Aftermath(ports, controller, group, shards.map(), sessions);
-    objects =
-        new ObjectService(
-            ports,
-            settings,
-            messenger,
-            work,
-            publisher.views(),
-            new LocalControl(controller, group, shards.map(), sessions),
-            controller,
-            roster,
-            group,
-            shards,
-            layout);
+    var control = new LocalControl(controller, group, shards.map(), sessions);
+    sessionGateway = new SessionGateway(new ConfigView(publisher.views(), control));
+    Ports ofLoop = Objects.requireNonNull(ports.shardLoop()).get();
+    loop = new ShardLoop(ofLoop, settings, this, publisher.views(), control);
   }
 
   /**
@@ -94,8 +79,7 @@ public final class Node {
   public Node start() {
     controller.start();
     group.start();
-    shards.start();
-    objects.start();
+    loop.start();
     return this;
   }
 
@@ -105,10 +89,6 @@ public final class Node {
 
   public Messenger messenger() {
     return messenger;
-  }
-
-  public WorkScheduler work() {
-    return work;
   }
 
   public ClusterController controller() {
@@ -127,11 +107,7 @@ public final class Node {
     return sessions;
   }
 
-  public LogStore store() {
-    return store;
-  }
-
-  public ShardService shards() {
+  public ShardControl shards() {
     return shards;
   }
 
@@ -147,11 +123,29 @@ public final class Node {
     return aftermath;
   }
 
-  public ObjectService objects() {
-    return objects;
+  /** That thread's. Control's takes only the calls about sessions. */
+  public Gateway gateway(Side side) {
+    return side == Side.CONTROL ? sessionGateway : gateway();
   }
 
+  public ShardLoop loop() {
+    return loop;
+  }
+
+  public WorkScheduler work() {
+    return loop.work();
+  }
+
+  public LogStore store() {
+    return loop.store();
+  }
+
+  public ObjectService objects() {
+    return loop.objects();
+  }
+
+  /** Takes any call. */
   public Gateway gateway() {
-    return objects.gateway();
+    return objects().gateway();
   }
 }

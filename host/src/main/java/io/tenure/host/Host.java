@@ -6,14 +6,14 @@ import io.tenure.core.controller.WrongRelease;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.Origins;
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Disk;
-import io.tenure.core.port.Network;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
 import io.tenure.host.api.ObjectRoutes;
 import io.tenure.host.api.PartyRoutes;
 import io.tenure.host.api.SessionRoutes;
@@ -25,14 +25,15 @@ import io.tenure.host.http.OpenApi;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
-import io.tenure.host.lab.LabNetwork;
-import io.tenure.host.lab.Sickness;
+import io.tenure.host.lab.LabFaults;
 import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
+import io.tenure.host.net.Entrance;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
+import io.tenure.host.net.ProtocolDetector;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
@@ -43,6 +44,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.SplittableRandom;
@@ -52,7 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,35 +75,43 @@ public final class Host implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Host.class);
 
   private final HostSpec spec;
+  private final Loop control;
   private final Loop loop;
   private final Loop clients;
 
   /** Apart even on a small machine, since one large body takes it for milliseconds. */
   private final Loop http;
 
+  /** Accepts connections, so that a crowd's handshakes hold up neither calls nor leases. */
+  private final Loop door;
+
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificate", true));
   private final Counters counters = new Counters();
   private final Guard guard;
   private final FolderDisk disk;
+  private final FolderDisk controlsDisk;
   private final Listener listener;
   private final Listener httpListener;
   private final Address address;
-  // Used on the core's thread only.
+  // Used on control's thread only.
   private @Nullable Node running;
 
   private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
+    control = new Loop("control", onBug).openToQuestions();
     loop = new Loop(onBug);
+    door = new Loop("door", onBug);
     boolean roomy = Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_TWO_LOOPS;
     clients = roomy ? loop.feeder("clients") : loop;
     http = new Loop("http", onBug);
     this.spec = spec;
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
-    listener = new Listener(loop, spec.listen(), counters);
+    listener = new Listener(door, spec.listen(), counters);
     httpListener = new Listener(http, spec.http(), counters);
     address =
         Objects.requireNonNullElseGet(spec.advertise(), () -> dialable(spec.listen(), listener));
     disk = FolderDisk.open(spec.data(), spec.quotaBytes(), loop);
+    controlsDisk = disk.forThread(control);
   }
 
   /**
@@ -118,14 +128,25 @@ public final class Host implements AutoCloseable {
   public static Host start(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
     var host = new Host(spec, onBug);
     var outcome = new CompletableFuture<Host>();
+    var wired = new CompletableFuture<Done>();
+    var waiting = new CompletableFuture<Done>();
+    // The shard loop stands still while control's thread builds the parts of both.
     host.loop.execute(
         () -> {
+          waiting.complete(Done.DONE);
+          wired.join();
+        });
+    waiting.join();
+    host.control.execute(
+        () -> {
           try {
-            host.loop.letClockRun();
+            host.control.letClockRun();
             host.wire();
             outcome.complete(host);
           } catch (Refusal unfit) {
             outcome.completeExceptionally(unfit);
+          } finally {
+            wired.complete(Done.DONE);
           }
         });
     try {
@@ -147,13 +168,13 @@ public final class Host implements AutoCloseable {
   /** Has other hosts take this one's work, and returns within seconds whether or not they could. */
   public void handOver() {
     var over = new CompletableFuture<Done>();
-    loop.execute(
+    control.execute(
         () ->
             Objects.requireNonNull(running)
                 .shards()
                 .handOver()
                 .always(() -> over.complete(Done.DONE)));
-    // In case the core's thread is stuck.
+    // In case control's thread is stuck.
     over.completeOnTimeout(Done.DONE, LONGEST_HANDOVER_SECONDS, TimeUnit.SECONDS).join();
   }
 
@@ -162,8 +183,11 @@ public final class Host implements AutoCloseable {
   public void close() throws IOException {
     chores.shutdownNow();
     http.close();
+    door.close();
     clients.close();
+    control.close();
     loop.close();
+    controlsDisk.close();
     disk.close();
   }
 
@@ -200,34 +224,51 @@ public final class Host implements AutoCloseable {
     var self =
         new Peer(spec.cluster(), spec.name(), entropy.nextLong(1, Long.MAX_VALUE), address());
     var router = new Router();
-    var tcp = new TcpNetwork(loop, self, guard, counters);
-    Network network = tcp;
-    Disk coresDisk = disk;
-    UnaryOperator<Gateway> inLab = UnaryOperator.identity();
-    if (spec.lab() != null) {
-      var sickness = new Sickness(loop, clients, router);
-      network =
-          new LabNetwork(sickness.afflict(tcp), loop, self, spec.lab()).controlledThrough(router);
-      coresDisk = sickness.afflict(disk);
-      inLab = sickness::afflict;
-    }
-    var random = new SplittableRandom(entropy.nextLong());
+    var tcp = new TcpNetwork(loop, Side.SHARDS, self, guard, counters);
+    var controlsTcp = new TcpNetwork(control, Side.CONTROL, self, guard, counters);
+    tcp.pairWith(controlsTcp);
+    var lab = new LabFaults(spec.lab(), self, List.of(control, loop, clients), router);
     // The heap's limit is the one sign of how much memory this host may count on.
     long heap = Runtime.getRuntime().maxMemory();
-    var ports = new Ports(self, Release.CURRENT, loop, network, coresDisk, heap, random, counters);
+    var ofShards =
+        new Ports(
+            self,
+            Release.CURRENT,
+            loop,
+            lab.afflict(loop, tcp),
+            lab.afflict(loop, disk),
+            heap,
+            new SplittableRandom(entropy.nextLong()),
+            counters,
+            null);
+    var ports =
+        new Ports(
+            self,
+            Release.CURRENT,
+            control,
+            lab.afflict(control, controlsTcp),
+            lab.afflict(control, controlsDisk),
+            heap,
+            new SplittableRandom(entropy.nextLong()),
+            counters,
+            () -> ofShards);
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
     if (spec.group() != null) {
       node.messenger().nameGroup(spec.group());
     }
 
-    Gateway metered = inLab.apply(Monitor.watch(node, guard, router, loop, counters::snapshot));
-    Gateway gateway = guard.encrypts() ? new LimitedGateway(metered) : metered;
-    new SessionRoutes().addTo(router, gateway, new Origins(node.group()::view));
-    new ObjectRoutes().addTo(router, gateway);
-    new TransferRoutes().addTo(router, gateway);
-    new PartyRoutes().addTo(router, gateway);
-    ServiceLoader.load(RouteSet.class).forEach(routes -> routes.addTo(router, node));
-    OpenApi.serve(router, loop);
+    Function<Side, Gateway> gateways =
+        Monitor.watch(node, guard, router, control, counters::snapshot)
+            .andThen(metered -> guard.encrypts() ? new LimitedGateway(metered) : metered);
+    Gateway gateway = lab.afflict(loop, gateways.apply(Side.SHARDS));
+    Gateway sessions = lab.afflict(control, gateways.apply(Side.CONTROL));
+    new SessionRoutes().addTo(router, sessions, new Origins(node.group()::view));
+    new ObjectRoutes().addTo(router.on(Side.SHARDS), gateway);
+    new TransferRoutes().addTo(router.on(Side.SHARDS), gateway);
+    new PartyRoutes().addTo(router.on(Side.SHARDS), gateway);
+    ServiceLoader.load(RouteSet.class)
+        .forEach(routes -> routes.addTo(router.on(routes.side()), node));
+    OpenApi.serve(router, control);
     HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
 
@@ -236,8 +277,25 @@ public final class Host implements AutoCloseable {
     }
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
     running = node.start();
-    tcp.serve(listener, new ClientListener(loop, clients, guard, gateway));
-    var handlers = new Handlers(loop, http, node.work().memory(), node.group()::confirm);
+    ProtocolDetector.serve(
+        listener,
+        door,
+        guard,
+        side -> side == Side.SHARDS ? tcp : controlsTcp,
+        new ClientListener(
+            clients,
+            guard,
+            new Entrance(clients, loop, gateway),
+            new Entrance(clients, control, sessions)));
+    serveHttp(node, router);
+  }
+
+  private void serveHttp(Node node, Router router) {
+    var ofShards = new Handlers(loop, http, node.work().memory(), node.loop().control()::confirm);
+    // Control's only large answers are operators' listings.
+    var unread = new Memory(counters, node.ports().heapBytes() / 4);
+    var ofControl = new Handlers(control, http, unread, node.group()::confirm);
+    Function<Side, Handlers> handlers = side -> side == Side.SHARDS ? ofShards : ofControl;
     httpListener.accept(
         connection -> HttpConnection.setUp(http, router, guard, handlers, connection));
   }

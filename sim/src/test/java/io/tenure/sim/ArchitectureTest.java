@@ -13,16 +13,12 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.tenure.core.backup.BackupService;
-import io.tenure.core.backup.Restores;
 import io.tenure.core.config.GroupView;
 import io.tenure.core.controller.Countersigns;
 import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.LongMap;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.gossip.Reach;
-import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.session.LiveSessions;
 import io.tenure.core.session.SessionCalls;
 import io.tenure.core.session.Sessions;
@@ -120,15 +116,7 @@ class ArchitectureTest {
     noClasses()
         .that(
             resideInAnyPackage("..core.shard.replication..", "..core.shard.copying")
-                .or(resideInAnyPackage(packages(LAYERS.indexOf(List.of("record")), LAYERS.size())))
-                // The first two wire the sides together; the others act for the whole cluster.
-                .and(
-                    not(
-                        belongToAnyOf(
-                            ObjectService.class,
-                            BackupService.class,
-                            HandoverTally.class,
-                            Restores.class))))
+                .or(resideInAnyPackage(packages(LAYERS.indexOf(List.of("record")), LAYERS.size()))))
         .should()
         .dependOnClassesThat(control.and(not(IN_THE_VIEW)))
         .check(CODE);

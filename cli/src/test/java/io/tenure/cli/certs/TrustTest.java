@@ -9,12 +9,15 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
+import io.tenure.host.net.Entrance;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
+import io.tenure.host.net.ProtocolDetector;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
@@ -135,11 +138,14 @@ class TrustTest {
   void aHostCannotSpeakUnderAnothersName() throws Exception {
     var heard = new CompletableFuture<String>();
     var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
+    var guard = new TlsGuard(CertificateWatch.open(path, ADVERTISED), _ -> {});
     TcpNetwork honest = network(new Peer("eu", "h1", 1, listener.address()), heard);
     TcpNetwork thief = network(new Peer("eu", "h2", 2, ADVERTISED), heard);
     loop.execute(
         () -> {
-          honest.serve(listener, new ClientListener(loop, loop, Guard.NONE, (_, _, _) -> {}));
+          var deaf = new Entrance(loop, loop, (_, _, _) -> {});
+          ProtocolDetector.serve(
+              listener, loop, guard, _ -> honest, new ClientListener(loop, Guard.NONE, deaf, deaf));
           thief.send(listener.address(), new Packet(0, 0, 0, 0, HostBeat.getDefaultInstance()));
         });
     assertThat(heard.join()).isEqualTo("cut off");
@@ -148,7 +154,7 @@ class TrustTest {
   /** Under the certificate of h1, whatever it calls itself. */
   private TcpNetwork network(Peer self, CompletableFuture<String> heard) throws IOException {
     var guard = new TlsGuard(CertificateWatch.open(path, ADVERTISED), _ -> {});
-    var network = new TcpNetwork(loop, self, guard, _ -> {});
+    var network = new TcpNetwork(loop, Side.CONTROL, self, guard, _ -> {});
     var receiver =
         new Network.Receiver() {
           @Override

@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.config.GroupMember;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Survey;
 import io.tenure.core.port.Ports;
@@ -24,7 +23,6 @@ public final class BackupService {
       Ports ports,
       Messenger messenger,
       WorkScheduler work,
-      GroupMember group,
       Shards shards,
       ServedShards servedShards,
       Survey survey,
@@ -42,7 +40,7 @@ public final class BackupService {
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     var clearer = new Clearer(configView, rpc, parts.records(), rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);
-    restores = new Restores(work, group, configView, rpc, musters, rewriter, clearer);
+    restores = new Restores(work, configView, rpc, musters, rewriter, clearer);
   }
 
   public Backups backups() {

@@ -1,7 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.config.ChangeRequest;
-import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.record.ClusterRpc;
@@ -43,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restores {
   private final WorkScheduler work;
-  private final GroupMember group;
+
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Musters musters;
@@ -95,14 +93,13 @@ public final class Restores {
 
   Restores(
       WorkScheduler work,
-      GroupMember group,
       ConfigView configView,
       ClusterRpc rpc,
       Musters musters,
       Rewriter rewriter,
       Clearer clearer) {
     this.work = work;
-    this.group = group;
+
     this.configView = configView;
     this.rpc = rpc;
     this.musters = musters;
@@ -112,7 +109,7 @@ public final class Restores {
 
   /** For each cluster that has ever joined: the seat that has its objects now. */
   public Map<String, Seat> homes() {
-    Configuration configuration = group.configuration();
+    Configuration configuration = configView.group().configuration();
     List<Seat> holders = Seats.holders(configuration);
     var homes = new TreeMap<String, Seat>();
     configuration
@@ -131,7 +128,7 @@ public final class Restores {
    * restore's era.
    */
   public Async<Integer> begin(Begin begin, String author) {
-    Configuration present = group.configuration();
+    Configuration present = configView.group().configuration();
     if (goesOn(begin)) {
       return Async.of(present.getEra());
     }
@@ -158,12 +155,12 @@ public final class Restores {
 
   private Stream<ObjectClass> touched(Begin begin) {
     List<String> only = begin.classes();
-    return group.configuration().getClassesList().stream()
+    return configView.group().configuration().getClassesList().stream()
         .filter(type -> only == null || only.contains(type.getName()));
   }
 
   private boolean goesOn(Begin begin) {
-    Configuration present = group.configuration();
+    Configuration present = configView.group().configuration();
     Restore restore = present.getRestore();
     return present.hasRestore()
         && restore.getBackup().equals(begin.backup())
@@ -172,7 +169,7 @@ public final class Restores {
 
   /** The command may have stalled for any time since it looked at the group. */
   private Async<Done> requireReady(Begin begin) {
-    Configuration present = group.configuration();
+    Configuration present = configView.group().configuration();
     requireEra(begin.seenEra());
     String unfinished = present.getRestore().getBackup();
     if (!present.hasRestore() && begin.replacing() != null) {
@@ -186,7 +183,7 @@ public final class Restores {
     musters.requireAtRest();
     // The look at whether it can save only spares an open group the closing.
     List<ObjectClass> types = present.hasRestore() ? List.of() : touched(begin).toList();
-    return group.operator().savers().then(saves -> requireAbleToSave(begin, types, saves));
+    return configView.control().savers().then(saves -> requireAbleToSave(begin, types, saves));
   }
 
   private Async<Done> requireAbleToSave(
@@ -236,7 +233,7 @@ public final class Restores {
    * Each restore begins an era, so this shows that no other has begun. An older command has none.
    */
   private void requireEra(@Nullable Integer era) {
-    int present = group.configuration().getEra();
+    int present = configView.group().configuration().getEra();
     if (era != null && present < era) {
       throw behind();
     }
@@ -251,7 +248,7 @@ public final class Restores {
    * @param era from {@link #begin}
    */
   public Async<Plan> plan(String backup, @Nullable Integer era) {
-    Configuration present = group.configuration();
+    Configuration present = configView.group().configuration();
     Restore restore = present.getRestore();
     requireEra(era);
     if (!present.hasRestore() || !restore.getBackup().equals(backup)) {
@@ -262,9 +259,17 @@ public final class Restores {
     }
     rewriter.requireLoading(restore.getSince());
     musters.requireAtRest();
-    if (!group.settled()) {
+    return configView
+        .control()
+        .isSettled(present.getVersion())
+        .then(settled -> planLoading(present, settled));
+  }
+
+  private Async<Plan> planLoading(Configuration present, boolean settled) {
+    if (!settled) {
       throw new Refusal(ErrorCode.CHANGE_PENDING, "waiting for every host to close");
     }
+    Restore restore = present.getRestore();
     List<String> classes = present.getClassesList().stream().map(ObjectClass::getName).toList();
     return musters
         .askAll(configView.joined(), count().build())
@@ -283,8 +288,9 @@ public final class Restores {
 
   /** Restores objects that were saved in the cluster {@code home}. */
   public Async<Done> put(long restore, String className, String home, List<SavedObject> objects) {
-    return group
-        .catchUp(restore)
+    return configView
+        .control()
+        .catchUpWithGroup(restore)
         .then(
             caughtUp -> {
               rewriter.requireLoading(restore);
@@ -307,9 +313,10 @@ public final class Restores {
 
   /** Restores ids that the backup has as lost or deleted. */
   public Async<Done> put(long restore, String className, List<Absence> absences) {
-    return group
-        .catchUp(restore)
-        .then(caughtUp -> group.operator().savers())
+    return configView
+        .control()
+        .catchUpWithGroup(restore)
+        .then(caughtUp -> configView.control().savers())
         .then(
             saves -> {
               rewriter.requireLoading(restore);
@@ -349,8 +356,9 @@ public final class Restores {
 
   private Async<Boolean> sweep(
       long restore, Source source, String className, int shard, boolean forRoom) {
-    return group
-        .catchUp(restore)
+    return configView
+        .control()
+        .catchUpWithGroup(restore)
         .then(
             caughtUp ->
                 rpc.ask(
@@ -376,8 +384,9 @@ public final class Restores {
 
   private Async<Done> sweep(long restore, String className, List<String> ids, boolean forRoom) {
     ids.forEach(Refusals::checkId);
-    return group
-        .catchUp(restore)
+    return configView
+        .control()
+        .catchUpWithGroup(restore)
         .then(
             caughtUp -> {
               int table = configView.objectClass(className).getTable();
@@ -398,7 +407,7 @@ public final class Restores {
    * every active host, and so none that serves a game server would still take a late request.
    */
   public Async<Done> finish(long restore, @Nullable Integer era, String author) {
-    Configuration present = group.configuration();
+    Configuration present = configView.group().configuration();
     if (!present.hasRestore() && present.getVersion() > restore) {
       requireEra(era);
       return Async.DONE;
@@ -409,7 +418,7 @@ public final class Restores {
     }
     rewriter.requireLoading(restore);
     return change(new ConfigChange.EndRestore(), restore, author)
-        .then(loaded -> group.catchUp(restore + 1))
+        .then(loaded -> configView.control().catchUpWithGroup(restore + 1))
         .then(caughtUp -> finish(restore, era, author));
   }
 
@@ -440,11 +449,10 @@ public final class Restores {
   }
 
   private Async<Configuration> change(ConfigChange change, long after, String author) {
-    return group
-        .operator()
-        .change(new ChangeRequest(change, after, "", author, false))
-        .handle(
-            outcome -> Async.of(outcome.configuration()),
+    return configView
+        .control()
+        .change(change, after, author)
+        .recover(
             refusal -> {
               throw refusal.code() == ErrorCode.CONFLICT ? behind() : refusal;
             });

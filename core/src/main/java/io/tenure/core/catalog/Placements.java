@@ -1,6 +1,5 @@
 package io.tenure.core.catalog;
 
-import io.tenure.core.layout.Layout;
 import io.tenure.core.layout.ShardExplanation;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
@@ -10,10 +9,11 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Puts the layout's explanation of a shard in a form that can travel to another cluster. */
-public record Placements(Layout layout) implements Function<ShardId, Async<List<HostNote>>> {
+public record Placements(Function<ShardId, Async<ShardExplanation>> explain)
+    implements Function<ShardId, Async<List<HostNote>>> {
   @Override
   public Async<List<HostNote>> apply(ShardId shard) {
-    return layout.explain(shard).map(Placements::notes);
+    return explain.apply(shard).map(Placements::notes);
   }
 
   private static List<HostNote> notes(ShardExplanation shard) {

@@ -74,7 +74,8 @@ public final class GroupMember implements Group {
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger, controller::leastRelease);
     release = new GroupRelease(knowledge);
-    messenger.route(new Bypasses(ports, messenger, roster));
+    messenger.route(new Bypasses(ports, messenger, roster::frozen));
+    Bypasses.answerProbes(messenger);
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);

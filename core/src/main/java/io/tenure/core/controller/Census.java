@@ -59,7 +59,7 @@ final class Census {
   private final RosterMachine roster;
   private final LeaderLink link;
   private ToLongFunction<Address> groupOnceAt = address -> 0;
-  private Supplier<List<Integer>> unsureTables = List::of;
+  private Supplier<Async<List<Integer>>> unsureTables = () -> Async.of(List.of());
   private String founder = "";
   private long pledgedNanos;
 
@@ -85,7 +85,7 @@ final class Census {
     this.groupOnceAt = groupOnceAt;
   }
 
-  void reportUnsureTables(Supplier<List<Integer>> tables) {
+  void reportUnsureTables(Supplier<Async<List<Integer>>> tables) {
     unsureTables = tables;
   }
 
@@ -130,13 +130,17 @@ final class Census {
       }
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
-      return fence(query.getFence()).map(done -> describe(true));
+      return fence(query.getFence()).then(done -> describeFully());
     }
-    HostReport report = describe(ours && query.getContacts());
-    return Async.of(
-        query.hasApplicant()
-            ? report.toBuilder().setAcquaintance(acquaintance(from, query.getApplicant())).build()
-            : report);
+    Async<HostReport> described =
+        ours && query.getContacts() ? describeFully() : Async.of(describe().build());
+    return described.map(
+        report ->
+            query.hasApplicant()
+                ? report.toBuilder()
+                    .setAcquaintance(acquaintance(from, query.getApplicant()))
+                    .build()
+                : report);
   }
 
   /** This host's own entry is no evidence, as it may name an address that the host has left. */
@@ -165,7 +169,7 @@ final class Census {
         || (group != 0 && groupOnceAt.applyAsLong(new Address(seed)) == group);
   }
 
-  private HostReport describe(boolean withContacts) {
+  private HostReport.Builder describe() {
     Peer self = ports.self();
     var report =
         HostReport.newBuilder()
@@ -185,11 +189,17 @@ final class Census {
     if (identity.clusterId() == 0) {
       contacts.seeds().forEach(seed -> report.addSeeds(seed.text()));
     }
-    if (withContacts) {
-      report.addAllUnsureTables(unsureTables.get());
-      report.setForgotBefore(identity.forgotBefore()).setCopied(identity.isCopy());
-      contacts.all().forEach(address -> report.addContacts(address.text()));
-    }
+    return report;
+  }
+
+  private Async<HostReport> describeFully() {
+    return unsureTables.get().map(this::describeWith);
+  }
+
+  private HostReport describeWith(List<Integer> unsure) {
+    HostReport.Builder report = describe().addAllUnsureTables(unsure);
+    report.setForgotBefore(identity.forgotBefore()).setCopied(identity.isCopy());
+    contacts.all().forEach(address -> report.addContacts(address.text()));
     return report.build();
   }
 

@@ -19,6 +19,8 @@ import io.tenure.core.wire.ClusterRecoverReply;
 import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.Countersign;
+import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.LeastRelease;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterCommand;
@@ -107,7 +109,7 @@ public final class ClusterController implements Controller {
   private final Proposals proposer;
   private final Electorate electorate;
   private final RelayGroups relayGroups;
-  private final Countersigns countersigns;
+  private final Signatory signatory;
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
@@ -149,7 +151,13 @@ public final class ClusterController implements Controller {
             ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
     electorate = new Electorate(ports.scheduler(), messenger, consensus, roster);
     relayGroups = new RelayGroups(ports.self().name(), roster, floor);
-    countersigns = new Countersigns(ports, messenger, this, roster);
+    signatory =
+        new Signatory(
+            ports.scheduler(),
+            messenger,
+            electorate,
+            roster,
+            new ThriftyPolls(ports, messenger, this));
     // So that a change of voters is dated when it comes, and not at the next poll.
     link.onBeat(electorate::view);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
@@ -250,7 +258,7 @@ public final class ClusterController implements Controller {
   }
 
   @Override
-  public void reportUnsureTables(Supplier<List<Integer>> tables) {
+  public void reportUnsureTables(Supplier<Async<List<Integer>>> tables) {
     census.reportUnsureTables(tables);
   }
 
@@ -487,13 +495,23 @@ public final class ClusterController implements Controller {
   }
 
   @Override
-  public RelayGroups relayGroups() {
-    return relayGroups;
+  public List<Address> voters() {
+    return electorate.addresses();
   }
 
   @Override
-  public Countersigns countersigns() {
-    return countersigns;
+  public List<Address> relays() {
+    return relayGroups.own();
+  }
+
+  @Override
+  public int hostCount() {
+    return roster.hosts().size();
+  }
+
+  @Override
+  public Async<Countersign> signAtOnce(CountersignRequest question) {
+    return Async.attempt(() -> Async.of(signatory.sign(ports.self(), question, consensus.view())));
   }
 
   @Override
@@ -514,6 +532,16 @@ public final class ClusterController implements Controller {
   @Override
   public long ownGraceNanos() {
     return strain.ownGraceNanos();
+  }
+
+  @Override
+  public void noteShardsGrace(long nanos) {
+    strain.setShardsGrace(nanos);
+  }
+
+  @Override
+  public void onGrace(Runnable listener) {
+    strain.onChange(listener);
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's Raft group, as any of its hosts sees it. */
-public interface Controller {
+public interface Controller extends VoterContacts {
   /**
    * Adds a state machine, before the controller starts. The name is stored, so it never changes.
    *
@@ -69,7 +69,7 @@ public interface Controller {
    * Gives the tables in which this host cannot tell whether its last records were acknowledged. A
    * rebuild from it leaves those to the operator.
    */
-  void reportUnsureTables(Supplier<List<Integer>> tables);
+  void reportUnsureTables(Supplier<Async<List<Integer>>> tables);
 
   /** Gives what {@code cluster recover} shows beside the roster. */
   void reportRebuildFacts(Supplier<RebuildFacts> facts);
@@ -127,6 +127,7 @@ public interface Controller {
   /**
    * Called whenever {@link #leading} or {@link #leader} changes, and when a leader is re-elected.
    */
+  @Override
   void onLeadership(Runnable listener);
 
   /** Completes if a quorum, asked after this call, still has this host as leader. Batched. */
@@ -134,9 +135,14 @@ public interface Controller {
 
   Electorate electorate();
 
-  RelayGroups relayGroups();
+  /** That part of {@link #graceNanos()} which is due to this host's own lag. */
+  long ownGraceNanos();
 
-  Countersigns countersigns();
+  /** The shard loop's lag counts as this host's. */
+  void noteShardsGrace(long nanos);
+
+  /** Told at each beat, and whenever {@link #graceNanos()} has been set. */
+  void onGrace(Runnable listener);
 
   /** On the leader: each voter, and whether it has answered in Raft since this call. */
   Async<Map<String, Boolean>> callVoters();
@@ -145,10 +151,8 @@ public interface Controller {
    * How much longer than usual to wait for an answer, because this host, the leader or much of the
    * cluster is short of CPU. Zero while they keep up.
    */
+  @Override
   long graceNanos();
-
-  /** That part of {@link #graceNanos} which is due to this host's own lag. */
-  long ownGraceNanos();
 
   /** On a voter: stands for election soon, unless that leader is heard from first. */
   void suspectLeader(Address leader);

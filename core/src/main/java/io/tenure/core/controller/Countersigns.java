@@ -31,8 +31,7 @@ public final class Countersigns {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
 
   private final Scheduler scheduler;
-  private final Controller controller;
-  private final Roster roster;
+  private final VoterContacts contacts;
   private final Paced rounds;
   private final ThriftyPolls polls;
   private final RelayCalls<CountersignByRelay> relayCalls;
@@ -40,17 +39,16 @@ public final class Countersigns {
   private long signedNanos;
   private boolean lastSigned;
 
-  Countersigns(Ports ports, Messenger messenger, Controller controller, Roster roster) {
+  public Countersigns(Ports ports, Messenger messenger, VoterContacts contacts) {
     scheduler = ports.scheduler();
-    this.controller = controller;
-    this.roster = roster;
+    this.contacts = contacts;
+
     rounds = new Paced(scheduler, this::beginRound);
     signedNanos = scheduler.nowNanos() - Timings.OWNER_PATIENCE_NANOS;
-    polls = new ThriftyPolls(ports, messenger, controller);
+    polls = new ThriftyPolls(ports, messenger, contacts);
     relayCalls =
         new RelayCalls<>(
-            ports, messenger, controller, CountersignByRelay.class, Signatory.REST_NANOS * 3 / 2);
-    new Signatory(scheduler, messenger, controller.electorate(), roster, polls);
+            ports, messenger, contacts, CountersignByRelay.class, Signatory.REST_NANOS * 3 / 2);
   }
 
   /**
@@ -68,7 +66,7 @@ public final class Countersigns {
    */
   public boolean asksFirst() {
     return scheduler.nowNanos() - signedNanos >= Timings.OWNER_PATIENCE_NANOS
-        && (!lastSigned || controller.graceNanos() == 0);
+        && (!lastSigned || contacts.graceNanos() == 0);
   }
 
   private void beginRound() {
@@ -77,7 +75,7 @@ public final class Countersigns {
     List<Address> relays = relayCalls.relays();
     rounds.rest(
         relays.isEmpty()
-            ? Math.max(Signatory.REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size())
+            ? Math.max(Signatory.REST_NANOS, REST_PER_HOST_NANOS * contacts.hostCount())
             : Signatory.REST_NANOS / 2);
     long beganNanos = scheduler.nowNanos();
     relayCalls
@@ -104,7 +102,7 @@ public final class Countersigns {
     again.always(() -> scheduler.after(RETRY_NANOS, () -> askUnlessDone(round, beganNanos)));
     Runnable againIfInTime =
         () -> {
-          long patience = Timings.OWNER_PATIENCE_NANOS + controller.graceNanos();
+          long patience = Timings.OWNER_PATIENCE_NANOS + contacts.graceNanos();
           if (!round.isDone() && scheduler.nowNanos() - beganNanos < patience) {
             again.complete(Done.DONE);
           }

@@ -28,7 +28,7 @@ public final class RelayCalls<A extends Message> {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
+  private final VoterContacts contacts;
   private final Class<A> answerType;
   private final Patience patience;
   private final Map<Address, Misses> misses = new HashMap<>();
@@ -39,23 +39,23 @@ public final class RelayCalls<A extends Message> {
   public RelayCalls(
       Ports ports,
       Messenger messenger,
-      Controller controller,
+      VoterContacts contacts,
       Class<A> answerType,
       long leastPatienceNanos) {
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
+    this.contacts = contacts;
     this.answerType = answerType;
     patience = new Patience(leastPatienceNanos);
     // What looked like a relay's silence may have been the last leader's.
-    controller.onLeadership(misses::clear);
+    contacts.onLeadership(misses::clear);
   }
 
   /**
    * Those that are worth asking. Among hosts short of CPU none is, as each hop is one more stall.
    */
   public List<Address> relays() {
-    List<Address> own = controller.graceNanos() > 0 ? List.of() : controller.relayGroups().own();
+    List<Address> own = contacts.graceNanos() > 0 ? List.of() : contacts.relays();
     if (misses.isEmpty()) {
       return own;
     }

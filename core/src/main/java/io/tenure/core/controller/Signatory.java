@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a host does for others' {@link Countersigns}: it signs as a voter, and gathers as a relay.
@@ -47,7 +48,7 @@ final class Signatory {
     messenger.serve(
         CountersignRequest.class,
         Messenger.Scope.CLUSTER,
-        (from, request) -> Async.of(sign(from, request)));
+        (from, request) -> Async.of(sign(from, request, electorate.view())));
     messenger.serve(CountersignByRelay.class, Messenger.Scope.CLUSTER, (from, _) -> gather(from));
   }
 
@@ -98,8 +99,8 @@ final class Signatory {
     return JointMajority.isAmong(answers.stream().filter(signs).map(Countersign::getView).toList());
   }
 
-  private Countersign sign(Peer from, CountersignRequest request) {
-    VoterView view = electorate.view();
+  /** It only reads. */
+  Countersign sign(Peer from, CountersignRequest request, @Nullable VoterView view) {
     List<String> lost = mayHaveBeenLost();
     if (view == null
         || (request.getAskersCount() == 0 && !isMember(from.name(), from.incarnation(), lost))) {

@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * How short of CPU this host is, judged by how late its beats run, and so how much longer than
- * usual its exchanges may take. That <em>grace</em> is added to every wait that ends in giving
- * somebody up. It is zero on a host that keeps up, and no lease is ever lengthened by it.
+ * How short of CPU one of a host's threads is, judged by how late its beats run, and so how much
+ * longer than usual its exchanges may take. That <em>grace</em> is added to every wait that ends in
+ * giving somebody up. It is zero on a host that keeps up, and no lease is ever lengthened by it.
  */
-final class Strain {
+public final class Strain {
   /** A collection or a long turn now and then fits within the usual waits. */
   private static final long USUAL_LAG_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -25,29 +25,41 @@ final class Strain {
   private long worstLagNanos;
   private long beatNanos;
   private long clustersNanos;
+  private long shardsNanos;
+  private Runnable listener = () -> {};
 
-  Strain(Scheduler scheduler) {
+  public Strain(Scheduler scheduler) {
     this.scheduler = scheduler;
     beatNanos = scheduler.nowNanos() - Timings.BEAT_NANOS;
   }
 
-  void beat() {
+  public void beat() {
     // A beat that comes early follows one that was late.
     lags[oldest] = Math.abs(overdueNanos());
     oldest = (oldest + 1) % BEATS_REMEMBERED;
     worstLagNanos = Arrays.stream(lags).max().orElseThrow();
     beatNanos = scheduler.nowNanos();
+    listener.run();
+  }
+
+  void onChange(Runnable listener) {
+    this.listener = listener;
+  }
+
+  void setShardsGrace(long nanos) {
+    shardsNanos = nanos;
   }
 
   /** Counts a stall that has only just ended, before the late beat has had its turn. */
-  long ownGraceNanos() {
+  public long ownGraceNanos() {
     long lag = Math.max(worstLagNanos, overdueNanos()) - USUAL_LAG_NANOS;
-    return Math.clamp(lag * WAITS_PER_EXCHANGE, 0, Timings.MOST_GRACE_NANOS);
+    return Math.clamp(lag * WAITS_PER_EXCHANGE, shardsNanos, Timings.MOST_GRACE_NANOS);
   }
 
   /** What the leader finds that it, its quorum, or much of the cluster needs. */
   void setClustersGrace(long nanos) {
     clustersNanos = nanos;
+    listener.run();
   }
 
   long graceNanos() {

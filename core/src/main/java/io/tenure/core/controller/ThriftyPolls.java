@@ -24,15 +24,15 @@ final class ThriftyPolls {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
+  private final VoterContacts contacts;
   private final Patience patience = new Patience(LEAST_PATIENCE_NANOS);
   private final List<Address> line = new ArrayList<>();
   private List<Address> voters = List.of();
 
-  ThriftyPolls(Ports ports, Messenger messenger, Controller controller) {
+  ThriftyPolls(Ports ports, Messenger messenger, VoterContacts contacts) {
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
+    this.contacts = contacts;
   }
 
   /**
@@ -43,7 +43,7 @@ final class ThriftyPolls {
    */
   Async<Done> poll(
       CountersignRequest question, Predicate<List<Countersign>> settles, Runnable onDiscord) {
-    List<Address> present = controller.electorate().addresses();
+    List<Address> present = contacts.voters();
     if (!present.equals(voters)) {
       voters = present;
       line.clear();
@@ -73,7 +73,7 @@ final class ThriftyPolls {
 
     Async<Done> begin() {
       // Among hosts short of CPU, no voter's last answer says anything of its next.
-      ask(controller.graceNanos() > 0 ? line.size() : Electorate.majorityOf(line.size()));
+      ask(contacts.graceNanos() > 0 ? line.size() : Electorate.majorityOf(line.size()));
       if (!unasked.isEmpty()) {
         over.always(ports.scheduler().after(patience.nanos(), this::late)::cancel);
       }
@@ -97,8 +97,7 @@ final class ThriftyPolls {
         over.complete(Done.DONE);
       }
       for (Address voter : chosen) {
-        Async<Countersign> answer =
-            messenger.call(voter, question, Countersign.class, Timings.RENEWAL_FORWARD_NANOS);
+        Async<Countersign> answer = call(voter, question);
         answer.always(() -> heard(voter, answer));
       }
     }
@@ -130,6 +129,14 @@ final class ThriftyPolls {
         ask(unasked.size());
       }
     }
+  }
+
+  private Async<Countersign> call(Address voter, CountersignRequest question) {
+    Async<Countersign> own =
+        voter.equals(ports.self().address()) ? contacts.signAtOnce(question) : null;
+    return own != null
+        ? own
+        : messenger.call(voter, question, Countersign.class, Timings.RENEWAL_FORWARD_NANOS);
   }
 
   private void demote(Address voter) {

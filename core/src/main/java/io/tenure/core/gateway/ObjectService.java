@@ -7,9 +7,7 @@ import io.tenure.core.catalog.Inspector;
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.catalog.Placements;
 import io.tenure.core.catalog.Restorer;
-import io.tenure.core.config.GroupMember;
-import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Roster;
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.directory.Acceptor;
 import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Directory;
@@ -26,7 +24,6 @@ import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.handover.Recopier;
 import io.tenure.core.history.Feeds;
-import io.tenure.core.layout.Layout;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
@@ -84,18 +81,16 @@ public final class ObjectService {
       WorkScheduler work,
       Views views,
       Control control,
-      Controller controller,
-      Roster roster,
-      GroupMember group,
+      Countersigns countersigns,
       Shards shards,
-      Layout layout) {
+      Placements placements) {
     var configView = new ConfigView(views, control);
     var servedShards = new ServedShards(ports, messenger, configView, shards);
     var intake = new Intake(work, ports.probe());
     var rpc = new ClusterRpc(ports, messenger, configView, servedShards, work, intake::admit);
     var lending = new Lending(ports.probe(), configView, rpc);
     var heir = new Heir(ports.probe(), settings, configView, rpc, lending);
-    var countersigns = controller.countersigns();
+
     var records = new SeatRecords(configView, rpc, heir, countersigns);
     new Standby(configView).serve(rpc);
     new StateRepair(ports, configView, servedShards, rpc).serve(shards);
@@ -113,7 +108,7 @@ public final class ObjectService {
     new Acceptor(configView).serve(rpc);
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
-    var survey = new Survey(configView, rpc, records, owners, new Placements(layout));
+    var survey = new Survey(configView, rpc, records, owners, placements);
     records.settleDoubtsWith(new Verification(ports.probe(), configView, survey, directory));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
     var salvage = new Salvage(ports.probe(), configView, records, directory, survey);
@@ -152,7 +147,7 @@ public final class ObjectService {
         new Chores(
             configView, bequests, records, carrier, shipper, recopier, looseEnds, transfers::note);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
-    tally = new HandoverTally(ports.scheduler(), messenger, controller, configView);
+    tally = new HandoverTally(ports.scheduler(), messenger, configView);
     bulkHandover =
         new BulkHandover(
             ports, settings, work, configView, shards, servedShards, chores, notices, tally);
@@ -175,7 +170,6 @@ public final class ObjectService {
             ports,
             messenger,
             work,
-            group,
             shards,
             servedShards,
             survey,
@@ -186,7 +180,6 @@ public final class ObjectService {
             messenger,
             configView,
             servedShards,
-            callers,
             new RouteWatchers(ports.scheduler(), new RouteTable(views, shards)),
             new ObjectCalls(
                 configView,

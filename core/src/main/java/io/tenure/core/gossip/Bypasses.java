@@ -3,6 +3,7 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Message;
+import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,18 +47,21 @@ public final class Bypasses implements Messenger.Paths {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Roster roster;
+  private final Supplier<Hosts> roster;
   private final Map<Address, Bypass> bypasses = new HashMap<>();
   private final Set<Address> underReview = new HashSet<>();
   private final Map<Address, Roster.Host> neighbours = new HashMap<>();
+  private @Nullable Hosts neighboursOf;
   private long neighboursTried;
 
-  public Bypasses(Ports ports, Messenger messenger, Roster roster) {
+  public Bypasses(Ports ports, Messenger messenger, Supplier<Hosts> roster) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
+  }
+
+  public static void answerProbes(Messenger messenger) {
     messenger.serve(PathProbe.class, Messenger.Scope.GROUP, (_, probe) -> Async.of(probe));
-    roster.onChange(neighbours::clear);
   }
 
   @Override
@@ -78,8 +83,10 @@ public final class Bypasses implements Messenger.Paths {
   }
 
   private boolean covers(Address to, Class<? extends Message> request) {
-    if (neighbours.isEmpty()) {
-      roster.hosts().forEach(host -> neighbours.put(host.peer().address(), host));
+    if (!roster.get().equals(neighboursOf)) {
+      neighboursOf = roster.get();
+      neighbours.clear();
+      neighboursOf.hosts().forEach(host -> neighbours.put(host.peer().address(), host));
     }
     Roster.Host own = neighbours.get(to);
     return request != PathProbe.class
@@ -136,7 +143,7 @@ public final class Bypasses implements Messenger.Paths {
     Address self = ports.self().address();
     Roster.Host own = neighbours.get(self);
     List<Roster.Host> up =
-        roster.hosts().stream()
+        roster.get().hosts().stream()
             .filter(host -> host.up() && !List.of(self, to).contains(host.peer().address()))
             .toList();
     List<Roster.Host> apart =

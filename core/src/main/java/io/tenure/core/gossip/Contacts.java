@@ -109,6 +109,10 @@ public final class Contacts {
     listener.run();
   }
 
+  boolean isShunned(@Nullable Address contact) {
+    return failedAtNanos.containsKey(contact);
+  }
+
   boolean anyDark() {
     return !dark.isEmpty();
   }

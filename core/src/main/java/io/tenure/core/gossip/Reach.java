@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How this host reaches the other clusters, at one moment. Immutable, and all of it is hints. */
 public final class Reach {
-  private record Way(@Nullable Address contact, boolean dark, @Nullable Long headwayNanos) {}
+  private record Way(
+      @Nullable Address contact, boolean shunned, boolean dark, @Nullable Long headwayNanos) {}
 
-  private static final Way UNKNOWN = new Way(null, false, null);
+  private static final Way UNKNOWN = new Way(null, false, false, null);
 
   private final long ownCluster;
   private final Address self;
@@ -26,7 +27,14 @@ public final class Reach {
     for (Seat seat : knowledge.held().get().getSeatsList()) {
       ways.computeIfAbsent(
           seat.getClusterId(),
-          id -> new Way(contacts.forTraffic(id), contacts.seemsDark(id), headway.lastNanos(id)));
+          id -> {
+            Address contact = contacts.forTraffic(id);
+            return new Way(
+                contact,
+                contacts.isShunned(contact),
+                contacts.seemsDark(id),
+                headway.lastNanos(id));
+          });
     }
   }
 
@@ -40,6 +48,17 @@ public final class Reach {
   /** Whether the cluster has not been heard of lately. */
   public boolean seemsDark(Seat seat) {
     return way(seat).dark();
+  }
+
+  /** Whether an answer from that contact would tell control nothing new. */
+  public boolean expectsAnswerFrom(Seat seat, Address contact) {
+    Way way = way(seat);
+    return contact.equals(way.contact()) && !way.shunned() && !way.dark();
+  }
+
+  /** Null unless that cluster's packets are turned away. */
+  public @Nullable String whyRefused(long cluster) {
+    return cards.whyRefused(cluster);
   }
 
   /** The measured round trip from this cluster; a cautious guess until there is one. */

@@ -1,6 +1,5 @@
 package io.tenure.core.handover;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
@@ -29,7 +28,7 @@ public final class HandoverTally {
   static final long HEADWAY_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final Messenger messenger;
-  private final Controller controller;
+
   private final ConfigView configView;
   private final Coalesced headway;
   private final Map<Membership, Count> counts = new LinkedHashMap<>();
@@ -52,10 +51,9 @@ public final class HandoverTally {
     boolean announced;
   }
 
-  public HandoverTally(
-      Scheduler scheduler, Messenger messenger, Controller controller, ConfigView configView) {
+  public HandoverTally(Scheduler scheduler, Messenger messenger, ConfigView configView) {
     this.messenger = messenger;
-    this.controller = controller;
+
     this.configView = configView;
     headway = new Coalesced(scheduler, HEADWAY_NANOS, this::showHeadway);
     messenger.on(ShardsDrained.class, Messenger.Scope.CLUSTER, (from, report) -> count(report));
@@ -63,7 +61,7 @@ public final class HandoverTally {
         new Coalesced(
             scheduler, FORGET_NANOS, () -> counts.keySet().removeIf(list -> !isUnfinished(list)));
     configView.views().onListsChange(forget::request);
-    controller.onLeadership(counts::clear);
+    configView.views().onLeaderChange(counts::clear);
   }
 
   /** Known to the controller's leader only. */
@@ -74,13 +72,13 @@ public final class HandoverTally {
                 new Progress(
                     describe(entry.getKey()),
                     entry.getValue().shards.cardinality(),
-                    controller.shardCount()))
+                    configView.view().shardCount()))
         .toList();
   }
 
   /** Says that these shards have been swept for each of the facts. */
   void report(List<Drained> facts, BitSet shards, boolean advancing) {
-    Address leader = controller.leader();
+    Address leader = configView.view().leader();
     if (leader == null) {
       return;
     }
@@ -125,7 +123,7 @@ public final class HandoverTally {
     Count count = counts.computeIfAbsent(list, _ -> new Count());
     count.shards.or(shards);
     count.coversEarlier |= fact.getCoversEarlier();
-    if (!count.announced && count.shards.cardinality() == controller.shardCount()) {
+    if (!count.announced && count.shards.cardinality() == configView.view().shardCount()) {
       count.announced = true;
       complete.add(
           fact.toBuilder()

@@ -2,8 +2,6 @@ package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
@@ -15,6 +13,8 @@ import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.ClusterView;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -25,7 +25,6 @@ import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <p>Reservations are the target's own memory of its own copies, so no other host's death can leak
  * one, and a restart clears them with the copies.
  */
-final class Gatekeeper implements HostPolicy {
+public final class Gatekeeper implements HostPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final long NOTICE_NANOS = SECONDS.toNanos(1);
   private static final long MAX_REFUSAL_NANOS = SECONDS.toNanos(16);
@@ -52,10 +51,10 @@ final class Gatekeeper implements HostPolicy {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
+  private final Views views;
   private final OwnRules disk;
   private final Tables tables;
-  private final Orders orders;
+
   private final Memory memory;
   private final Store store;
   private final Pacer pacer;
@@ -79,35 +78,29 @@ final class Gatekeeper implements HostPolicy {
   private long waryUntilNanos;
   private boolean toldExhausted;
 
-  Gatekeeper(
-      Ports ports,
-      Messenger messenger,
-      Controller controller,
-      Roster roster,
-      Tables tables,
-      Orders orders,
-      Memory memory,
-      Store store) {
+  public Gatekeeper(Ports ports, Messenger messenger, Views views, Memory memory, Store store) {
     this.store = store;
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
-    disk = new OwnRules(ports, store, roster, tables);
-    this.tables = tables;
-    this.orders = orders;
+    this.views = views;
+    tables =
+        new Tables(() -> views.current().group().configuration(), () -> views.current().hosts());
+    views.onHostsChange(tables::hostsChanged);
+    disk = new OwnRules(ports, store, views, tables);
     this.memory = memory;
-    pacer = new Pacer(ports.scheduler(), orders.bytesPerSecond());
-    orders.onChange(() -> pacer.setRate(orders.bytesPerSecond()));
-    orders.onChange(() -> refusals = 0);
-    roster.onChange(() -> refusals = 0);
+    pacer = new Pacer(ports.scheduler(), views.current().hints().repairBytesPerSecond());
+    views.onHostsChange(() -> refusals = 0);
     notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
     waryUntilNanos = ports.scheduler().nowNanos();
-    terms = new TermJudge(roster, tables);
-    lender = new Lender(ports, messenger, roster, disk, () -> reservedBytes, notice::request);
+    terms = new TermJudge(views, tables);
+    lender = new Lender(ports, messenger, views, disk, () -> reservedBytes, notice::request);
+    views.onShardChange(shard -> expectedBytes -= expected.removeLong(ShardId.unpack(shard)));
+    views.onChange(this::follow);
   }
 
-  long reservedBytes() {
+  /** What this host has set aside for copies under way. */
+  public long reservedBytes() {
     return reservedBytes;
   }
 
@@ -165,7 +158,7 @@ final class Gatekeeper implements HostPolicy {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;
     }
-    if (paced && (orders.paused() || pacer.behind())) {
+    if (paced && (isPaused() || pacer.behind())) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
@@ -177,8 +170,21 @@ final class Gatekeeper implements HostPolicy {
     return new Room(table, bytes, headroom, paced);
   }
 
-  void shardsChanged(List<ShardId> shards) {
-    shards.forEach(shard -> expectedBytes -= expected.removeLong(shard));
+  private boolean isPaused() {
+    return views.current().hints().orders().getPaused();
+  }
+
+  private void follow(ClusterView last, ClusterView next) {
+    if (!next.hints().orders().equals(last.hints().orders())) {
+      pacer.setRate(next.hints().repairBytesPerSecond());
+      refusals = 0;
+    }
+    if (!next.shards().equals(last.shards())) {
+      shardsChanged();
+    }
+  }
+
+  private void shardsChanged() {
     // While nothing is being written, nothing asks for an objection.
     checkRoom();
     if (waryUntilNanos - ports.scheduler().nowNanos() <= 0 && disk.isNearABound()) {
@@ -254,7 +260,7 @@ final class Gatekeeper implements HostPolicy {
     }
     boolean wary = waryUntilNanos - now > 0;
     ports.probe().count("layout_disk_notice");
-    Address leader = controller.leader();
+    Address leader = views.current().leader();
     if (leader != null) {
       messenger.send(
           leader,
@@ -314,7 +320,7 @@ final class Gatekeeper implements HostPolicy {
           .spend(bytes)
           .then(
               _ ->
-                  orders.paused()
+                  isPaused()
                       ? Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "repair is paused"))
                       : Async.DONE);
     }

@@ -13,17 +13,15 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostHealth;
-import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
-import io.tenure.core.shard.Shards;
-import io.tenure.core.store.Store;
+import io.tenure.core.shard.service.ShardControl;
+import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.ShardState;
-import io.tenure.core.work.Memory;
 import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -32,9 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Placement as one host offers it: the planner, this host's last word, and operators' tools. The
- * tools speak of this host's cluster, and are refused as {@code UNAVAILABLE} while it has no
- * leader.
+ * Placement as a host's control offers it: the planner, and operators' tools. The tools speak of
+ * this host's cluster, and are refused as {@code UNAVAILABLE} while it has no leader.
  */
 public final class Layout {
   private static final Logger LOG = LoggerFactory.getLogger(Layout.class);
@@ -43,39 +40,38 @@ public final class Layout {
   private final String cluster;
   private final Roster roster;
   private final Group group;
-  private final Shards shards;
+  private final ShardControl shards;
   private final ShardMap map;
   private final Orders orders;
   private final Tables tables;
   private final Surveyor surveyor;
-  private final Gatekeeper gatekeeper;
+
   private final Previews previews;
   private final ShardRoom room;
 
   public Layout(
       Ports ports,
       Messenger messenger,
-      Memory memory,
-      Store store,
       Controller controller,
       Roster roster,
       Group group,
-      Shards shards,
-      ShardMap map,
-      HostHealth health) {
+      ShardControl shards,
+      ViewPublisher publisher) {
     this.roster = roster;
     this.group = group;
     this.shards = shards;
-    this.map = map;
+    map = shards.map();
+    HostHealth health = shards.health();
     cluster = ports.self().cluster();
     orders = new Orders(controller);
-    tables = new Tables(group, roster);
+    Runnable publish = () -> publisher.putOrders(orders.snapshot(), orders.bytesPerSecond());
+    orders.onChange(publish);
+    publish.run();
+    tables = new Tables(group::configuration, () -> roster);
+    roster.onChange(tables::hostsChanged);
     roster.domains().define(tables::domainsOf);
     roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
-    gatekeeper =
-        new Gatekeeper(ports, messenger, controller, roster, tables, orders, memory, store);
-    map.onChange(gatekeeper::shardsChanged);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
     group.reportSavingTables(() -> savingTables(ports.scheduler(), room));
     previews =
@@ -92,16 +88,6 @@ public final class Layout {
     new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
         .watch();
     new Drill(ports, controller, roster, map, tables, surveyor, health).watch();
-  }
-
-  /** For the shard layer to consult. */
-  public HostPolicy hostPolicy() {
-    return gatekeeper;
-  }
-
-  /** What this host has set aside for copies under way. */
-  public long reservedBytes() {
-    return gatekeeper.reservedBytes();
   }
 
   public Async<LayoutStatus> status() {

@@ -6,6 +6,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.RoomLent;
 import io.tenure.core.wire.RoomRecall;
 import io.tenure.core.wire.RoomRequest;
@@ -40,7 +41,7 @@ final class Lender {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Roster roster;
+  private final Views views;
   private final OwnRules disk;
   private final LongSupplier reservedBytes;
   private final Map<Borrower, Lent> loans = new LinkedHashMap<>();
@@ -54,13 +55,13 @@ final class Lender {
   Lender(
       Ports ports,
       Messenger messenger,
-      Roster roster,
+      Views views,
       OwnRules disk,
       LongSupplier reservedBytes,
       Runnable onShortage) {
     this.ports = ports;
     this.messenger = messenger;
-    this.roster = roster;
+    this.views = views;
     this.disk = disk;
     this.reservedBytes = reservedBytes;
     this.onShortage = onShortage;
@@ -82,7 +83,7 @@ final class Lender {
     long reserved = reservedBytes.getAsLong();
     long room = disk.roomBytes(table, reserved);
     long unlent = Math.max(0, room - lentBytes(table));
-    int borrowers = Math.max(loans.size() + 1, roster.hosts().size());
+    int borrowers = Math.max(loans.size() + 1, views.current().hosts().hosts().size());
     long share = Math.min(MOST_BYTES, Math.min(room / borrowers, unlent) / 2);
     long wanted = request.getUnderWayBytes() + request.getWantedBytes();
     long bytes = wanted <= unlent ? Math.max(share, wanted) : share;
@@ -158,7 +159,7 @@ final class Lender {
 
   /** Its shards have other primaries, or are about to. */
   private boolean isDown(Peer process) {
-    Roster.Host host = roster.host(process.name());
+    Roster.Host host = views.current().hosts().host(process.name());
     return host != null && !host.up() && host.peer().incarnation() == process.incarnation();
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.Views;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.Map;
@@ -13,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class OwnRules {
   private final Ports ports;
   private final Store store;
-  private final Roster roster;
+  private final Views views;
   private final Tables tables;
   private @Nullable Site self;
 
-  OwnRules(Ports ports, Store store, Roster roster, Tables tables) {
+  OwnRules(Ports ports, Store store, Views views, Tables tables) {
     this.store = store;
     this.ports = ports;
-    this.roster = roster;
+    this.views = views;
     this.tables = tables;
-    roster.onChange(() -> self = null);
+    views.onHostsChange(() -> self = null);
   }
 
   /** What will stay free if only so much more is saved. */
@@ -112,7 +113,7 @@ final class OwnRules {
 
   private Site withFree(long freeBytes) {
     if (self == null) {
-      Roster.Host host = roster.host(ports.self().name());
+      Roster.Host host = views.current().hosts().host(ports.self().name());
       self = Terrain.site(host == null ? new Roster.Host(ports.self(), Map.of(), true) : host);
     }
     return self.withDisk(freeBytes, ports.disk().capacityBytes());

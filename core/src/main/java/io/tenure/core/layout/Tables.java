@@ -1,6 +1,6 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that this cluster keeps, with their parsed rules: the directory, and each class. */
@@ -50,23 +51,26 @@ final class Tables {
 
   private static final int DIRECTORY_REPLICAS = 3;
 
-  private final Group group;
-  private final Roster roster;
+  private final Supplier<Configuration> group;
+  private final Supplier<Hosts> roster;
   private final Map<Roster.Host, List<String>> domainsOfHosts = new HashMap<>();
   private @Nullable List<Table> tables;
   private long version;
   private List<ObjectClass> classes = List.of();
   private long edition;
 
-  Tables(Group group, Roster roster) {
+  Tables(Supplier<Configuration> group, Supplier<Hosts> roster) {
     this.group = group;
     this.roster = roster;
-    roster.onChange(() -> tables = null);
+  }
+
+  void hostsChanged() {
+    tables = null;
   }
 
   /** Empty until there is a configuration. */
   List<Table> all() {
-    Configuration configuration = group.configuration();
+    Configuration configuration = group.get();
     if (version != configuration.getVersion()) {
       // Adding or retiring a cluster changes no rule, and every shard would be judged again.
       if (version == 0 || !classes.equals(configuration.getClassesList())) {
@@ -124,7 +128,7 @@ final class Tables {
 
   /** Every class needs the directory, so it must outlive whatever any of them does. */
   Table directory(List<Domain> domains) {
-    int replicas = Math.clamp(roster.hosts().size(), 1, DIRECTORY_REPLICAS);
+    int replicas = Math.clamp(roster.get().hosts().size(), 1, DIRECTORY_REPLICAS);
     return new Table(ShardId.DIRECTORY, "(directory)", new Policy(replicas, List.of()), domains);
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.placement.Rule;
@@ -22,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class TermJudge {
   private static final int MAX_VERDICTS = 1 << 14;
 
-  private final Roster roster;
+  private final Views views;
   private final Tables tables;
   // Asked at every write, so a term is looked up as the object that its primary keeps. Never
   // iterated. An empty verdict is an acquittal.
   private final IdentityHashMap<ShardTerm, String> verdicts = new IdentityHashMap<>();
   private long edition = -1;
 
-  TermJudge(Roster roster, Tables tables) {
-    this.roster = roster;
+  TermJudge(Views views, Tables tables) {
+    this.views = views;
     this.tables = tables;
   }
 
@@ -52,7 +53,7 @@ final class TermJudge {
     var sites = new ArrayList<Site>();
     var leaving = new ArrayList<Site>();
     for (ShardMember member : term.getMembersList()) {
-      Roster.Host host = roster.host(member.getHost());
+      Roster.Host host = views.current().hosts().host(member.getHost());
       if (host != null) {
         (member.getLeaving() ? leaving : sites).add(Terrain.site(host));
       }

@@ -1,8 +1,14 @@
 package io.tenure.core.port;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Who this process is, and everything outside itself that its core may touch. */
+/**
+ * Who this process is, and everything outside itself that one of its core's threads may touch.
+ *
+ * @param shardLoop on control's thread: gives the ports of the thread that serves shards, once
+ */
 public record Ports(
     Peer self,
     Release release,
@@ -11,4 +17,5 @@ public record Ports(
     Disk disk,
     long heapBytes,
     RandomGenerator random,
-    Probe probe) {}
+    Probe probe,
+    @Nullable Supplier<Ports> shardLoop) {}

@@ -2,8 +2,9 @@ package io.tenure.core.port;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Time, and work that waits for it. */
+/** One thread: its time, and the work that waits for it. */
 public interface Scheduler {
   /**
    * Monotonic. Only differences mean anything, and only within one process. It may stand still
@@ -24,6 +25,24 @@ public interface Scheduler {
 
   /** Runs once the input at hand is handled, which is how work gathers into batches. */
   void soon(Runnable task);
+
+  /** From another thread of the process. One thread's tasks run in the order given. */
+  default void post(Runnable task) {
+    soon(task);
+  }
+
+  /** Has the step run whenever a task begins, once all of that task's input has come. */
+  default void beforeEachTask(Runnable step) {
+    throw new UnsupportedOperationException("this thread serves no shards");
+  }
+
+  /**
+   * From another thread: reads this one's state while it is between tasks, and so spares both a
+   * wake-up. The question may use no port. Null at once if this thread is at work.
+   */
+  default <T> @Nullable T ifIdle(Supplier<T> question) {
+    return null;
+  }
 
   /**
    * How far apart to start work whose cost is mostly fixed, such as syncs. It is zero unless the

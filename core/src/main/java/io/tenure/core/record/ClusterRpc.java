@@ -205,9 +205,9 @@ public final class ClusterRpc {
             },
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
-              configView.control().contacted(seat, contact, !silent);
+              Async<Done> noted = configView.control().contacted(seat, contact, !silent);
               return silent && repeat != null
-                  ? send(seat, repeat, null, contact)
+                  ? noted.then(_ -> send(seat, repeat, null, contact))
                   : Refusals.harmless(Async.refused(refusal));
             });
   }

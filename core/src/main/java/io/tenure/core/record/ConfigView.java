@@ -43,6 +43,7 @@ public final class ConfigView {
   private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
   private List<Seat> joined = List.of();
   private @Nullable List<Superseded> ours;
+  private @Nullable Async<Done> diskCheck;
 
   /** An earlier list, with its chain. */
   public record Superseded(ListChain chain, KeeperList list) {}
@@ -131,7 +132,13 @@ public final class ConfigView {
 
   /** See {@link Control#checkDisks}. */
   public Async<Done> disksChecked() {
-    return group().knowsOfStanding() ? Async.DONE : control.checkDisks();
+    if (group().knowsOfStanding()) {
+      return Async.DONE;
+    }
+    if (diskCheck == null || diskCheck.refusal() != null) {
+      diskCheck = control.checkDisks();
+    }
+    return diskCheck;
   }
 
   /** Completes, at once as a rule, when the session is live in the view or else dead for good. */

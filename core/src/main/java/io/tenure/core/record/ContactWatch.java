@@ -77,10 +77,7 @@ final class ContactWatch {
             .call(contact, ContactProbe.getDefaultInstance(), Empty.class, patienceNanos)
             .handle(
                 _ -> Async.of(true),
-                _ -> {
-                  configView.control().contacted(seat, contact, false);
-                  return Async.of(false);
-                });
+                _ -> configView.control().contacted(seat, contact, false).map(_ -> false));
     answers.always(() -> scheduler.after(2 * patienceNanos, () -> probes.remove(contact)));
     return answers;
   }

@@ -57,7 +57,7 @@ public final class ServedShards {
 
   /** Whether this host has been judged sick, so that requests had better go through others. */
   boolean isSetAside() {
-    return shards.health().verdict(ports.self().name()) != null;
+    return configView.view().hints().setAside().contains(ports.self().name());
   }
 
   /** Refuses until this host has caught up with its controller, or work would cover no shard. */

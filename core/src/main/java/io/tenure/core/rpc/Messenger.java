@@ -1,6 +1,5 @@
 package io.tenure.core.rpc;
 
-import com.google.protobuf.Internal;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
@@ -10,6 +9,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.RelayedPacket;
@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends and dispatches messages by type, and pairs requests with replies. It stamps each packet
  * with the sender's group, cluster and configuration version, and drops those from strangers.
+ *
+ * <p>Each of a host's threads has one. A packet that comes to the wrong {@link Side} is passed on.
  */
 public final class Messenger {
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
@@ -77,6 +79,8 @@ public final class Messenger {
   /** A packet's sender, and the host that passed it on, if one did. */
   private record Origin(Peer peer, @Nullable Address via) {}
 
+  private record Sibling(Messenger messenger, Hop hop) {}
+
   private record Handler(Scope scope, BiConsumer<Origin, Packet> action) {}
 
   private static final class Call {
@@ -104,7 +108,8 @@ public final class Messenger {
   private final Ports ports;
   private final Set<Class<?>> known = new HashSet<>();
   private final Set<Class<?>> reportedTooLarge = new HashSet<>();
-  private final Map<Integer, Parser<? extends Message>> parsers = new HashMap<>();
+  private final Side side;
+  private final Letterhead head;
   private final Map<Class<?>, Handler> handlers = new HashMap<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Map<Lane, ServedCalls> servedByLane = new EnumMap<>(Lane.class);
@@ -112,51 +117,63 @@ public final class Messenger {
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
   private LongSupplier graceNanos = () -> 0;
   private Paths paths = new Paths() {};
-  private NamedGroup namedGroup = new NamedGroup(null);
+
   private Screen screen = _ -> null;
   private FlatHandler flatHandler = (_, _, _, _) -> {};
-  private long lastCall;
-  private long group;
-  private long clusterId;
-  private long version;
+  private @Nullable Sibling sibling;
 
+  /** Control's. Until it has a sibling, it handles every type. */
   public Messenger(Ports ports) {
+    this(ports, Side.CONTROL, new Letterhead(ports.random()));
+  }
+
+  private Messenger(Ports ports, Side side, Letterhead head) {
     this.ports = ports;
-    // A reply meant for an earlier process at this address must match no call of this one.
-    lastCall = ports.random().nextLong(1L << 62);
+    this.side = side;
+    this.head = head;
     expect(Failure.class);
     on(RelayedPacket.class, Scope.GROUP, this::relayed);
     on(LargeAnswer.class, Scope.GROUP, this::announced);
     ports.network().listen(new Inbox());
   }
 
+  /** Makes the shard loop's, before either thread starts. */
+  public Messenger forShards(Ports loop, Hop toLoop) {
+    var other = new Messenger(loop, Side.SHARDS, head);
+    sibling = new Sibling(other, toLoop);
+    other.sibling = new Sibling(this, toLoop.back());
+    other.onNewerVersion(
+        (peer, newer) -> toLoop.back().tell(() -> newerVersionListener.accept(peer, newer)));
+    return other;
+  }
+
   public void stampCluster(long clusterId) {
-    this.clusterId = clusterId;
+    head.clusterId = clusterId;
   }
 
   public void stampConfiguration(long group, long version) {
-    this.group = group;
-    this.version = version;
+    head.group = group;
+    head.version = version;
   }
 
   /** The stamped group; zero while there is none. */
   public long group() {
-    return group;
+    return head.group;
   }
 
   /** Before the host starts: makes strangers of all other groups, even while it is in none. */
   public void nameGroup(String id) {
-    namedGroup = new NamedGroup(id);
-    if (namedGroup.rulesOut(group)) {
+    head.namedGroup = new NamedGroup(id);
+    if (head.namedGroup.rulesOut(head.group)) {
       throw new Refusal(
           ErrorCode.CONFLICT,
           "this folder belongs to group %s, and the host names group %s; correct --group or --data"
-              .formatted(Ids.groupTag(group), id));
+              .formatted(Ids.groupTag(head.group), id));
     }
   }
 
   public NamedGroup namedGroup() {
-    return namedGroup;
+    return head.namedGroup;
   }
 
   /** Told of each packet whose sender has a later configuration than the stamped one. */
@@ -220,7 +237,7 @@ public final class Messenger {
 
   /** Sends one way, to a host of this cluster. The bytes are the caller's again on return. */
   public void sendFlat(Address to, byte[] bytes, int offset, int length) {
-    var stamps = new Packet(group, clusterId, version, 0, Flat.getDefaultInstance());
+    var stamps = head.stamp(0, Flat.getDefaultInstance());
     if (length > Network.MAX_FLAT_BYTES || to.equals(ports.self().address())) {
       send(to, stamps.withFlat(bytes, offset, length).body());
     } else {
@@ -244,7 +261,7 @@ public final class Messenger {
       return Async.refused(tooLarge(request));
     }
     expect(replyType);
-    long id = ++lastCall;
+    long id = side.callId(head.calls.incrementAndGet());
     Lane lane = Lane.of(request);
     Scheduler.Timer deadline = ports.scheduler().after(timeoutNanos, () -> due(id, lane));
     var call = new Call(to, via == null ? to : via, request, deadline);
@@ -337,6 +354,9 @@ public final class Messenger {
 
   private void register(
       Class<? extends Message> type, Scope scope, BiConsumer<Origin, Packet> action) {
+    if (sibling != null && Side.handling(type) != side) {
+      throw new IllegalStateException("Side does not list " + type + " under " + side);
+    }
     expect(type);
     if (handlers.put(type, new Handler(scope, action)) != null) {
       throw new IllegalStateException("two handlers for " + type);
@@ -345,15 +365,12 @@ public final class Messenger {
 
   private void expect(Class<? extends Message> type) {
     if (known.add(type)) {
-      Message sample = Internal.getDefaultInstance(type);
-      if (parsers.put(Network.typeId(sample), sample.getParserForType()) != null) {
-        throw new IllegalStateException("the type id of " + type + " is taken");
-      }
+      head.expect(type);
     }
   }
 
   private void transmit(Address to, @Nullable Address via, long call, Message body) {
-    var packet = new Packet(group, clusterId, version, call, body);
+    var packet = head.stamp(call, body);
     if (via != null) {
       send(via, Relays.wrap(ports.self(), to, packet));
     } else if (to.equals(ports.self().address())) {
@@ -368,7 +385,7 @@ public final class Messenger {
       send(new Address(envelope.getTo()), envelope.toBuilder().setPassedOn(true).build());
       return;
     }
-    Packet packet = Relays.unwrap(envelope, parsers.get(envelope.getTypeId()));
+    Packet packet = Relays.unwrap(envelope, head.parsers.get(envelope.getTypeId()));
     if (packet != null) {
       dispatch(new Origin(Relays.sender(envelope), lastHop.address()), packet);
     }
@@ -376,20 +393,26 @@ public final class Messenger {
 
   /** Says whether the packet may be of this group, and notes what its stamps tell. */
   private boolean admit(Peer from, Packet packet) {
+    long group = head.group;
     if (differ(group, packet.group())) {
       return false;
     }
-    if (group == 0 && namedGroup.rulesOut(packet.group())) {
-      namedGroup.noteStranger(from, packet.group());
+    if (group == 0 && head.namedGroup.rulesOut(packet.group())) {
+      head.namedGroup.noteStranger(from, packet.group());
       return false;
     }
-    if (packet.version() > version) {
+    if (packet.version() > head.version) {
       newerVersionListener.accept(from, packet.version());
     }
     return true;
   }
 
   private void dispatch(Origin origin, Packet packet) {
+    Sibling other = sibling;
+    if (other != null && Side.of(packet) != side) {
+      other.hop().tell(() -> other.messenger().dispatch(origin, packet));
+      return;
+    }
     Peer from = origin.peer();
     if (!admit(from, packet)) {
       return;
@@ -421,14 +444,24 @@ public final class Messenger {
     }
   }
 
-  /** Any number of one lane's requests may overtake a request in the other. */
+  /** Any number of one lane's or side's requests may overtake a request of the other. */
   private boolean mayBeRepeat(Peer from, Packet packet) {
     var served = servedByLane.computeIfAbsent(Lane.of(packet.body()), _ -> new ServedCalls());
-    return !served.isFirst(from.incarnation(), packet.call());
+    return !served.isFirst(Side.thatMade(packet.call()).callId(from.incarnation()), packet.call());
   }
 
   private boolean inThisCluster(Peer from, Packet packet) {
-    return from.cluster().equals(ports.self().cluster()) && !differ(clusterId, packet.clusterId());
+    return from.cluster().equals(ports.self().cluster())
+        && !differ(head.clusterId, packet.clusterId());
+  }
+
+  private void lost(Address address) {
+    calls.entrySet().stream()
+        .filter(open -> open.getValue().firstHop.equals(address))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::giveUp);
+    disconnectListeners.forEach(listener -> listener.accept(address));
   }
 
   private static boolean differ(long ours, long theirs) {
@@ -438,7 +471,7 @@ public final class Messenger {
   private final class Inbox implements Network.Receiver {
     @Override
     public @Nullable Parser<? extends Message> parser(int typeId) {
-      return parsers.get(typeId);
+      return head.parsers.get(typeId);
     }
 
     @Override
@@ -448,19 +481,20 @@ public final class Messenger {
 
     @Override
     public void receiveFlat(Peer from, Packet stamps, byte[] bytes, int offset, int length) {
-      if (admit(from, stamps) && inThisCluster(from, stamps)) {
+      if (sibling != null && side == Side.CONTROL) {
+        receive(from, stamps.withFlat(bytes, offset, length));
+      } else if (admit(from, stamps) && inThisCluster(from, stamps)) {
         flatHandler.receive(from, bytes, offset, length);
       }
     }
 
     @Override
     public void disconnected(Address address) {
-      calls.entrySet().stream()
-          .filter(open -> open.getValue().firstHop.equals(address))
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(Messenger.this::giveUp);
-      disconnectListeners.forEach(listener -> listener.accept(address));
+      lost(address);
+      Sibling other = sibling;
+      if (other != null) {
+        other.hop().tell(() -> other.messenger().lost(address));
+      }
     }
   }
 }

@@ -21,13 +21,8 @@ public interface Shards {
    */
   @Nullable Async<Done> failover(ShardId shard);
 
-  HostHealth health();
-
   /** Why a shard has no primary, for an error message. */
   String whyUnavailable(ShardId shard);
-
-  /** The cluster's shards that refuse all requests, in order. */
-  List<Outage> unavailable();
 
   /** The configuration version that last gave the shard up; 0 if none has. */
   long givenUpIn(ShardId shard);

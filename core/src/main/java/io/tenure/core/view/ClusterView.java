@@ -37,6 +37,7 @@ public record ClusterView(
     LongMap<ShardState> shards,
     long sealedBelow,
     LiveSessions sessions,
+    Hints hints,
     @Nullable GroupView groupIfAny) {
 
   public GroupView group() {

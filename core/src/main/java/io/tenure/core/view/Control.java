@@ -1,13 +1,18 @@
 package io.tenure.core.view;
 
+import io.tenure.core.config.Operator;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.SessionCalls;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Drained;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -34,12 +39,21 @@ public interface Control {
   Async<Done> checkDisks();
 
   /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
-  void contacted(Seat seat, Address contact, boolean answered);
+  Async<Done> contacted(Seat seat, Address contact, boolean answered);
 
   /** Spreads the facts to every host, where each lasts until the configuration drops its list. */
   void announce(List<Drained> facts);
 
   SessionCalls sessions();
+
+  /** See {@link Group#settled}. */
+  Async<Boolean> isSettled(long version);
+
+  /** See {@link Operator#savers}. */
+  Async<BiPredicate<Seat, ObjectClass>> savers();
+
+  /** Changes the configuration that has that version. */
+  Async<Configuration> change(ConfigChange change, long after, String author);
 
   /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   void announceHeadway();

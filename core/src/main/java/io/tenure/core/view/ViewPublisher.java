@@ -8,7 +8,9 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.session.LiveSessions;
+import io.tenure.core.wire.LayoutOrders;
 import io.tenure.core.wire.ShardState;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,21 @@ public final class ViewPublisher {
   private Supplier<@Nullable GroupView> group = () -> null;
   private LongMap<ShardState> shards = LongMap.empty();
   private LongSupplier sealedBelow = () -> 0;
+  private Set<String> setAside = Set.of();
+  private LayoutOrders orders = LayoutOrders.getDefaultInstance();
+  private long repairBytesPerSecond;
+  private Hints hints;
 
   public ViewPublisher(Scheduler scheduler, Controller controller, Roster roster) {
     this.controller = controller;
     this.roster = roster;
+    hints = assembleHints();
     views = new Views(scheduler, assemble());
     controller.onAdvance(this::publish);
+    controller.onGrace(this::reviewHints);
+    controller.onLeadership(this::reviewHints);
+    controller.onUpgrade(this::reviewHints);
+    roster.onChange(this::reviewHints);
   }
 
   public Views views() {
@@ -53,10 +64,39 @@ public final class ViewPublisher {
     shards = state == null ? shards.without(shard) : shards.with(shard, state);
   }
 
+  public void putSetAside(Set<String> hosts) {
+    setAside = hosts;
+    reviewHints();
+  }
+
+  public void putOrders(LayoutOrders given, long bytesPerSecond) {
+    orders = given;
+    repairBytesPerSecond = bytesPerSecond;
+    reviewHints();
+  }
+
   public void publish() {
     if (!controller.isApplying()) {
       views.accept(assemble());
     }
+  }
+
+  private void reviewHints() {
+    Hints next = assembleHints();
+    if (!next.equals(hints)) {
+      hints = next;
+      publish();
+    }
+  }
+
+  private Hints assembleHints() {
+    return new Hints(
+        controller.graceNanos(),
+        controller.voters(),
+        controller.relays(),
+        setAside,
+        repairBytesPerSecond,
+        orders);
   }
 
   private ClusterView assemble() {
@@ -72,6 +112,7 @@ public final class ViewPublisher {
         shards,
         sealedBelow.getAsLong(),
         sessions.get(),
+        hints,
         group.get());
   }
 }

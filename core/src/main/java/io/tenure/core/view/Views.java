@@ -1,20 +1,42 @@
 package io.tenure.core.view;
 
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Hop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
-/** The latest view that one shard loop has been given, and word of how it differs from the last. */
+/** The latest view that one thread has, and word of how it differs from the last. */
 public final class Views {
   private final Scheduler scheduler;
   private final List<BiConsumer<ClusterView, ClusterView>> listeners = new ArrayList<>();
-  private ClusterView current;
+  private volatile ClusterView current;
 
   public Views(Scheduler scheduler, ClusterView first) {
     this.scheduler = scheduler;
     current = first;
+  }
+
+  /**
+   * The same views for the shard loop, which may skip some. It takes the latest as each of its
+   * tasks begins. So a task that is under way when control moves on counts as having run just
+   * before, with its output late, which every protocol allows for. See journal/control-thread.md.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Views followedBy(Scheduler loop, Hop toLoop) {
+    var follower = new Views(loop, current);
+    onChange((_, _) -> toLoop.wake());
+    loop.beforeEachTask(
+        () -> {
+          ClusterView latest = current;
+          if (latest != follower.current) {
+            loop.freshNanos();
+            follower.accept(latest);
+          }
+        });
+    return follower;
   }
 
   public ClusterView current() {
@@ -49,6 +71,16 @@ public final class Views {
     onChange(
         (last, next) -> {
           if (!next.hosts().equals(last.hosts())) {
+            listener.run();
+          }
+        });
+  }
+
+  /** Told at once. */
+  public void onLeaderChange(Runnable listener) {
+    onChange(
+        (last, next) -> {
+          if (!Objects.equals(next.leader(), last.leader())) {
             listener.run();
           }
         });

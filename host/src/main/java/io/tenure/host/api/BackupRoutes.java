@@ -10,6 +10,7 @@ import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
+import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -123,6 +124,11 @@ public final class BackupRoutes implements RouteSet {
   public record Finish(long restore, @Nullable Integer era) {}
 
   @Override
+  public Side side() {
+    return Side.SHARDS;
+  }
+
+  @Override
   public void addTo(Router router, Node node) {
     Backups backups = node.objects().backupService().backups();
     router.post(
@@ -166,10 +172,15 @@ public final class BackupRoutes implements RouteSet {
         "/v1/restore",
         Role.OPERATOR,
         _ ->
-            node.group()
-                .operator()
-                .current()
-                .map(held -> standing(held, restores, node.group().groupRuns(Release.V0_4))));
+            node.loop()
+                .toControl()
+                .ask(node.group().operator()::current)
+                .map(
+                    held ->
+                        standing(
+                            held,
+                            restores,
+                            node.loop().views().current().group().runs(Release.V0_4))));
     router.post(
         "/v1/restore",
         Role.OPERATOR,

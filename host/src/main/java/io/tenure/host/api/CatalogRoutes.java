@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
@@ -100,6 +101,11 @@ public final class CatalogRoutes implements RouteSet {
 
   /** In the order of the batch. */
   public record Outcomes(List<Outcome> outcomes) {}
+
+  @Override
+  public Side side() {
+    return Side.SHARDS;
+  }
 
   @Override
   public void addTo(Router router, Node node) {
@@ -198,7 +204,7 @@ public final class CatalogRoutes implements RouteSet {
 
   /** Such a line is kept out without a look at what its id has, or whether it has anything. */
   private static Outcomes explainMinted(Node node, Batch batch, List<Outcome> outcomes) {
-    long group = node.group().configuration().getGroup();
+    long group = node.loop().views().current().group().configuration().getGroup();
     return new Outcomes(
         IntStream.range(0, outcomes.size())
             .mapToObj(

@@ -2,6 +2,7 @@ package io.tenure.host.api;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.Node;
+import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.FeedPull;
@@ -46,13 +47,18 @@ public final class HistoryRoutes implements RouteSet {
   public record Answer(long number, Versions found) {}
 
   @Override
+  public Side side() {
+    return Side.SHARDS;
+  }
+
+  @Override
   public void addTo(Router router, Node node) {
     router.post(
         "/v1/archive/pages",
         Role.OPERATOR_STEP,
         Pull.class,
         (_, body) -> node.objects().feeds().pull(body.parsed()).map(Binary::new));
-    var desk = new ArchiveDesk(node.ports().scheduler());
+    var desk = new ArchiveDesk(node.loop().ports().scheduler());
     router.post("/v1/archive/questions", Role.OPERATOR_STEP, _ -> desk.awaitQuestions());
     router.post(
         "/v1/archive/answers", Role.OPERATOR_STEP, Answer.class, (_, body) -> desk.answer(body));
@@ -63,7 +69,7 @@ public final class HistoryRoutes implements RouteSet {
             call -> {
               String className = call.path("class");
               Refusals.checkId(call.path("id"));
-              if (node.group().configuration().getClassesList().stream()
+              if (node.loop().views().current().group().configuration().getClassesList().stream()
                   .noneMatch(type -> type.getName().equals(className) && type.getHistory())) {
                 throw new Refusal(
                     ErrorCode.NOT_FOUND, "no class " + className + " has 'history: true'");

@@ -3,6 +3,7 @@ package io.tenure.host.api;
 import io.tenure.core.Node;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.history.Remains;
+import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -28,6 +29,11 @@ public final class PurgeRoutes implements RouteSet {
 
   /** What the host still waits for; nothing once it is done. */
   public record Progress(@Nullable String awaited) {}
+
+  @Override
+  public Side side() {
+    return Side.SHARDS;
+  }
 
   @Override
   public void addTo(Router router, Node node) {

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -27,6 +28,7 @@ import io.tenure.host.net.RequestLimiter;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 
 /** One HTTP/1.1 connection. Its requests are carried out and answered one at a time, in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -41,7 +43,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Loop loop;
   private final Router router;
   private final Access access;
-  private final Handlers handlers;
+  private final Function<Side, Handlers> handlers;
   private final Channel channel;
   private final Listener listener;
   private final RequestLimiter limiter;
@@ -51,7 +53,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean overrun;
 
   private HttpConnection(
-      Loop loop, Router router, Guard guard, Handlers handlers, Channel channel) {
+      Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
     super(false);
     this.loop = loop;
     this.router = router;
@@ -63,7 +65,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   public static void setUp(
-      Loop loop, Router router, Guard guard, Handlers handlers, Channel channel) {
+      Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
     var connection = new HttpConnection(loop, router, guard, handlers, channel);
     guard.accepted(channel);
     channel
@@ -162,8 +164,12 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         String principal = access.admit(request, route.role());
         var call = new Call(match.parts(), target.parameters(), principal);
         byte[] body = ByteBufUtil.getBytes(request.content());
-        handlers.run(
-            body.length, route.reader().read(call, body), response -> send(response, keepAlive));
+        handlers
+            .apply(route.side())
+            .run(
+                body.length,
+                route.reader().read(call, body),
+                response -> send(response, keepAlive));
         return;
       }
     }

@@ -1,5 +1,6 @@
 package io.tenure.host.http;
 
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.json.Json;
@@ -16,8 +17,9 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Finds the handler for a method and a path such as {@code /v1/objects/{class}/{id}}. Handlers run
- * on the core's thread. A value is answered as JSON ({@code Done} as an empty object, {@link
- * Content} as it is), and a refusal, thrown or returned, as a {@link Problem}.
+ * on control's thread, unless they were added {@link #on} another. A value is answered as JSON
+ * ({@code Done} as an empty object, {@link Content} as it is), and a refusal, thrown or returned,
+ * as a {@link Problem}.
  */
 public final class Router {
   private static final byte[] NO_FIELDS = {'{', '}'};
@@ -27,12 +29,28 @@ public final class Router {
     Supplier<Async<?>> read(Call call, byte[] body);
   }
 
-  record Route(String method, List<String> pattern, Role role, Reader reader) {}
+  record Route(String method, List<String> pattern, Role role, Side side, Reader reader) {}
 
   record Match(Route route, Map<String, String> parts) {}
 
-  private final List<Route> routes = new ArrayList<>();
-  private final List<Operation<?>> operations = new ArrayList<>();
+  private final List<Route> routes;
+  private final List<Operation<?>> operations;
+  private final Side side;
+
+  public Router() {
+    this(new ArrayList<>(), new ArrayList<>(), Side.CONTROL);
+  }
+
+  private Router(List<Route> routes, List<Operation<?>> operations, Side side) {
+    this.routes = routes;
+    this.operations = operations;
+    this.side = side;
+  }
+
+  /** The same router, for adding handlers that run on that thread. */
+  public Router on(Side thread) {
+    return new Router(routes, operations, thread);
+  }
 
   /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
   public <A> Operation<A> get(String path, Role role, Function<Call, Async<A>> handler) {
@@ -91,7 +109,7 @@ public final class Router {
     if (routes.stream().anyMatch(r -> r.method().equals(method) && r.pattern().equals(pattern))) {
       throw new IllegalStateException("two handlers for " + method + " " + operation.path);
     }
-    routes.add(new Route(method, pattern, operation.role, reader));
+    routes.add(new Route(method, pattern, operation.role, side, reader));
     operations.add(operation);
     return operation;
   }

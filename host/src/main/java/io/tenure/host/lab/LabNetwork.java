@@ -13,6 +13,7 @@ import io.tenure.host.http.Router;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,38 +29,44 @@ public final class LabNetwork implements Network {
   /** The body of {@code POST /v1/lab/cuts}, which replaces the cuts in force. */
   public record Cuts(List<Cut> cuts) {}
 
+  /** What a host's threads share: the cuts in force, and whom they have heard at each address. */
+  public static final class Partitions {
+    private final Map<Address, Peer> heardFrom = new ConcurrentHashMap<>();
+    private volatile List<Cut> cuts;
+
+    public Partitions(LabConditions conditions, Router router) {
+      cuts = conditions.cuts();
+      router.post(
+          "/v1/lab/cuts",
+          Role.OPERATOR,
+          Cuts.class,
+          (_, body) -> {
+            cuts = body.cuts();
+            LOG.info("The lab's cuts are now {}", cuts);
+            return Async.DONE;
+          });
+    }
+  }
+
   private final Network real;
   private final Peer self;
   private final Map<String, DelayLine> lines = new HashMap<>();
-  private final Map<Address, Peer> heardFrom = new HashMap<>();
-  private List<Cut> cuts;
+  private final Partitions shared;
 
-  public LabNetwork(Network real, Scheduler scheduler, Peer self, LabConditions conditions) {
+  public LabNetwork(
+      Network real, Scheduler scheduler, Peer self, LabConditions conditions, Partitions shared) {
     this.real = real;
     this.self = self;
-    cuts = conditions.cuts();
+    this.shared = shared;
     conditions
         .delays()
         .forEach((cluster, delay) -> lines.put(cluster, new DelayLine(scheduler, delay.toNanos())));
   }
 
-  public LabNetwork controlledThrough(Router router) {
-    router.post(
-        "/v1/lab/cuts",
-        Role.OPERATOR,
-        Cuts.class,
-        (_, body) -> {
-          cuts = body.cuts();
-          LOG.info("The lab's cuts are now {}", cuts);
-          return Async.DONE;
-        });
-    return this;
-  }
-
   /** The sender drops too, since a paused receiver has not heard of the cut. */
   @Override
   public void send(Address to, Packet packet) {
-    Peer receiver = cuts.isEmpty() ? null : heardFrom.get(to);
+    Peer receiver = shared.cuts.isEmpty() ? null : shared.heardFrom.get(to);
     if (receiver == null || passes(self, receiver)) {
       real.send(to, packet);
     }
@@ -67,7 +74,7 @@ public final class LabNetwork implements Network {
 
   @Override
   public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
-    if (cuts.isEmpty()) {
+    if (shared.cuts.isEmpty()) {
       real.sendFlat(to, stamps, bytes, offset, length);
     } else {
       Network.super.sendFlat(to, stamps, bytes, offset, length);
@@ -85,14 +92,14 @@ public final class LabNetwork implements Network {
 
           @Override
           public void receive(Peer from, Packet packet) {
-            heardFrom.put(from.address(), from);
+            shared.heardFrom.put(from.address(), from);
             carry(from, () -> core.receive(from, packet));
           }
 
           @Override
           public void receiveFlat(Peer from, Packet stamps, byte[] bytes, int offset, int length) {
-            if (cuts.isEmpty() && !lines.containsKey(from.cluster())) {
-              heardFrom.put(from.address(), from);
+            if (shared.cuts.isEmpty() && !lines.containsKey(from.cluster())) {
+              shared.heardFrom.put(from.address(), from);
               core.receiveFlat(from, stamps, bytes, offset, length);
             } else {
               Receiver.super.receiveFlat(from, stamps, bytes, offset, length);
@@ -101,7 +108,7 @@ public final class LabNetwork implements Network {
 
           @Override
           public void disconnected(Address address) {
-            Peer from = heardFrom.get(address);
+            Peer from = shared.heardFrom.get(address);
             if (from != null) {
               carry(from, () -> core.disconnected(address));
             } else {
@@ -123,6 +130,7 @@ public final class LabNetwork implements Network {
   }
 
   private boolean passes(Peer sender, Peer receiver) {
-    return cuts.isEmpty() || cuts.stream().noneMatch(cut -> cut.blocks(sender, receiver));
+    return shared.cuts.isEmpty()
+        || shared.cuts.stream().noneMatch(cut -> cut.blocks(sender, receiver));
   }
 }

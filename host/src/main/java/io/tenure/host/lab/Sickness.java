@@ -14,6 +14,7 @@ import io.tenure.host.net.Loop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,15 +22,22 @@ import org.slf4j.LoggerFactory;
 public final class Sickness {
   private static final Logger LOG = LoggerFactory.getLogger(Sickness.class);
 
-  private final DelayLine sends;
-  private final DelayLine syncs;
-  private final Map<Loop, Brake> brakes = new LinkedHashMap<>();
+  private final Map<Loop, Ailments> byLoop = new LinkedHashMap<>();
 
-  /** The two loops may be the same. */
-  public Sickness(Loop core, Loop clients, Router router) {
-    sends = new DelayLine(core, 0);
-    syncs = new DelayLine(core, 0);
-    List.of(core, clients).forEach(loop -> brakes.put(loop, new Brake(loop)));
+  private record Ailments(DelayLine sends, DelayLine syncs, Brake brake) {
+    void set(Slowness slowness) {
+      sends.delay(MILLISECONDS.toNanos(slowness.lateMs()));
+      syncs.delay(MILLISECONDS.toNanos(slowness.diskMs()));
+      brake.set(slowness);
+    }
+  }
+
+  /** A loop may be listed twice. */
+  public Sickness(List<Loop> loops, Router router) {
+    for (Loop loop : loops) {
+      byLoop.put(
+          loop, new Ailments(new DelayLine(loop, 0), new DelayLine(loop, 0), new Brake(loop)));
+    }
     router.post(
         "/v1/lab/slow",
         Role.OPERATOR,
@@ -42,16 +50,19 @@ public final class Sickness {
 
   private void set(Slowness slowness) {
     LOG.info("The lab has set {}", slowness);
-    sends.delay(MILLISECONDS.toNanos(slowness.lateMs()));
-    syncs.delay(MILLISECONDS.toNanos(slowness.diskMs()));
-    brakes.forEach((loop, brake) -> loop.execute(() -> brake.set(slowness)));
+    byLoop.forEach((loop, ailments) -> loop.execute(() -> ailments.set(slowness)));
   }
 
-  public Disk afflict(Disk disk) {
-    return new SlowDisk(disk, syncs);
+  private Ailments of(Loop loop) {
+    return Objects.requireNonNull(byLoop.get(loop));
   }
 
-  public Network afflict(Network network) {
+  public Disk afflict(Loop loop, Disk disk) {
+    return new SlowDisk(disk, of(loop).syncs());
+  }
+
+  public Network afflict(Loop loop, Network network) {
+    DelayLine sends = of(loop).sends();
     return new Network() {
       @Override
       public void send(Address to, Packet packet) {
@@ -74,7 +85,8 @@ public final class Sickness {
     };
   }
 
-  public Gateway afflict(Gateway gateway) {
+  public Gateway afflict(Loop loop, Gateway gateway) {
+    DelayLine sends = of(loop).sends();
     return (caller, request, reply) ->
         gateway.handle(
             caller,

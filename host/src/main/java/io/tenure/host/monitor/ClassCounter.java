@@ -1,6 +1,6 @@
 package io.tenure.host.monitor;
 
-import io.tenure.core.Node;
+import io.tenure.core.ShardLoop;
 import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
@@ -33,7 +33,7 @@ final class ClassCounter {
   private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int KEYS_AT_ONCE = 4;
 
-  private final Node node;
+  private final ShardLoop loop;
   private final Scheduler scheduler;
   private final Map<PrimaryHandle, Count> counts = new HashMap<>();
   private final Queue<PrimaryHandle> due = new ArrayDeque<>();
@@ -56,9 +56,9 @@ final class ClassCounter {
     }
   }
 
-  ClassCounter(Node node) {
-    this.node = node;
-    scheduler = node.ports().scheduler();
+  ClassCounter(ShardLoop loop) {
+    this.loop = loop;
+    scheduler = loop.ports().scheduler();
     scheduler.after(ROUND_NANOS, this::beginRound);
   }
 
@@ -98,12 +98,12 @@ final class ClassCounter {
   }
 
   private void beginRound() {
-    Configuration configuration = node.group().configuration();
+    Configuration configuration = loop.views().current().group().configuration();
     if (configuration.getVersion() != chains.version()) {
       chains = new ChainIndex(configuration);
     }
     counts.keySet().removeIf(primary -> !primary.serving());
-    for (PrimaryHandle primary : node.shards().primaries()) {
+    for (PrimaryHandle primary : loop.shards().primaries()) {
       Count last = counts.get(primary);
       if (primary.shard().table() != ShardId.DIRECTORY
           && (last == null

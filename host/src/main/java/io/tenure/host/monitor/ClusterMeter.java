@@ -43,7 +43,7 @@ final class ClusterMeter {
   private LoadRound last = LoadRound.none();
   private Scheduler.Timer forget = () -> {};
 
-  ClusterMeter(Node node, Tally tally, ClassCounter classes) {
+  ClusterMeter(Node node, Meters meters) {
     this.node = node;
     scheduler = node.ports().scheduler();
     rounds = new Shared<>(scheduler::nowNanos, FRESH, this::poll);
@@ -53,8 +53,14 @@ final class ClusterMeter {
         HostLoadRequest.class,
         Messenger.Scope.CLUSTER,
         (_, _) ->
-            Async.of(
-                own.clone().setCounts(tally.counts()).addAllClasses(classes.counts()).build()));
+            meters
+                .read()
+                .map(
+                    now ->
+                        own.clone()
+                            .setCounts(now.calls().counts())
+                            .addAllClasses(now.classes())
+                            .build()));
     messenger.serve(ClusterLoadRequest.class, Messenger.Scope.GROUP, (_, asked) -> answer(asked));
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.host.monitor;
 
 import io.tenure.core.Node;
+import io.tenure.core.ShardLoop;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController;
@@ -37,15 +38,26 @@ final class Gauges {
   /** A part that cannot be read just now is left out. */
   static Async<List<Gauge>> read(Node node, Guard guard, List<ClassCount> classes) {
     var reading = new Gauges();
+    return node.loop()
+        .read(
+            () -> {
+              reading.loop(node.loop());
+              classes.forEach(count -> reading.objects(node.loop(), count));
+              return node.objects().handoverProgress();
+            })
+        .then(handover -> readControl(node, guard, reading, handover));
+  }
+
+  private static Async<List<Gauge>> readControl(
+      Node node, Guard guard, Gauges reading, List<HandoverTally.Progress> handover) {
     reading.host(node);
-    classes.forEach(count -> reading.objects(node, count));
     guard.expiry().ifPresent(reading::certificate);
     Async<Done> version =
         ifAnswered(node.group().operator().current(), held -> reading.version(held, node.group()));
     if (!node.controller().leading()) {
       return version.map(_ -> reading.gauges);
     }
-    reading.cluster(node);
+    reading.cluster(node, handover);
     return Async.all(
             List.of(
                 version,
@@ -62,7 +74,7 @@ final class Gauges {
   private void host(Node node) {
     GroupMember group = node.group();
     Seat seat = group.seat();
-    Disk disk = node.ports().disk();
+
     release("host", node.ports().release());
     release("cluster", node.controller().leastRelease());
     release("group", group.leastRelease());
@@ -73,12 +85,16 @@ final class Gauges {
         "How long this host could go on granting if its cluster were cut off",
         seat == null ? 0 : group.standingLeftNanos(seat.getId()) / 1e9);
     flag("controller_leading", "Whether this host leads its cluster", node.controller().leading());
-    add("replicas", "Replicas on this host's disk", node.shards().replicasHeld());
-    add("primaries", "Shards that this host serves", node.shards().primaries().size());
+  }
+
+  private void loop(ShardLoop loop) {
+    Disk disk = loop.ports().disk();
+    add("replicas", "Replicas on this host's disk", loop.shards().replicasHeld());
+    add("primaries", "Shards that this host serves", loop.shards().primaries().size());
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
-    flag("disk_full", "Whether the disk is too full to save on", !node.shards().hasRoom());
-    Feeds.Backlog backlog = node.objects().feeds().backlog();
+    flag("disk_full", "Whether the disk is too full to save on", !loop.shards().hasRoom());
+    Feeds.Backlog backlog = loop.objects().feeds().backlog();
     add(
         "history_lag_seconds",
         "How far the archivers are behind this host",
@@ -91,7 +107,7 @@ final class Gauges {
         "history_lapsed_shards",
         "Shards that have stopped keeping them",
         (double) backlog.lapsed());
-    Memory memory = node.work().memory();
+    Memory memory = loop.work().memory();
     add(
         "memory_kept_bytes",
         "Heap that the index and the shards take",
@@ -104,16 +120,16 @@ final class Gauges {
     add(
         "lag_seconds",
         "How long work lately waited for the thread",
-        node.work().lag().nanos() / 1e9);
+        loop.work().lag().nanos() / 1e9);
   }
 
-  private void objects(Node node, ClassCount counted) {
+  private void objects(ShardLoop loop, ClassCount counted) {
     long served =
-        node.shards().primaries().stream()
+        loop.shards().primaries().stream()
             .filter(each -> each.shard().table() == counted.getTable())
             .count();
     ClassCount count = ClassCounter.scaled(counted, (int) served);
-    for (ObjectClass type : node.group().configuration().getClassesList()) {
+    for (ObjectClass type : loop.views().current().group().configuration().getClassesList()) {
       if (type.getTable() == count.getTable()) {
         String[] label = {"class", type.getName()};
         add(
@@ -147,7 +163,7 @@ final class Gauges {
         (double) expiry.getEpochSecond());
   }
 
-  private void cluster(Node node) {
+  private void cluster(Node node, List<HandoverTally.Progress> handover) {
     ClusterController.Status status = node.controller().status();
     List<ClusterController.Member> up =
         status.hosts().stream().filter(ClusterController.Member::up).toList();
@@ -162,7 +178,7 @@ final class Gauges {
     add(
         "cluster_handover_shards_left",
         "Shards that this cluster has yet to hand over, summed over the lists that it has begun",
-        node.objects().handoverProgress().stream().mapToInt(Gauges::shardsLeft).sum());
+        handover.stream().mapToInt(Gauges::shardsLeft).sum());
   }
 
   private static int shardsLeft(HandoverTally.Progress progress) {

@@ -2,13 +2,15 @@ package io.tenure.host.monitor;
 
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Gateway;
-import io.tenure.core.rpc.Async;
+import io.tenure.core.port.Side;
+import io.tenure.core.rpc.Done;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.net.Guard;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Puts a host's monitoring together. */
@@ -18,29 +20,32 @@ public final class Monitor {
   /**
    * Adds the routes, and answers other hosts' questions about load. Call it before the node starts.
    *
-   * @param core runs a task on the core's thread
+   * @param core runs a task on control's thread
    * @param events a copy of the probe's counts
-   * @return the gateway to give game servers' calls to, so that they are counted
+   * @return each thread's gateway, to give game servers' calls to, so that they are counted
    */
-  public static Gateway watch(
+  public static Function<Side, Gateway> watch(
       Node node,
       Guard guard,
       Router router,
       Executor core,
       Supplier<? extends Map<String, Long>> events) {
-    var tally = new Tally();
-    var classes = new ClassCounter(node);
-    new ClusterMeter(node, tally, classes);
+    var meters = new Meters(node.loop());
+    new ClusterMeter(node, meters);
     new ChangeLog(node).follow();
     new RepairLog(node).follow();
     var group = new GroupMeter(node);
-    var scraper = new Scraper(node, guard, core, tally, classes, events);
+    var scraper = new Scraper(node, guard, core, meters, events);
     var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
-    router.get("/live", Role.PUBLIC, _ -> Async.DONE);
+    router.get("/live", Role.PUBLIC, _ -> node.loop().read(() -> Done.DONE));
     router.get("/metrics", Role.ANYONE, _ -> scrapes.get());
     router
         .get("/v1/load", Role.OPERATOR, _ -> group.report())
         .describe("load", GroupMeter.Report.class, "Shows the last seconds' load");
-    return new MeteredGateway(node.gateway(), node.ports().scheduler(), tally);
+    return side ->
+        side == Side.SHARDS
+            ? new MeteredGateway(
+                node.gateway(side), node.loop().ports().scheduler(), meters.ofShards())
+            : new MeteredGateway(node.gateway(side), node.ports().scheduler(), meters.ofControl());
   }
 }

@@ -24,8 +24,7 @@ final class Scraper {
   private final Node node;
   private final Guard guard;
   private final Executor core;
-  private final Tally tally;
-  private final ClassCounter classes;
+  private final Meters meters;
   private final Supplier<? extends Map<String, Long>> events;
 
   /** Made at the first scrape, so a host that nobody scrapes never loads the library. */
@@ -35,20 +34,22 @@ final class Scraper {
       Node node,
       Guard guard,
       Executor core,
-      Tally tally,
-      ClassCounter classes,
+      Meters meters,
       Supplier<? extends Map<String, Long>> events) {
     this.node = node;
     this.guard = guard;
     this.core = core;
-    this.tally = tally;
-    this.classes = classes;
+    this.meters = meters;
     this.events = events;
   }
 
   Async<Content> scrape() {
-    return Gauges.read(node, guard, classes.counts())
-        .then(gauges -> writeElsewhere(tally.copy(), events.get(), gauges));
+    return meters
+        .read()
+        .then(
+            now ->
+                Gauges.read(node, guard, now.classes())
+                    .then(gauges -> writeElsewhere(now.calls(), events.get(), gauges)));
   }
 
   private Async<Content> writeElsewhere(

@@ -64,15 +64,14 @@ final class Tally {
     return waitedNanos[wait.ordinal()] / 1e9;
   }
 
-  /** For another thread to read. */
-  Tally copy() {
-    var copy = new Tally();
-    System.arraycopy(succeeded, 0, copy.succeeded, 0, succeeded.length);
-    System.arraycopy(refused, 0, copy.refused, 0, refused.length);
-    System.arraycopy(waits, 0, copy.waits, 0, waits.length);
-    System.arraycopy(waitedNanos, 0, copy.waitedNanos, 0, waitedNanos.length);
-    copy.failed = failed;
-    return copy;
+  /** Adds the other's counts to this one. */
+  Tally plus(Tally other) {
+    Arrays.setAll(succeeded, at -> succeeded[at] + other.succeeded[at]);
+    Arrays.setAll(refused, at -> refused[at] + other.refused[at]);
+    Arrays.setAll(waits, at -> waits[at] + other.waits[at]);
+    Arrays.setAll(waitedNanos, at -> waitedNanos[at] + other.waitedNanos[at]);
+    failed += other.failed;
+    return this;
   }
 
   CallCounts counts() {

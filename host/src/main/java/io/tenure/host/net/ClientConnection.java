@@ -11,8 +11,9 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.tenure.core.gateway.Caller;
-import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.Reply;
+import io.tenure.core.gateway.SessionGateway;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
@@ -52,9 +53,8 @@ final class ClientConnection extends Framed implements Caller {
   /** A client that leaves this much unread is not read from until it catches up. */
   private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(4 << 20, 16 << 20);
 
-  private final Gateway gateway;
-  private final Relay requests;
-  private final Relay answers;
+  private final Entrance shards;
+  private final Entrance control;
   private final Outbox outbox;
   private final RequestLimiter limiter;
   private final Channel channel;
@@ -62,16 +62,14 @@ final class ClientConnection extends Framed implements Caller {
   private int openRequests;
 
   ClientConnection(
-      Gateway gateway,
-      Relay requests,
-      Relay answers,
+      Entrance shards,
+      Entrance control,
       RequestLimiter limiter,
       Outbox outbox,
       Channel channel,
       String principal) {
-    this.requests = requests;
-    this.answers = answers;
-    this.gateway = gateway;
+    this.shards = shards;
+    this.control = control;
     this.outbox = outbox;
     this.channel = channel;
     this.principal = principal;
@@ -99,7 +97,7 @@ final class ClientConnection extends Framed implements Caller {
     if (!channel.isActive() || outbox.isFull()) {
       return false;
     }
-    answers.pass(0, () -> outbox.add(Requests.notice(tenancy)));
+    shards.answers().pass(0, () -> outbox.add(Requests.notice(tenancy)));
     return true;
   }
 
@@ -111,9 +109,11 @@ final class ClientConnection extends Framed implements Caller {
   @Override
   public void tellRoutes(Routes routes) {
     if (!outbox.isFull()) {
-      answers.pass(
-          routes.getSerializedSize(),
-          () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
+      shards
+          .answers()
+          .pass(
+              routes.getSerializedSize(),
+              () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
     }
   }
 
@@ -135,7 +135,12 @@ final class ClientConnection extends Framed implements Caller {
       return;
     }
     openRequests++;
-    requests.pass(bytes, new Call(request));
+    Entrance entrance = entranceOf(request);
+    entrance.requests().pass(bytes, new Call(entrance, request));
+  }
+
+  private Entrance entranceOf(Request request) {
+    return SessionGateway.sideOf(request) == Side.CONTROL ? control : shards;
   }
 
   @Override
@@ -170,7 +175,9 @@ final class ClientConnection extends Framed implements Caller {
           ErrorCode.OVERLOADED, "too many requests or unread answers on one connection", 200);
     }
     boolean ping = request.getCallCase() == Request.CallCase.CALL_NOT_SET;
-    if (!ping && !request.hasRenew() && requests.untakenBytes() > MAX_UNTAKEN_BYTES) {
+    if (!ping
+        && !request.hasRenew()
+        && entranceOf(request).requests().untakenBytes() > MAX_UNTAKEN_BYTES) {
       return new Refusal(ErrorCode.OVERLOADED, "this host is far behind with its requests", 200);
     }
     if (bytes - Requests.stateBytes(request) > MAX_BYTES_BESIDE_STATE) {
@@ -190,11 +197,13 @@ final class ClientConnection extends Framed implements Caller {
 
   /** Runs twice: on the core's loop to begin, and on the connection's to send its answer. */
   private final class Call implements Runnable, Reply {
+    private final Entrance entrance;
     private @Nullable Request request;
     private @Nullable Response response;
     private int accountedBytes;
 
-    Call(Request request) {
+    Call(Entrance entrance, Request request) {
+      this.entrance = entrance;
       this.request = request;
     }
 
@@ -203,7 +212,7 @@ final class ClientConnection extends Framed implements Caller {
       Request asked = request;
       if (asked != null) {
         request = null;
-        gateway.handle(ClientConnection.this, asked, this);
+        entrance.gateway().handle(ClientConnection.this, asked, this);
         return;
       }
       if (accountedBytes > 0) {
@@ -224,7 +233,7 @@ final class ClientConnection extends Framed implements Caller {
         accountedBytes = bytes;
         outbox.account(bytes);
       }
-      answers.pass(accountedBytes, this);
+      entrance.answers().pass(accountedBytes, this);
     }
   }
 }

@@ -10,7 +10,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -42,7 +41,7 @@ final class Link extends Framed {
   private final Outbox outbox;
   private final boolean dialled;
   private @Nullable Address address;
-  private Lane lane;
+  private final Way way;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
   private boolean unused = true;
@@ -52,29 +51,22 @@ final class Link extends Framed {
   private boolean awaitsAnswer;
   private boolean awaitedAtReview;
 
-  /** The address and lane are those dialled; an accepted connection learns them from the hello. */
-  Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address, Lane lane) {
+  /** The address is the one dialled; an accepted connection learns it from the hello. */
+  Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address, Way way) {
     this.network = network;
     this.outbox = outbox;
     this.address = address;
-    this.lane = lane;
+    this.way = way;
     dialled = address != null;
-    outbox.add(
-        LinkHello.newBuilder()
-            .setCluster(self.cluster())
-            .setName(self.name())
-            .setIncarnation(self.incarnation())
-            .setAddress(self.address().text())
-            .setControl(lane == Lane.CONTROL)
-            .build());
+    outbox.add(way.hello(self));
   }
 
   @Nullable Address address() {
     return address;
   }
 
-  Lane lane() {
-    return lane;
+  Way way() {
+    return way;
   }
 
   @Nullable Peer peer() {
@@ -257,10 +249,9 @@ final class Link extends Framed {
     peer = new Peer(hello.getCluster(), hello.getName(), hello.getIncarnation(), advertised);
     if (address == null) {
       address = advertised;
-      lane = hello.getControl() ? Lane.CONTROL : Lane.DATA;
     }
     if (!parting) {
-      network.offer(this, address, peer);
+      network.offer(this, address, peer, hello.hasThreads());
     }
   }
 

@@ -25,9 +25,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -63,6 +65,10 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final @Nullable Loop served;
   private final Runnable endTurn = this::endTurn;
   private boolean endOfTurnQueued;
+  private Runnable beforeEachTask = () -> {};
+
+  /** Held during each task, if other threads may ask {@link #ifIdle}. */
+  private @Nullable ReentrantLock atWork;
 
   /** This loop's thread while its clock stands still. No other thread can find itself here. */
   private @Nullable Thread inTask;
@@ -188,7 +194,45 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
         .start(compute);
   }
 
-  /** The only way in from another thread. */
+  @Override
+  public void post(Runnable task) {
+    try {
+      execute(task);
+    } catch (RejectedExecutionException hostIsClosing) {
+      // Nobody is left to do the work.
+    }
+  }
+
+  @Override
+  public void beforeEachTask(Runnable step) {
+    beforeEachTask = step;
+  }
+
+  /** Before its first task: lets other threads ask {@link #ifIdle}. */
+  public Loop openToQuestions() {
+    atWork = new ReentrantLock();
+    return this;
+  }
+
+  @Override
+  public <T> @Nullable T ifIdle(Supplier<T> question) {
+    if (atWork == null || !atWork.tryLock()) {
+      return null;
+    }
+    try {
+      return question.get();
+    } finally {
+      atWork.unlock();
+    }
+  }
+
+  /** What follows counts as a new task, with the time and the view of now. */
+  void beginAfresh() {
+    freshNanos();
+    beforeEachTask.run();
+  }
+
+  /** The way in from another thread. */
   @Override
   public void execute(Runnable task) {
     thread.execute(() -> guard(task));
@@ -196,20 +240,28 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   /**
    * Netty logs an exception and carries on, which a core in an unknown state must not do. A task
-   * that takes input from another thread as it goes must then read {@link #freshNanos}.
+   * that takes input from another thread as it goes must then {@link #beginAfresh}.
    */
   public void guard(Runnable task) {
     Thread outer = inTask;
     inTask = Thread.currentThread();
-    if (outer == null) {
-      gathering.work(freshNanos());
+    ReentrantLock lock = atWork;
+    if (lock != null) {
+      lock.lock();
     }
     try {
+      if (outer == null) {
+        gathering.work(freshNanos());
+        beforeEachTask.run();
+      }
       task.run();
     } catch (RuntimeException | Error bug) {
       onBug.accept(bug);
     } finally {
       inTask = outer;
+      if (lock != null) {
+        lock.unlock();
+      }
     }
   }
 

@@ -1,44 +1,71 @@
 package io.tenure.host.net;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.protocol.tls.Identity.Kind;
 import io.tenure.protocol.wire.ErrorCode;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class ProtocolDetector extends ByteToMessageDecoder {
+public final class ProtocolDetector extends ByteToMessageDecoder {
 
   private static final int FORMAT_BYTES = 4;
+  private static final int MOST_HELLO_BYTES = 4 << 10;
   private static final String TLS_HELLO = "\026\003";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Loop loop;
   private final Guard guard;
   private final Outbox outbox;
-  private final Runnable host;
+  private final Function<Side, TcpNetwork> networks;
   private final ClientListener clientListener;
   private Scheduler.Timer patience = () -> {};
   private boolean refused;
   private boolean welcomed;
+  private boolean fromHost;
 
-  ProtocolDetector(
-      Loop loop, Guard guard, Outbox outbox, Runnable host, ClientListener clientListener) {
+  private ProtocolDetector(
+      Loop loop,
+      Guard guard,
+      Outbox outbox,
+      Function<Side, TcpNetwork> networks,
+      ClientListener clientListener) {
     this.loop = loop;
     this.guard = guard;
     this.outbox = outbox;
-    this.host = host;
+    this.networks = networks;
     this.clientListener = clientListener;
+  }
+
+  /** Takes both hosts and clients on the one port. {@code loop} is the listener's. */
+  public static void serve(
+      Listener listener,
+      Loop loop,
+      Guard guard,
+      Function<Side, TcpNetwork> networks,
+      ClientListener clients) {
+    var outboxes = new Outbox.Pool(loop);
+    listener.accept(
+        connection -> {
+          guard.accepted(connection);
+          connection
+              .pipeline()
+              .addLast(new ProtocolDetector(loop, guard, new Outbox(outboxes), networks, clients));
+        });
   }
 
   @Override
@@ -60,14 +87,16 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (refused) {
       in.skipBytes(in.readableBytes());
+    } else if (fromHost) {
+      awaitHello(context, in);
     } else if (!welcomed && in.readableBytes() >= FORMAT_BYTES) {
       String format = in.readString(FORMAT_BYTES, StandardCharsets.US_ASCII);
       try {
         switch (format) {
           case Link.FORMAT -> {
             guard.admit(context.channel(), Set.of(Kind.HOST));
-            host.run();
-            context.pipeline().remove(this);
+            fromHost = true;
+            awaitHello(context, in);
           }
           case ClientConnection.FORMAT -> {
             Listener.of(context.channel()).requireRoom();
@@ -84,6 +113,29 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       } catch (Refusal refusal) {
         refuse(context, format, refusal);
       }
+    }
+  }
+
+  /** A host's hello says which thread the link is for. It is left for the link to read. */
+  private void awaitHello(ChannelHandlerContext context, ByteBuf in) {
+    if (welcomed || in.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    int length = Math.clamp(in.getInt(in.readerIndex()), 0, MOST_HELLO_BYTES);
+    if (in.readableBytes() >= Integer.BYTES + length) {
+      welcomed = true;
+      Way way = wayOf(in.nioBuffer(in.readerIndex() + Integer.BYTES, length));
+      networks
+          .apply(way.near())
+          .welcome(context.channel(), way, () -> context.pipeline().remove(this));
+    }
+  }
+
+  private static Way wayOf(ByteBuffer hello) {
+    try {
+      return Way.accepted(LinkHello.parseFrom(hello));
+    } catch (InvalidProtocolBufferException reportedByTheLink) {
+      return Way.OF_CONTROL;
     }
   }
 

@@ -72,8 +72,9 @@ public final class Relay {
       sent = new ArrayList<>();
       sentBytes = 0;
     }
-    // Some may have come since this task read the clock, and must not be judged by that time.
-    to.freshNanos();
+    // Some may have come since this task read the clock, and must not be judged by that time or
+    // view.
+    to.beginAfresh();
     tasks.forEach(Runnable::run);
   }
 }

@@ -17,11 +17,13 @@ import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Probe;
+import io.tenure.core.port.Side;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,8 +35,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network port over TCP. A link is dialled at the first packet for an address and lane, carries
- * both directions, and is closed after about a minute without traffic.
+ * One thread's network port, over TCP. A link is dialled at the first packet for an address and
+ * {@link Way}, carries both directions, and is closed after about a minute without traffic.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class TcpNetwork implements Network {
@@ -48,13 +50,19 @@ public final class TcpNetwork implements Network {
   private final Guard guard;
   private final Probe probe;
   private final Outbox.Pool outboxes;
-  private final Map<Lane, Map<Address, Link>> lanes =
-      Map.of(Lane.CONTROL, new HashMap<>(), Lane.DATA, new HashMap<>());
+  private final Side side;
+  private final Map<Way, Map<Address, Link>> ways = new HashMap<>();
+
+  /** Peers of 0.3.1, to which a link for each far side would be of no use. */
+  private final Set<Address> oneThreaded = new HashSet<>();
+
+  private final List<TcpNetwork> siblings = new ArrayList<>();
   private final Set<Link> connected = new LinkedHashSet<>();
   private final Map<Address, Integer> turns = new HashMap<>();
   private @Nullable Receiver receiver;
 
-  public TcpNetwork(Loop loop, Peer self, Guard guard, Probe probe) {
+  public TcpNetwork(Loop loop, Side side, Peer self, Guard guard, Probe probe) {
+    this.side = side;
     this.guard = guard;
     this.loop = loop;
     this.self = self;
@@ -69,27 +77,26 @@ public final class TcpNetwork implements Network {
     loop.every(NAME_REVIEW_NANOS, this::reviewNames);
   }
 
-  /** Takes both hosts and clients on the one port. */
-  public void serve(Listener listener, ClientListener clientListener) {
-    listener.accept(
-        connection -> {
-          var outbox = new Outbox(outboxes);
-          guard.accepted(connection);
-          connection
-              .pipeline()
-              .addLast(
-                  new ProtocolDetector(
-                      loop,
-                      guard,
-                      outbox,
-                      () -> attach(new Link(this, outbox, self, null, Lane.DATA), connection),
-                      clientListener));
+  /** Has two threads' ports tell each other of the processes that they meet. */
+  public void pairWith(TcpNetwork other) {
+    siblings.add(other);
+    other.siblings.add(this);
+  }
+
+  /** Takes a connection from the loop that accepted it. {@code ready} runs once it can be read. */
+  void welcome(Channel connection, Way way, Runnable ready) {
+    loop.adopt(
+        connection,
+        () -> {
+          attach(new Link(this, new Outbox(outboxes), self, null, way), connection);
+          ready.run();
         });
   }
 
   @Override
   public void send(Address to, Packet packet) {
-    Link link = linkWithRoom(to, Lane.of(packet.body()));
+    Side far = oneThreaded.contains(to) ? side : Side.of(packet);
+    Link link = linkWithRoom(to, new Way(side, far, Lane.of(packet.body())));
     if (link != null) {
       link.send(packet);
     }
@@ -97,16 +104,16 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
-    Link link = linkWithRoom(to, Lane.DATA);
+    Link link = linkWithRoom(to, new Way(side, Side.SHARDS, Lane.DATA));
     if (link != null) {
       link.sendFlat(stamps, bytes, offset, length);
     }
   }
 
-  private @Nullable Link linkWithRoom(Address to, Lane lane) {
-    Link link = routes(lane).get(to);
+  private @Nullable Link linkWithRoom(Address to, Way way) {
+    Link link = routes(way).get(to);
     if (link == null) {
-      link = route(to, lane);
+      link = route(to, way);
       dial(link, to);
     }
     if (link.isFull()) {
@@ -137,24 +144,20 @@ public final class TcpNetwork implements Network {
    * A link that has heard its peer's hello becomes the route to its address, as a rule unless there
    * is one to the same process. That is the address dialled, which need not be the one advertised.
    */
-  void offer(Link link, Address address, Peer peer) {
-    boolean restarted = false;
-    for (Lane lane : Lane.values()) {
-      Link earlier = routes(lane).get(address);
-      if (earlier == null) {
-        continue;
-      }
-      Peer known = earlier.peer();
-      // If the peer's machine lost power, nothing has told the old link so.
-      if (known == null ? earlier.unused() : known.incarnation() != peer.incarnation()) {
-        earlier.drop();
-        restarted |= known != null;
-      }
+  void offer(Link link, Address address, Peer peer, boolean hasThreads) {
+    boolean restarted = meet(address, peer, hasThreads);
+    for (TcpNetwork other : siblings) {
+      other.loop.post(
+          () -> {
+            if (other.meet(address, peer, hasThreads)) {
+              other.receiver().disconnected(address);
+            }
+          });
     }
     // Two hosts may dial each other at once. Both then settle on the same link, and the other goes
     // idle. With one link for each direction, no packet could carry TCP's acknowledgements.
     boolean agreed = link.dialled() == self.incarnation() < peer.incarnation();
-    routes(link.lane()).merge(address, link, (route, offered) -> agreed ? offered : route);
+    routes(link.way()).merge(address, link, (route, offered) -> agreed ? offered : route);
     if (restarted) {
       loop.guard(() -> receiver().disconnected(address));
     }
@@ -166,17 +169,17 @@ public final class TcpNetwork implements Network {
    * acknowledgement.
    */
   void heardOn(Link link) {
-    Link route = routes(link.lane()).get(link.address());
+    Link route = routes(link.way()).get(link.address());
     if (route != null
         && route != link
         && !route.dialled()
         && Objects.equals(route.peer(), link.peer())) {
-      routes(link.lane()).put(link.address(), link);
+      routes(link.way()).put(link.address(), link);
     }
   }
 
   boolean unroute(Link link) {
-    return routes(link.lane()).remove(link.address(), link);
+    return routes(link.way()).remove(link.address(), link);
   }
 
   void closed(Link link, boolean broken) {
@@ -195,13 +198,36 @@ public final class TcpNetwork implements Network {
     List.copyOf(connected).forEach(link -> link.sweep(guard));
   }
 
-  private Map<Address, Link> routes(Lane lane) {
-    return Objects.requireNonNull(lanes.get(lane));
+  /** Drops the links to an earlier process at that address, and says whether there were any. */
+  private boolean meet(Address address, Peer peer, boolean hasThreads) {
+    if (hasThreads) {
+      oneThreaded.remove(address);
+    } else {
+      oneThreaded.add(address);
+    }
+    boolean restarted = false;
+    for (Map<Address, Link> routes : ways.values()) {
+      Link earlier = routes.get(address);
+      if (earlier == null) {
+        continue;
+      }
+      Peer known = earlier.peer();
+      // If the peer's machine lost power, nothing has told the old link so.
+      if (known == null ? earlier.unused() : known.incarnation() != peer.incarnation()) {
+        earlier.drop();
+        restarted |= known != null;
+      }
+    }
+    return restarted;
   }
 
-  private Link route(Address to, Lane lane) {
-    var link = new Link(this, new Outbox(outboxes), self, to, lane);
-    routes(lane).put(to, link);
+  private Map<Address, Link> routes(Way way) {
+    return ways.computeIfAbsent(way, _ -> new HashMap<>());
+  }
+
+  private Link route(Address to, Way way) {
+    var link = new Link(this, new Outbox(outboxes), self, to, way);
+    routes(way).put(to, link);
     return link;
   }
 
@@ -306,7 +332,7 @@ public final class TcpNetwork implements Network {
     boolean wasRoute = unroute(link);
     link.drop();
     if (wasRoute) {
-      Link next = route(address, link.lane());
+      Link next = route(address, link.way());
       loop.after(
           REDIAL_NANOS,
           () -> {

@@ -85,8 +85,9 @@ final class Describer {
   }
 
   private Async<Inside> inside(@Nullable LayoutStatus layout, List<String> notes) {
-    return Async.of(
-        new Inside(node.controller().status(), layout, node.objects().handoverProgress(), notes));
+    return node.loop()
+        .read(node.objects()::handoverProgress)
+        .map(handover -> new Inside(node.controller().status(), layout, handover, notes));
   }
 
   private static ClusterDescription encode(Inside inside) {

@@ -86,7 +86,7 @@ class HttpConnectionTest {
     loop.execute(
         () ->
             listener.accept(
-                channel -> HttpConnection.setUp(http, router, Guard.NONE, handlers, channel)));
+                channel -> HttpConnection.setUp(http, router, Guard.NONE, _ -> handlers, channel)));
   }
 
   @AfterEach

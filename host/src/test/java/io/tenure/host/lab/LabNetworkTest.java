@@ -9,6 +9,7 @@ import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
+import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,10 @@ class LabNetworkTest {
     long now;
 
     Bench(Map<String, Duration> delays, Cut... cuts) {
-      lab = new LabNetwork(this, this, SELF, new LabConditions(delays, List.of(cuts), false, null));
+      var conditions = new LabConditions(delays, List.of(cuts), false, null);
+      lab =
+          new LabNetwork(
+              this, this, SELF, conditions, new LabNetwork.Partitions(conditions, new Router()));
       lab.listen(this);
     }
 

@@ -14,6 +14,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.LinkHello;
@@ -114,21 +115,26 @@ class TcpNetworkTest {
     End(String address) throws IOException {
       var listener = new Listener(loop, new Address(address), counted::add, MAX_CALLERS);
       self = new Peer("use", "h" + ends.size(), ends.size(), listener.address());
-      network = new TcpNetwork(loop, self, new Renewable(), counted::add);
+      var guard = new Renewable();
+      network = new TcpNetwork(loop, Side.CONTROL, self, guard, counted::add);
       ends.add(this);
       run(
           () -> {
             network.listen(this);
-            network.serve(
-                listener,
-                new ClientListener(
-                    loop,
+            var entrance =
+                new Entrance(
                     clients,
-                    Guard.NONE,
+                    loop,
                     (_, request, reply) -> {
                       handled.add(request);
                       reply.respond(Response.newBuilder().setId(request.getId()).build());
-                    }));
+                    });
+            ProtocolDetector.serve(
+                listener,
+                loop,
+                guard,
+                _ -> network,
+                new ClientListener(clients, Guard.NONE, entrance, entrance));
           });
     }
 
@@ -591,7 +597,7 @@ class TcpNetworkTest {
     var state = new byte[size];
     new Random(size).nextBytes(state);
     var body = Contents.newBuilder().setState(ByteString.copyFrom(state)).build();
-    return new Packet(-1, 2, size, -size, body);
+    return new Packet(-1, 2, size, -Side.CONTROL.callId(size), body);
   }
 
   /** The JVM has chosen its own resolver by now, so only Tenure's look-ups see this file. */

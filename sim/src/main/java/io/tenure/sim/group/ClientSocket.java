@@ -4,6 +4,7 @@ import io.tenure.client.port.Connection;
 import io.tenure.core.Node;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.HttpLease;
+import io.tenure.core.gateway.SessionGateway;
 import io.tenure.core.port.Address;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Lease;
@@ -60,7 +61,7 @@ final class ClientSocket implements Connection, Caller {
     up.carry(
         () -> {
           if (accept()) {
-            host.submit(() -> serve(request));
+            host.submit(SessionGateway.sideOf(request), () -> serve(request));
           }
         });
     return true;
@@ -121,7 +122,7 @@ final class ClientSocket implements Connection, Caller {
   private void serve(Request request) {
     world.trace().message(client, request);
     host.get()
-        .gateway()
+        .gateway(SessionGateway.sideOf(request))
         .handle(this, request)
         .whenDone(
             this::answer,

@@ -348,7 +348,8 @@ public final class SimGroup {
     long shards =
         (configurations.latest().getClassesCount() + 1L) * node(cluster).controller().shardCount();
     return running.stream().allMatch(node -> node.group().active())
-        && running.stream().mapToInt(node -> node.shards().primaries().size()).sum() >= shards;
+        && running.stream().mapToInt(node -> node.loop().shards().primaries().size()).sum()
+            >= shards;
   }
 
   /** Repeats a step for as long as it is refused for a reason that passes. */

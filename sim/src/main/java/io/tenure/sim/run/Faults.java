@@ -1,6 +1,7 @@
 package io.tenure.sim.run;
 
 import io.tenure.core.Node;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
@@ -139,10 +140,7 @@ final class Faults {
       case POWER_LOSS ->
           powerOff(group.hosts(cluster).stream().filter(other -> sameRack(host, other)).toList());
       case CLUSTER_POWER_LOSS -> powerOff(group.hosts(cluster));
-      case PAUSE -> {
-        host.pause();
-        yield host::resume;
-      }
+      case PAUSE -> pause(host);
       case LOSS -> spoil("loss", network::loss, dice.pick(List.of(0.01, 0.05, 0.2)));
       case DUPLICATION -> spoil("duplication", network::duplication, 0.1);
       case REORDERING -> spoil("reordering", network::reordering, dice.pick(List.of(0.02, 0.3)));
@@ -201,6 +199,16 @@ final class Faults {
     world.count("sim_memory_filled");
     memory.keep(() -> ballast[0]);
     return () -> ballast[0] = 0;
+  }
+
+  /** The whole process, or one of its threads while the other runs on. */
+  private Runnable pause(Machine<Node> host) {
+    if (host.running() && dice.oneIn(2)) {
+      world.count("sim_thread_stalled");
+      return host.stall(dice.pick(List.of(Side.values())));
+    }
+    host.pause();
+    return host::resume;
   }
 
   /** As by SIGTERM. If the fault ends first, the handover is cut short by a kill. */

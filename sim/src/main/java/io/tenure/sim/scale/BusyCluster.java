@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.gateway.Caller;
+import io.tenure.core.gateway.SessionGateway;
+import io.tenure.core.port.Side;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.protocol.Ids;
@@ -165,7 +167,7 @@ public final class BusyCluster {
     int table = group.configurations().latest().getClasses(0).getTable();
     int shards = host.get().controller().shardCount();
     Set<Integer> led =
-        host.get().shards().primaries().stream()
+        host.get().loop().shards().primaries().stream()
             .map(PrimaryHandle::shard)
             .filter(shard -> shard.table() == table)
             .map(ShardId::index)
@@ -226,7 +228,9 @@ public final class BusyCluster {
             onSuccess.accept(response);
           }
         };
-    host.submit(() -> host.get().gateway().handle(CALLER, request).whenDone(answered, _ -> {}));
+    Side side = SessionGateway.sideOf(request);
+    host.submit(
+        side, () -> host.get().gateway(side).handle(CALLER, request).whenDone(answered, _ -> {}));
   }
 
   private void count(SimNetwork.Flight flight) {

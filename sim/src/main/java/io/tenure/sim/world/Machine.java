@@ -3,6 +3,7 @@ package io.tenure.sim.world;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
+import io.tenure.core.port.Side;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -123,7 +124,7 @@ public final class Machine<T> {
       }
       var started = new SimProcess(world, this);
       process = started;
-      world.within(started, () -> built = program.apply(started.ports()));
+      world.within(started, () -> started.visit(() -> built = program.apply(started.ports())));
     }
     return this;
   }
@@ -196,9 +197,23 @@ public final class Machine<T> {
 
   /** Runs a task on the process's thread: now, when its pause ends, or never if it is down. */
   public void submit(Runnable task) {
-    if (process != null) {
-      process.deliver(task);
+    SimProcess running = process;
+    if (running != null) {
+      running.deliver(() -> running.visit(task));
     }
+  }
+
+  /** The same on one thread of a host, whose parts alone it may use. */
+  public void submit(Side side, Runnable task) {
+    if (process != null) {
+      process.thread(side).deliver(task);
+    }
+  }
+
+  /** Has one thread of the running host stand still, until the result is run. */
+  public Runnable stall(Side side) {
+    world.trace().note("stall the thread for " + side + " of " + this);
+    return Objects.requireNonNull(process).thread(side).stallAlone();
   }
 
   public void stepWallClock(Duration step) {

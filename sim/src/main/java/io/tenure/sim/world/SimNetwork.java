@@ -2,8 +2,11 @@ package io.tenure.sim.world;
 
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
+import io.tenure.core.port.Release;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.Flat;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -254,14 +257,23 @@ public final class SimNetwork {
       refuse(to, address, sender);
       return;
     }
-    Network.Receiver receiver = process.receiver();
+    SimProcess thread = process.thread(entrance(sender.machine(), packet));
+    Network.Receiver receiver = thread.receiver();
     if (receiver != null && receiver.parser(typeId(packet.body())) != null) {
-      process.deliver(
+      thread.deliver(
           () -> {
             world.trace().packet(sender.self(), packet);
             receiver.receive(sender.self(), packet);
           });
     }
+  }
+
+  /** A host of 0.3.1 knows only lanes, so its packets may come to the wrong thread. */
+  private static Side entrance(Machine<?> from, Packet packet) {
+    if (from.release().atLeast(Release.V0_4)) {
+      return Side.of(packet);
+    }
+    return Lane.of(packet.body()) == Lane.CONTROL ? Side.CONTROL : Side.SHARDS;
   }
 
   private void refuse(Machine<?> gone, Address address, SimProcess caller) {

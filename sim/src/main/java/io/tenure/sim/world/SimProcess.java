@@ -6,6 +6,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.port.Side;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a machine's program: its clock, its thread and its end of the network. */
+/**
+ * One thread of one run of a machine's program, with its clock and its end of the network. The
+ * first stands for the whole run: what befalls it befalls its shard loop too.
+ */
 final class SimProcess implements Scheduler, Network {
   private static final long BUSY_NANOS = 20_000;
   private static final long LONGEST_COMPUTATION_NANOS = 50_000_000;
+  private static final long LONGEST_WAKING_NANOS = 40_000;
   private static final int MAX_TASKS_AT_ONE_INSTANT = 4096;
 
   private final World world;
@@ -34,6 +39,10 @@ final class SimProcess implements Scheduler, Network {
   private final List<EventQueue.Event> backlog = new ArrayList<>();
   private final Runnable drain = this::drain;
   private @Nullable Receiver receiver;
+  private @Nullable SimProcess shardLoop;
+  private Runnable beforeEachTask = () -> {};
+  private long lastPostNanos;
+  private boolean visited;
   private boolean willDrain;
   private boolean paused;
   private int stalls;
@@ -48,6 +57,49 @@ final class SimProcess implements Scheduler, Network {
     clockOrigin = random.nextLong(-1L << 50, 1L << 50);
   }
 
+  private SimProcess(SimProcess first) {
+    world = first.world;
+    machine = first.machine;
+    random = first.random.split();
+    self = first.self;
+    clockRate = first.clockRate;
+    clockOrigin = first.clockOrigin;
+  }
+
+  private Ports startShardLoop() {
+    shardLoop = new SimProcess(this);
+    return shardLoop.ports();
+  }
+
+  /** This one itself, if the program has only one. */
+  SimProcess thread(Side side) {
+    return side == Side.SHARDS && shardLoop != null ? shardLoop : this;
+  }
+
+  private List<SimProcess> threads() {
+    return shardLoop == null ? List.of(this) : List.of(this, shardLoop);
+  }
+
+  /** Runs code that may use all threads' parts: the program's start, or a test's own. */
+  void visit(Runnable code) {
+    visited = true;
+    code.run();
+    visited = false;
+  }
+
+  /** On a real host this would be a data race. */
+  private void requireOwnThread() {
+    SimProcess running = world.current();
+    if (running != this
+        && running != null
+        && running.machine == machine
+        && !running.visited
+        && running.alive
+        && alive) {
+      throw new IllegalStateException("one thread used a port of another");
+    }
+  }
+
   Ports ports() {
     return new Ports(
         self,
@@ -57,7 +109,8 @@ final class SimProcess implements Scheduler, Network {
         machine.disk().mount(this),
         machine.heapBytes(),
         random.split(),
-        world::count);
+        world::count,
+        this::startShardLoop);
   }
 
   Peer self() {
@@ -79,6 +132,9 @@ final class SimProcess implements Scheduler, Network {
     if (receiver != null) {
       roots.add(receiver);
     }
+    if (shardLoop != null) {
+      roots.addAll(shardLoop.roots());
+    }
     return roots;
   }
 
@@ -91,26 +147,36 @@ final class SimProcess implements Scheduler, Network {
   }
 
   void end() {
-    alive = false;
-    soon.clear();
-    backlog.clear();
+    for (SimProcess thread : threads()) {
+      thread.alive = false;
+      thread.soon.clear();
+      thread.backlog.clear();
+    }
   }
 
   void pause() {
-    paused = true;
+    threads().forEach(thread -> thread.paused = true);
   }
 
   void resume() {
-    paused = false;
-    world.schedule(0, this, () -> {});
+    for (SimProcess thread : threads()) {
+      thread.paused = false;
+      world.schedule(0, thread, () -> {});
+    }
   }
 
   void takeFromClock(long trueNanos) {
-    clockOrigin -= (long) (trueNanos * clockRate);
+    threads().forEach(thread -> thread.clockOrigin -= (long) (trueNanos * clockRate));
   }
 
   /** Like a pause, until the result is run; but stalls may overlap each other, and a pause. */
   Runnable stall() {
+    List<Runnable> ends = threads().stream().map(SimProcess::stallAlone).toList();
+    return () -> ends.forEach(Runnable::run);
+  }
+
+  /** The same for this one thread. */
+  Runnable stallAlone() {
     stalls++;
     return () -> {
       stalls--;
@@ -152,6 +218,7 @@ final class SimProcess implements Scheduler, Network {
     }
     boolean alreadyPlanned = willDrain;
     willDrain = true;
+    world.within(this, beforeEachTask);
     world.within(this, task);
     if (alreadyPlanned) {
       return;
@@ -192,6 +259,7 @@ final class SimProcess implements Scheduler, Network {
 
   @Override
   public Timer after(long delayNanos, Runnable task) {
+    requireOwnThread();
     // Rounded up, so that the process's own clock never shows a timer firing early.
     return world.schedule((long) (delayNanos / clockRate + 3), this, task);
   }
@@ -202,7 +270,25 @@ final class SimProcess implements Scheduler, Network {
   }
 
   @Override
+  public void post(Runnable task) {
+    long now = world.nowNanos();
+    lastPostNanos = Math.max(lastPostNanos, now + random.nextLong(LONGEST_WAKING_NANOS));
+    world.schedule(lastPostNanos - now, this, task);
+  }
+
+  @Override
+  public void beforeEachTask(Runnable step) {
+    beforeEachTask = step;
+  }
+
+  @Override
+  public <T> @Nullable T ifIdle(Supplier<T> question) {
+    return standsStill() || willDrain ? null : question.get();
+  }
+
+  @Override
   public void soon(Runnable task) {
+    requireOwnThread();
     if (alive) {
       soon.add(task);
       if (!willDrain) {
@@ -220,6 +306,7 @@ final class SimProcess implements Scheduler, Network {
 
   @Override
   public void send(Address to, Packet packet) {
+    requireOwnThread();
     if (alive) {
       world.network().send(this, to, packet);
     }

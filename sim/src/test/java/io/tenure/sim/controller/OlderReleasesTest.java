@@ -232,7 +232,7 @@ class OlderReleasesTest {
       assertThat(host.get().controller().problem())
           .contains("as " + behind.name() + " last ran", "cluster recover");
       assertThat(host.get().group().active()).isFalse();
-      assertThat(host.get().shards().primaries()).isEmpty();
+      assertThat(host.get().loop().shards().primaries()).isEmpty();
     }
     assertThatThrownBy(() -> load("a", "of-a")).hasMessageContaining("no session could be opened");
     return behind;

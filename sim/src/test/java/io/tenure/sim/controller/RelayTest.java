@@ -42,7 +42,7 @@ class RelayTest {
   }
 
   private static Async<Done> sign(Machine<Rig.Host> host) {
-    return host.get().controller().countersigns().signature();
+    return host.get().countersigns().signature();
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.ClusterController;
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -27,7 +28,10 @@ import java.util.function.Function;
 /** One cluster whose hosts run the controller and a {@link Diary}, and nothing else. */
 final class Rig {
   record Host(
-      ClusterController controller, Diary diary, Function<StringValue, Async<UInt64Value>> commit) {
+      ClusterController controller,
+      Countersigns countersigns,
+      Diary diary,
+      Function<StringValue, Async<UInt64Value>> commit) {
     Async<Long> write(String line) {
       return commit.apply(StringValue.of(line)).map(UInt64Value::getValue);
     }
@@ -79,8 +83,8 @@ final class Rig {
 
   Host boot(Ports ports) {
     var tags = Map.of("rack", racks.getOrDefault(ports.self().name(), "none"));
-    var controller =
-        new ClusterController(ports, Settings.DEFAULTS, new Messenger(ports), tags, seeds);
+    var messenger = new Messenger(ports);
+    var controller = new ClusterController(ports, Settings.DEFAULTS, messenger, tags, seeds);
     var diary = new Diary(agreed);
     var commit =
         controller.register(
@@ -90,7 +94,7 @@ final class Rig {
             UInt64Value.getDefaultInstance(),
             ListValue.getDefaultInstance());
     controller.start();
-    return new Host(controller, diary, commit);
+    return new Host(controller, new Countersigns(ports, messenger, controller), diary, commit);
   }
 
   List<Machine<Host>> running() {

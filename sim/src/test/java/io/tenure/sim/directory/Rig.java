@@ -166,7 +166,7 @@ final class Rig {
 
   int entries(String cluster) {
     int entries = 0;
-    for (PrimaryHandle primary : host(cluster).get().shards().primaries()) {
+    for (PrimaryHandle primary : host(cluster).get().loop().shards().primaries()) {
       PrimaryHandle.Scan scan = primary.scan();
       for (List<ByteString> keys = scan.next(64); !keys.isEmpty(); keys = scan.next(64)) {
         entries +=

@@ -43,7 +43,7 @@ class DiskTest {
 
     boolean turnedAway = rig.world.probe("layout_copy_turned_away") > 0;
     assertThat(rig.status().replicasToCopy()).isZero();
-    assertThat(tight).allMatch(host -> host.get().layout().reservedBytes() == 0);
+    assertThat(tight).allMatch(host -> host.get().loop().gatekeeper().reservedBytes() == 0);
     rig.assertOnePerRack();
     rig.assertNothingLost();
     return turnedAway;

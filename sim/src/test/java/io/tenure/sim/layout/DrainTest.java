@@ -51,7 +51,7 @@ class DrainTest {
     rig.settle();
 
     assertThat(rig.ask(layout -> layout.drainProgress("rack=r4")).replicasLeft()).isZero();
-    assertThat(rig.host("h4").get().shards().replicasHeld()).isZero();
+    assertThat(rig.host("h4").get().loop().shards().replicasHeld()).isZero();
     assertThatThrownBy(() -> rig.ask(layout -> layout.undrain("h4")))
         .hasMessageContaining("drained as rack=r4");
     rig.ask(layout -> layout.undrain("r4"));

@@ -236,24 +236,26 @@ class RepairTest {
     Rig rig = Rig.of(3, 3, 2, BY_RACK).populate(16, 1 << 20).settle();
     rig.ask(layout -> layout.throttle(64 << 10));
     Machine<Node> target = rig.group.addHost("use", Map.of("rack", "r4")).start();
-    rig.world.runUntil(() -> target.get().layout().reservedBytes() > 0);
+    rig.world.runUntil(() -> target.get().loop().gatekeeper().reservedBytes() > 0);
 
     List<Machine<Node>> sources = List.copyOf(rig.hosts().subList(0, 3));
     sources.forEach(Machine::powerOff);
-    long promised = target.get().layout().reservedBytes();
+    long promised = target.get().loop().gatekeeper().reservedBytes();
     for (int second = 0; second < 120; second++) {
       rig.world.runFor(ofSeconds(1));
       // It keeps trying, and each attempt must give back what it took.
-      assertThat(target.get().layout().reservedBytes()).isLessThanOrEqualTo(promised);
+      assertThat(target.get().loop().gatekeeper().reservedBytes()).isLessThanOrEqualTo(promised);
     }
-    assertThat(rig.world.runWithin(ofSeconds(30), () -> target.get().layout().reservedBytes() == 0))
+    assertThat(
+            rig.world.runWithin(
+                ofSeconds(30), () -> target.get().loop().gatekeeper().reservedBytes() == 0))
         .as("the room is given back while the sources are still dead")
         .isTrue();
 
     sources.forEach(Machine::start);
     rig.ask(layout -> layout.throttle(64 << 20));
     rig.settle().assertNothingLost();
-    assertThat(rig.hosts()).allMatch(host -> host.get().layout().reservedBytes() == 0);
+    assertThat(rig.hosts()).allMatch(host -> host.get().loop().gatekeeper().reservedBytes() == 0);
   }
 
   /** Helix 2885. */

@@ -37,7 +37,7 @@ class RestartTest {
 
     assertThat(handOver(rig, host)).isLessThan(ofSeconds(3).toNanos());
     assertThat(host.get().controller().leading()).isFalse();
-    assertThat(host.get().shards().primaries()).isEmpty();
+    assertThat(host.get().loop().shards().primaries()).isEmpty();
     assertThat(rig.loads()).doesNotContainKey(host.name());
     host.kill();
     rig.assertNothingLost();
@@ -118,7 +118,7 @@ class RestartTest {
     Machine<Node> host = pick(rig, false);
 
     assertThat(handOver(rig, host)).isLessThan(ofSeconds(3).toNanos());
-    assertThat(host.get().shards().primaries()).isEmpty();
+    assertThat(host.get().loop().shards().primaries()).isEmpty();
     host.kill();
     rig.world.runFor(ofSeconds(10));
     host.start();

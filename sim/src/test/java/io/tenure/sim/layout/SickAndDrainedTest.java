@@ -17,7 +17,7 @@ class SickAndDrainedTest {
     Machine<Node> sick =
         rig.hosts().stream()
             .filter(host -> !host.get().controller().leading())
-            .filter(host -> !host.get().shards().primaries().isEmpty())
+            .filter(host -> !host.get().loop().shards().primaries().isEmpty())
             .findFirst()
             .orElseThrow();
     sick.stutter(ofMillis(45), ofMillis(50));

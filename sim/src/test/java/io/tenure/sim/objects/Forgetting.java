@@ -86,7 +86,7 @@ record Forgetting(Stage stage) {
 
   PrimaryHandle primary(String cluster, ShardId shard) {
     return stage.group.hosts(cluster).stream()
-        .flatMap(host -> Stream.ofNullable(host.get().shards().primary(shard)))
+        .flatMap(host -> Stream.ofNullable(host.get().loop().shards().primary(shard)))
         .findAny()
         .orElseThrow();
   }

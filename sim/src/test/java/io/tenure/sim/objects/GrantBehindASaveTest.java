@@ -71,7 +71,7 @@ class GrantBehindASaveTest {
 
   private long committed() {
     return stage.group.hosts().stream()
-        .flatMap(host -> host.get().shards().primaries().stream())
+        .flatMap(host -> host.get().loop().shards().primaries().stream())
         .filter(primary -> primary.shard().table() != ShardId.DIRECTORY)
         .mapToLong(PrimaryHandle::position)
         .sum();

@@ -194,7 +194,7 @@ class LateClaimTest {
   }
 
   private Machine<Node> primary() {
-    return stage.group.at(stage.group.node("use").shards().primaryAddress(shardOf("p")));
+    return stage.group.at(stage.group.node("use").loop().shards().primaryAddress(shardOf("p")));
   }
 
   private void restartEveryHost() {

@@ -73,7 +73,7 @@ class LostShardsTest {
     assertThat(status.classes().stream().mapToInt(each -> each.shards() - each.conforming()).sum())
         .isEqualTo(status.lostShards());
     assertThat(status.unavailable().getFirst().reason()).contains("LOST", "give-up");
-    assertThat(node().shards().whyUnavailable(victim)).contains("LOST");
+    assertThat(node().loop().shards().whyUnavailable(victim)).contains("LOST");
 
     putDisksBack();
     assertThat(world.await(node().layout().status()).lostShards()).isZero();
@@ -191,7 +191,7 @@ class LostShardsTest {
     holders.stream().sorted().forEach(host -> wipe(Set.of(host)));
     world.await(node().layout().pause(false));
     world.runFor(Duration.ofSeconds(5));
-    assertThat(node().shards().whyUnavailable(victim)).contains("LOST");
+    assertThat(node().loop().shards().whyUnavailable(victim)).contains("LOST");
 
     giveUp();
     assertRefused("a", id, ErrorCode.LOST);
@@ -256,7 +256,7 @@ class LostShardsTest {
     world.runFor(Duration.ofSeconds(1));
 
     putDisksBack();
-    assertThat(node().shards().whyUnavailable(victim)).contains("give-up` has begun");
+    assertThat(node().loop().shards().whyUnavailable(victim)).contains("give-up` has begun");
 
     assertThatThrownBy(() -> world.await(outcome)).isInstanceOf(Refusal.class);
     stalled.heal();

@@ -57,7 +57,7 @@ class MissedCopyTest {
 
   private List<String> copiesIn(String cluster) {
     return stage.group.hosts(cluster).stream()
-        .flatMap(host -> host.get().shards().primaries().stream())
+        .flatMap(host -> host.get().loop().shards().primaries().stream())
         .flatMap(
             primary ->
                 primary.scan().next(1_000).stream()

@@ -9,6 +9,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.ShardLoop;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
@@ -62,7 +63,7 @@ class OlderReservationsTest {
       ClusterRequest.Builder older = sent.toBuilder();
       older.getCopyBuilder().getHeadBuilder().setKind(Head.Kind.HELD).clearReserved();
       older.getCopyBuilder().getStampBuilder().setCount(sent.getCopy().getStamp().getCount() + 1);
-      Node from = group.at(flight.from().address()).get();
+      ShardLoop from = group.at(flight.from().address()).get().loop();
       from.ports()
           .scheduler()
           .soon(() -> from.messenger().send(flight.to().address(), older.build()));

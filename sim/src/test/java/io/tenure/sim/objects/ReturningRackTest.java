@@ -85,7 +85,7 @@ class ReturningRackTest {
     world.runFor(ofMinutes(2));
 
     assertThat(leftOnTheDrainedHost()).isZero();
-    assertThat(host("h3").get().shards().replicasHeld()).isZero();
+    assertThat(host("h3").get().loop().shards().replicasHeld()).isZero();
   }
 
   @Test
@@ -164,7 +164,7 @@ class ReturningRackTest {
     world.runFor(ofMinutes(1));
 
     assertThat(leftOnTheDrainedHost()).isZero();
-    assertThat(host("h3").get().shards().replicasHeld()).isZero();
+    assertThat(host("h3").get().loop().shards().replicasHeld()).isZero();
   }
 
   /** With no rule, all copies may be in one rack, where they take no saves. Gives h1's records. */

@@ -279,7 +279,7 @@ class RuinedRecordTest {
     ByteString mark =
         ShardMark.newBuilder().setForgottenRequest(0x123456789abcL).build().toByteString();
     for (Machine<Node> host : stage.group.hosts(cluster)) {
-      List.copyOf(host.get().shards().primaries())
+      List.copyOf(host.get().loop().shards().primaries())
           .forEach(primary -> stage.await(primary.commit(new Change.Mark(key, mark))));
     }
     ruin(cluster, mark);

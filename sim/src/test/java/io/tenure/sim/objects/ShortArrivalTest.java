@@ -168,7 +168,7 @@ class ShortArrivalTest {
   }
 
   private static boolean leadsId(Machine<Node> host) {
-    return host.get().shards().primaries().stream().anyMatch(ShortArrivalTest::hasId);
+    return host.get().loop().shards().primaries().stream().anyMatch(ShortArrivalTest::hasId);
   }
 
   private Async<List<RestoreOutcome>> importIntoB() {

@@ -287,7 +287,7 @@ final class Stage {
   List<Key> records(String cluster) {
     var keys = new ArrayList<Key>();
     for (Machine<Node> host : group.hosts(cluster)) {
-      for (PrimaryHandle primary : host.get().shards().primaries()) {
+      for (PrimaryHandle primary : host.get().loop().shards().primaries()) {
         PrimaryHandle.Scan scan = primary.scan();
         for (List<ByteString> some = scan.next(64); !some.isEmpty(); some = scan.next(64)) {
           some.stream()

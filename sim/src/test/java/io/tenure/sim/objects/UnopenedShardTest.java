@@ -307,7 +307,7 @@ class UnopenedShardTest {
     stage.run(1);
     stage.put("b", "mail", "p", "letter");
     addClass(false);
-    assertThat(survivor.get().shards().isVacant(shard)).isTrue();
+    assertThat(survivor.get().loop().shards().isVacant(shard)).isTrue();
     deaf.heal();
 
     stage.rebuild("b");
@@ -315,8 +315,8 @@ class UnopenedShardTest {
         "b", new ConfigChange.KeepOlder("b", survivor.get().controller().clusterId()));
     stage.run(10);
 
-    assertThat(survivor.get().shards().primaryAddress(shard)).isNotNull();
-    assertThat(survivor.get().shards().isVacant(shard)).isFalse();
+    assertThat(survivor.get().loop().shards().primaryAddress(shard)).isNotNull();
+    assertThat(survivor.get().loop().shards().isVacant(shard)).isFalse();
   }
 
   private void assertH3CanBeDrained() {

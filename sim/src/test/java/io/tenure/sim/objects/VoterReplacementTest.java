@@ -78,7 +78,7 @@ class VoterReplacementTest {
                     && !view().equals(before));
     stage.world.runUntil(() -> !view().equals(before));
 
-    var signed = leader.get().controller().countersigns().signature();
+    var signed = leader.get().loop().countersigns().signature();
     stage.world.runFor(Duration.ofMillis(40));
 
     assertThat(signed.succeeded()).isTrue();

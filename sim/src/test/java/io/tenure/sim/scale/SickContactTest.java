@@ -42,7 +42,7 @@ class SickContactTest {
     Node caller =
         group.hosts("b").stream()
             .map(Machine::get)
-            .filter(node -> node.shards().primary(new ShardId(1, 0)) != null)
+            .filter(node -> node.loop().shards().primary(new ShardId(1, 0)) != null)
             .findAny()
             .orElseThrow();
     contact =

@@ -92,7 +92,7 @@ class DamagedStateTest extends OnSpareHosts {
   @Test
   void aScanGetsPastAHeadThatNoReplicaCanReadOnceItIsGivenUp() {
     bringBackAMemberThatMissedARuin();
-    ShardMap map = cluster.host(c).shards.map();
+    ShardMap map = cluster.host(c).control.map();
     cluster.until(() -> map.state(SHARD).getRuinedCount() == 1);
 
     cluster.world.await(

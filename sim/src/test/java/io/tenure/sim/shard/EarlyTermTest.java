@@ -167,7 +167,7 @@ class EarlyTermTest extends OnSpareHosts {
             .setChosenAt(cluster.leader().controller.position())
             .setTerm(state.getNext().toBuilder().clearNumber().setEarly(true))
             .build();
-    cluster.world.await(((ShardMapMachine) cluster.leader().shards.map()).issue(List.of(issue)));
+    cluster.world.await(((ShardMapMachine) cluster.leader().control.map()).issue(List.of(issue)));
   }
 
   /** Shown the term as open for an instant, it commits as soon as its members have joined. */
@@ -190,7 +190,7 @@ class EarlyTermTest extends OnSpareHosts {
   }
 
   private ShardMapMachine map(String host) {
-    return (ShardMapMachine) cluster.host(host).shards.map();
+    return (ShardMapMachine) cluster.host(host).control.map();
   }
 
   private void commitInTheEarlyTerm() {
@@ -199,7 +199,7 @@ class EarlyTermTest extends OnSpareHosts {
   }
 
   private boolean usable(String name) {
-    return cluster.leader().shards.health().usable(name);
+    return cluster.leader().control.health().usable(name);
   }
 
   private void start(String... names) {

@@ -97,7 +97,7 @@ class FailoverTest {
             .toList();
     cluster.world.network().cutOneWay(unheard, List.of(cluster.machine(other)));
     var blamed = new HashSet<String>();
-    var health = cluster.host(leader).shards.health();
+    var health = cluster.host(leader).control.health();
     health.onChange(
         () -> names.stream().filter(name -> health.verdict(name) != null).forEach(blamed::add));
 

@@ -31,6 +31,6 @@ abstract class OnSpareHosts {
             cluster.world.runWithin(Duration.ofSeconds(12), () -> cluster.primary(SHARD) != null))
         .as("served")
         .isFalse();
-    assertThat(cluster.leader().shards.unavailable()).extracting(Outage::shard).contains(SHARD);
+    assertThat(cluster.leader().control.unavailable()).extracting(Outage::shard).contains(SHARD);
   }
 }

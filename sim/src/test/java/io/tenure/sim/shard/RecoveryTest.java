@@ -66,7 +66,7 @@ class RecoveryTest {
     cluster.place("h1", "h3", "h6");
     cluster.until(() -> cluster.settled(SHARD));
     cluster.save("k", "two");
-    assertThat(cluster.host("h6").shards.map().state(SHARD).getPlacement().getHostsList())
+    assertThat(cluster.host("h6").control.map().state(SHARD).getPlacement().getHostsList())
         .contains("h5");
 
     List.of("h1", "h2", "h3", "h4").forEach(name -> cluster.machine(name).kill());

@@ -53,7 +53,7 @@ class RepairTest extends OnSpareHosts {
 
   @Test
   void aShardWaitsLongerForItsSubstituteWhileAPlanIsUnderWayButNotForEver() {
-    cluster.leader().shards.map().planningUntil(new Async<Done>());
+    cluster.leader().control.map().planningUntil(new Async<Done>());
     cluster.machine(c).kill();
 
     cluster.world.runFor(Duration.ofSeconds(2));

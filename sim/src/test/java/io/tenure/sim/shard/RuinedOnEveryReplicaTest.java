@@ -69,7 +69,7 @@ class RuinedOnEveryReplicaTest extends OnSpareHosts {
 
     assertThat(cluster.world.runWithin(ofSeconds(30), () -> cluster.primary(SHARD) != null))
         .isFalse();
-    assertThat(cluster.leader().shards.unavailable())
+    assertThat(cluster.leader().control.unavailable())
         .anyMatch(outage -> outage.shard().equals(SHARD) && outage.lost());
   }
 

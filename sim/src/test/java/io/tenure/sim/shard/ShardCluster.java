@@ -100,11 +100,11 @@ final class ShardCluster {
 
   ShardState state(ShardId shard) {
     return Objects.requireNonNullElse(
-        leader().shards.map().state(shard), ShardState.getDefaultInstance());
+        leader().control.map().state(shard), ShardState.getDefaultInstance());
   }
 
   void place(List<ShardPlacement> placements) {
-    retry(() -> leader().shards.map().place(placements));
+    retry(() -> leader().control.map().place(placements));
   }
 
   /** Places {@link #SHARD} with as many replicas as hosts, and waits until they are its members. */
@@ -209,7 +209,7 @@ final class ShardCluster {
 
   private ShardHost boot(Ports ports, List<Address> seeds) {
     var host = new ShardHost(ports, "rack-" + ports.self().name(), seeds, () -> copying);
-    host.shards.health().onChange(() -> ports.scheduler().soon(() -> substitute(host)));
+    host.control.health().onChange(() -> ports.scheduler().soon(() -> substitute(host)));
     return host.start();
   }
 
@@ -218,10 +218,10 @@ final class ShardCluster {
     if (!substituting || !host.controller.leading()) {
       return;
     }
-    HostHealth health = host.shards.health();
+    HostHealth health = host.control.health();
     Predicate<String> well = name -> health.usable(name) && health.verdict(name) == null;
     var changes = new ArrayList<ShardPlacement>();
-    for (ShardState state : host.shards.map().states()) {
+    for (ShardState state : host.control.map().states()) {
       ShardPlacement old = state.getPlacement();
       var hosts = new ArrayList<>(old.getHostsList().stream().filter(well).toList());
       machines.keySet().stream()
@@ -232,6 +232,6 @@ final class ShardCluster {
         changes.add(old.toBuilder().clearHosts().addAllHosts(hosts).build());
       }
     }
-    host.shards.map().place(changes);
+    host.control.map().place(changes);
   }
 }

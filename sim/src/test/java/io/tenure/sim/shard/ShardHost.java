@@ -6,8 +6,10 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.service.ShardControl;
 import io.tenure.core.shard.service.ShardService;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.view.ViewPublisher;
@@ -27,6 +29,7 @@ final class ShardHost implements HostPolicy {
   final LogStore store;
   final WorkScheduler work;
   final ViewPublisher publisher;
+  final ShardControl control;
   final ShardService shards;
   private final BooleanSupplier mayCopy;
   @Nullable String objection;
@@ -41,8 +44,11 @@ final class ShardHost implements HostPolicy {
     store = new LogStore(ports, work, controller::noteLostReplicas);
     controller.onUpgrade(() -> store.noteFloor(controller.leastRelease()));
     publisher = new ViewPublisher(ports.scheduler(), controller, controller.roster());
+    control = new ShardControl(ports, messenger, controller, controller.roster(), publisher);
+    var hop = new Hop(ports.scheduler(), ports.scheduler());
     shards =
-        new ShardService(ports, messenger, work, controller, controller.roster(), publisher, store);
+        control.serveOn(
+            hop, ports, messenger, work, publisher.views(), store, controller::graceNanos);
     shards.setPolicy(this);
     ports.scheduler().every(Duration.ofSeconds(1).toNanos(), this::endRebuild);
   }

@@ -23,9 +23,9 @@ class UnrecordedTermTest extends OnSpareHosts {
     cluster.save("k", "one");
     unreported = cluster.world.network().drop(flight -> flight.body() instanceof ControlSubmit);
     cluster.machine(c).pause();
-    cluster.until(() -> !cluster.leader().shards.health().usable(c));
+    cluster.until(() -> !cluster.leader().control.health().usable(c));
     cluster.place(List.of(placement(SHARD, 3, List.of(a, b, d))));
-    cluster.until(() -> cluster.host(a).shards.map().state(SHARD).hasNext());
+    cluster.until(() -> cluster.host(a).control.map().state(SHARD).hasNext());
     write = cluster.startSave("k", "two");
     cluster.world.runFor(ofSeconds(1));
   }

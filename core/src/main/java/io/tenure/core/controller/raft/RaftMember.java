@@ -194,6 +194,10 @@ final class RaftMember {
     if (envelope.hasAppend()) {
       appendAskedNanos = ports.scheduler().nowNanos();
     }
+    if (envelope.getPreVoteGranted() && envelope.getTerm() <= node.getTerm().getTerm()) {
+      // The library would count it toward the next term, and stand against the one that it backed.
+      return;
+    }
     if (envelope.hasPreVoteGranted()) {
       // The library ignores a later term here, and so a voter with the longer log and one with the
       // later term can refuse each other for ever.

@@ -1,8 +1,6 @@
 package io.tenure.core.shard.copying;
 
 import io.tenure.core.port.Peer;
-import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PageSource;
 import io.tenure.core.shard.Replica;
@@ -14,7 +12,6 @@ import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.DiskReports;
-import java.util.function.LongFunction;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public final class DiskService {
@@ -33,15 +30,11 @@ public final class DiskService {
     this.steps = steps;
   }
 
-  public void serve(Messenger messenger, LongFunction<Async<Done>> catchUp) {
+  public void serve(Messenger messenger) {
     messenger.serve(
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
         (from, asked) -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked)));
-    messenger.serve(
-        DiskInquiry.class,
-        Messenger.Scope.CLUSTER,
-        (from, asked) -> catchUp.apply(asked.getPosition()).map(done -> reports(asked)));
   }
 
   private CopyPage page(CopyRequest request) {
@@ -64,7 +57,7 @@ public final class DiskService {
     return source.offer(request, PAGE_BYTES);
   }
 
-  private DiskReports reports(DiskInquiry inquiry) {
+  public DiskReports reports(DiskInquiry inquiry) {
     DiskReports.Builder reports = DiskReports.newBuilder().setIncarnation(self.incarnation());
     for (long shard : inquiry.getShardsList()) {
       Replica replica = replicas.find(shard);

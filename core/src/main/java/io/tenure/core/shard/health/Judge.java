@@ -78,7 +78,7 @@ public final class Judge {
             prober,
             host -> !quiet.witnesses(host).isEmpty(),
             () -> quarantine.count(quarantine::usable) > map.mostReplicas());
-    new ProbeService(ports).serve(messenger);
+
     new Probation(ports, controller, quarantine, verdicts, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);

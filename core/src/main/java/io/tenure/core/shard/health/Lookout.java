@@ -2,24 +2,17 @@ package io.tenure.core.shard.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Roster;
-import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.rpc.Messenger;
-import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
-import io.tenure.core.wire.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * On every host: compares its peers with each other, and tells the {@link Judge} of any that stands
@@ -34,29 +27,26 @@ public final class Lookout {
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
   private final Ports ports;
-  private final Messenger messenger;
-  private final Controller controller;
-  private final Roster roster;
-  private final HostHealth health;
+  private final Views views;
+  private final LongSupplier ownGraceNanos;
+  private final Consumer<PeerComplaint> complain;
   private final List<PeerTimer> timers = new ArrayList<>();
   private final SlowPeers slowPeers;
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
-  private final Set<Address> broken = new LinkedHashSet<>();
+
   private final OwnDisk ownDisk;
   private long ticks;
   private long tickDueNanos;
   private boolean ticking;
 
   public Lookout(
-      Ports ports, Messenger messenger, Controller controller, Roster roster, HostHealth health) {
+      Ports ports, Views views, LongSupplier ownGraceNanos, Consumer<PeerComplaint> complain) {
     this.ports = ports;
-    this.messenger = messenger;
-    this.controller = controller;
-    this.roster = roster;
-    this.health = health;
+    this.views = views;
+    this.ownGraceNanos = ownGraceNanos;
+    this.complain = complain;
     ownDisk = new OwnDisk(ports.scheduler());
-    slowPeers = new SlowPeers(ports, controller, timers, ownDisk);
-    messenger.onDisconnect(this::disconnected);
+    slowPeers = new SlowPeers(ports, ownGraceNanos, timers, ownDisk);
   }
 
   /** The reading is for how long the disk has been over its present write. */
@@ -70,22 +60,12 @@ public final class Lookout {
     return timer;
   }
 
-  /** Has this process's shards moved to other hosts. It cannot be taken back. */
-  public void announceStopping() {
-    Verdict verdict = health.verdict(ports.self().name());
-    if (verdict != null && verdict.getKind() == Verdict.Kind.STOPPING) {
-      return;
-    }
-    send(PeerComplaint.newBuilder().setStopping(true).build());
-    ports.scheduler().after(Lateness.QUIET_NANOS, this::announceStopping);
-  }
-
   void answered(PeerTimer timer, long tookNanos, long waitedNanos, boolean evidence) {
     noteOwnStall();
     slowPeers.record(timer, tookNanos);
     PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos, waitedNanos) : null;
-    if (complaint != null && health.verdict(timer.peer.getHost()) == null) {
-      send(complaint);
+    if (complaint != null && !isSetAside(timer)) {
+      complain.accept(complaint);
     }
   }
 
@@ -128,7 +108,7 @@ public final class Lookout {
       complaint.addStuck(Terms.member(ports.self()));
     }
     if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
-      send(complaint.build());
+      complain.accept(complaint.build());
     }
   }
 
@@ -182,57 +162,14 @@ public final class Lookout {
 
   private boolean standsOut(PeerTimer timer, long tookNanos, long limitNanos) {
     // If this host is short of CPU, it may be the one that makes the answers late.
-    if (tookNanos < limitNanos + controller.ownGraceNanos()) {
+    if (tookNanos < limitNanos + ownGraceNanos.getAsLong()) {
       ports.probe().count("shard_lateness_shared");
       return false;
     }
-    return health.verdict(timer.peer.getHost()) == null;
+    return !isSetAside(timer);
   }
 
-  private void disconnected(Address address) {
-    if (broken.isEmpty()) {
-      ports.scheduler().soon(this::reportBroken);
-    }
-    broken.add(address);
-  }
-
-  private void reportBroken() {
-    PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
-    for (Roster.Host host : roster.hosts()) {
-      Address address = host.peer().address();
-      // Telling a dead leader of itself would break the connection again, without end.
-      if (host.up() && broken.contains(address) && !address.equals(controller.leader())) {
-        complaint.addReset(
-            ShardMember.newBuilder()
-                .setHost(host.peer().name())
-                .setIncarnation(host.peer().incarnation()));
-      }
-    }
-    broken.clear();
-    if (complaint.getResetCount() > 0) {
-      send(complaint.build());
-    }
-  }
-
-  /** A silent leader cannot judge itself, so the other voters are told too. */
-  private void send(PeerComplaint complaint) {
-    Address leader = controller.leader();
-    if (leader == null) {
-      return;
-    }
-    messenger.send(leader, complaint);
-    if (complaint.getLateList().stream().anyMatch(late -> leader.equals(address(late.getHost())))) {
-      for (String voter : roster.voters()) {
-        Address other = address(voter);
-        if (other != null && !other.equals(leader)) {
-          messenger.send(other, complaint);
-        }
-      }
-    }
-  }
-
-  private @Nullable Address address(String name) {
-    Roster.Host host = roster.host(name);
-    return host == null ? null : host.peer().address();
+  private boolean isSetAside(PeerTimer timer) {
+    return views.current().hints().setAside().contains(timer.peer.getHost());
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.core.shard.health;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Answers probes. It writes to a file of its own, since the store of a host that has left its
  * shards has nothing to sync, and would answer at once however slow its disk is.
  */
-final class ProbeService {
+public final class ProbeService {
   private static final String FILE = "health.probe";
   private static final int BLOCK_BYTES = 4096;
 
@@ -24,12 +25,16 @@ final class ProbeService {
   private Disk.@Nullable File file;
   private @Nullable Async<Long> syncing;
 
-  ProbeService(Ports ports) {
+  public ProbeService(Ports ports) {
     this.ports = ports;
   }
 
-  void serve(Messenger messenger) {
-    messenger.serve(HealthProbe.class, Messenger.Scope.CLUSTER, (_, probe) -> answer(probe));
+  /** A probe passes through the shard loop, as a host is of no use if that stands still. */
+  public void serve(Messenger messenger, Hop toLoop) {
+    messenger.serve(
+        HealthProbe.class,
+        Messenger.Scope.CLUSTER,
+        (_, probe) -> toLoop.ask(() -> Async.DONE).then(_ -> answer(probe)));
   }
 
   private Async<HealthProbeReply> answer(HealthProbe probe) {

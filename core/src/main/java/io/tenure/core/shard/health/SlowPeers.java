@@ -3,13 +3,13 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Lookout} that finds the peers which answer, but later than the others. */
@@ -18,7 +18,7 @@ final class SlowPeers {
   private static final long LATELY_NANOS = SECONDS.toNanos(1);
 
   private final Ports ports;
-  private final Controller controller;
+  private final LongSupplier ownGraceNanos;
   private final List<PeerTimer> timers;
   private final OwnDisk ownDisk;
   private final RecentAnswers recent = new RecentAnswers();
@@ -26,9 +26,9 @@ final class SlowPeers {
   private long stallNanos;
   private long stalledAtNanos;
 
-  SlowPeers(Ports ports, Controller controller, List<PeerTimer> timers, OwnDisk ownDisk) {
+  SlowPeers(Ports ports, LongSupplier ownGraceNanos, List<PeerTimer> timers, OwnDisk ownDisk) {
     this.ports = ports;
-    this.controller = controller;
+    this.ownGraceNanos = ownGraceNanos;
     this.timers = timers;
     this.ownDisk = ownDisk;
   }
@@ -62,7 +62,7 @@ final class SlowPeers {
     usual = Math.max(usual, ownDisk.longestNanosDuring(waitedNanos));
     // If this host is short of CPU, it may be the one that makes the answers late.
     long limit =
-        Lateness.slowNanos(usual) + Math.max(controller.ownGraceNanos(), latestStallNanos());
+        Lateness.slowNanos(usual) + Math.max(ownGraceNanos.getAsLong(), latestStallNanos());
     if (tookNanos <= limit) {
       if (tookNanos > Lateness.slowNanos(0)) {
         ports.probe().count("shard_lateness_shared");

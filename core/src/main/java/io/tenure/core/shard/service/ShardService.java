@@ -1,7 +1,5 @@
 package io.tenure.core.shard.service;
 
-import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -10,7 +8,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Backlog;
-import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.PlacementCheck;
@@ -18,15 +15,12 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMap;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.shard.copying.Copier;
 import io.tenure.core.shard.copying.CopySteps;
 import io.tenure.core.shard.copying.DiskService;
 import io.tenure.core.shard.copying.Gathering;
-import io.tenure.core.shard.health.Judge;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.shard.replication.Backup;
 import io.tenure.core.shard.replication.Declines;
@@ -34,24 +28,23 @@ import io.tenure.core.shard.replication.Loans;
 import io.tenure.core.shard.replication.Outbox;
 import io.tenure.core.shard.replication.Primaries;
 import io.tenure.core.shard.replication.Reports;
-import io.tenure.core.shard.terms.Receipts;
-import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
-import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.CopyFinished;
+import io.tenure.core.wire.DiskInquiry;
+import io.tenure.core.wire.DiskReports;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part in keeping the cluster's shards. */
+/** The shard loop's part in keeping the cluster's shards: its replicas and primaries. */
 public final class ShardService implements Shards {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FAILOVER_NANOS = Duration.ofSeconds(2).toNanos();
@@ -61,12 +54,9 @@ public final class ShardService implements Shards {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Controller controller;
+
   private final Views views;
-  private final ShardMapMachine map;
-  private final HostHealth health;
-  private final Receipts receipts;
-  private final Lookout lookout;
+  private final DiskService disks;
   private final Replicas replicas;
   private final Primaries primaries;
   private final Copier copier;
@@ -74,30 +64,22 @@ public final class ShardService implements Shards {
   private final FailoverWaits failoverWaits;
   private long rosterChangedNanos;
 
-  public ShardService(
+  ShardService(
       Ports ports,
       Messenger messenger,
       WorkScheduler work,
-      Controller controller,
-      Roster roster,
-      ViewPublisher publisher,
-      Store store) {
+      Views views,
+      Store store,
+      Lookout lookout,
+      DueReceipts receipts,
+      Function<PlacementCheck, Reports> reports) {
     this.ports = ports;
     this.messenger = messenger;
-    this.controller = controller;
-    map = new ShardMapMachine(controller);
-    map.onChange(
-        shards -> shards.forEach(shard -> publisher.put(shard.packed(), map.state(shard))));
-    publisher.followSeals(map::recoveredAt);
-    views = publisher.views();
-    health = new Judge(ports, messenger, controller, roster, map).health();
-    receipts = new Receipts(ports, messenger, controller, roster);
-    new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
-
+    this.views = views;
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
-    work.memory().keep(() -> map.states().size() * Memory.MAPPED_SHARD_BYTES);
+    work.memory().keep(() -> views.current().shards().size() * Memory.MAPPED_SHARD_BYTES);
     replicas = new Replicas(store, ports.probe());
-    lookout = new Lookout(ports, messenger, controller, roster, health);
+
     var outbox = new Outbox(ports, messenger, views, store, lookout);
     primaries =
         new Primaries(
@@ -106,12 +88,12 @@ public final class ShardService implements Shards {
             replicas,
             outbox,
             placementCheck,
-            new Reports(ports.scheduler(), views, placementCheck, map::report),
+            reports.apply(placementCheck),
             new Declines(ports, views),
             new Loans(ports.scheduler(), messenger, views, placementCheck),
             new Gathering(ports, messenger, views, placementCheck)::before);
-    controller.reportUnsureTables(replicas::unsureTables);
-    primaries.onCommit(receipts::committed);
+
+    primaries.onCommit(receipts::add);
     failoverWaits = new FailoverWaits(ports.scheduler());
     primaries.onServe(handle -> failoverWaits.end(handle.shard()));
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
@@ -121,7 +103,8 @@ public final class ShardService implements Shards {
     copier = new Copier(ports, messenger, views, replicas, placementCheck, steps, this::copied);
     new Backup(
         ports, messenger, store, views, replicas, primaries, placementCheck, copier::consider);
-    new DiskService(ports.self(), replicas, primaries, steps).serve(messenger, controller::catchUp);
+    disks = new DiskService(ports.self(), replicas, primaries, steps);
+    disks.serve(messenger);
 
     var changed =
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow));
@@ -148,43 +131,17 @@ public final class ShardService implements Shards {
     ports.scheduler().every(TICK_NANOS, primaries::tick);
   }
 
-  public ShardMap map() {
-    return map;
+  DiskReports reports(DiskInquiry inquiry) {
+    return disks.reports(inquiry);
   }
 
-  public Receipts receipts() {
-    return receipts;
-  }
-
-  @Override
-  public HostHealth health() {
-    return health;
-  }
-
-  /**
-   * Has other hosts take this process's shards and offices, for good. Completes, within seconds and
-   * never refused, when it can end unfelt or waiting longer would not help.
-   */
-  public Async<Done> handOver() {
-    lookout.announceStopping();
-    return new Retreat(ports, controller, map).await();
+  List<Integer> unsureTables() {
+    return List.copyOf(replicas.unsureTables());
   }
 
   /** How many replicas are on this host's disk, former ones included. */
   public int replicasHeld() {
     return replicas.all().size();
-  }
-
-  @Override
-  public List<Outage> unavailable() {
-    var outages = new ArrayList<Outage>();
-    for (ShardState state : views.current().shards().values()) {
-      String reason = Outage.reason(state, views.current().hosts());
-      if (reason != null) {
-        outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
-      }
-    }
-    return outages;
   }
 
   @Override

@@ -14,13 +14,11 @@ import io.tenure.core.wire.CommitReceiptsRequest;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Finds disks that were all put back to an earlier moment of one term, which no member of the shard
@@ -29,10 +27,6 @@ import java.util.function.Supplier;
  * up goes into the log.
  */
 public final class Receipts {
-  /** After sending, a host rests for the longer of these, so a voter hears 100 a second at most. */
-  private static final long LEAST_REST_NANOS = Duration.ofMillis(250).toNanos();
-
-  private static final long REST_PER_HOST_NANOS = Duration.ofMillis(10).toNanos();
   private static final long ASK_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Ports ports;
@@ -41,8 +35,7 @@ public final class Receipts {
   private final HeardReceipts heard;
   private final ReceiptBook logged = new ReceiptBook();
   private final Function<CommitReceipts, Async<CommitReceipts>> log;
-  private final List<Supplier<CommitReceipt>> due = new ArrayList<>();
-  private boolean resting;
+
   private Async<?> gathering = Async.DONE;
 
   public Receipts(Ports ports, Messenger messenger, Controller controller, Roster roster) {
@@ -62,12 +55,11 @@ public final class Receipts {
     heard.onAdd(listener);
   }
 
-  /** On a shard's primary, which is asked for its receipt only as that is sent. */
-  public void committed(Supplier<CommitReceipt> shard) {
-    due.add(shard);
-    if (!resting) {
-      resting = true;
-      ports.scheduler().soon(this::send);
+  /** On a primary's host: tells the voters. */
+  public void spread(CommitReceipts receipts) {
+    otherVoters().forEach(voter -> messenger.send(voter, receipts));
+    if (roster.voters().contains(ports.self().name())) {
+      heard.add(receipts);
     }
   }
 
@@ -119,23 +111,6 @@ public final class Receipts {
   private Async<Done> keep(CommitReceipts theirs) {
     heard.add(theirs);
     return Async.DONE;
-  }
-
-  private void send() {
-    resting = !due.isEmpty();
-    if (resting) {
-      var receipts =
-          CommitReceipts.newBuilder()
-              .addAllReceipts(due.stream().map(Supplier::get).toList())
-              .build();
-      due.clear();
-      otherVoters().forEach(voter -> messenger.send(voter, receipts));
-      if (roster.voters().contains(ports.self().name())) {
-        heard.add(receipts);
-      }
-      long rest = Math.max(LEAST_REST_NANOS, REST_PER_HOST_NANOS * roster.hosts().size());
-      ports.scheduler().after(rest, this::send);
-    }
   }
 
   private List<Address> otherVoters() {

@@ -60,7 +60,10 @@ public final class Poll {
     public void addTo(Router router, Node node) {
       INSTANCE.node = node;
       node.messenger()
-          .on(PollBatch.class, Messenger.Scope.GROUP, (from, batch) -> INSTANCE.receive(batch));
+          .on(
+              PollBatch.class,
+              Messenger.Scope.GROUP,
+              (_, batch) -> node.loop().toControl().back().tell(() -> INSTANCE.receive(batch)));
     }
   }
 
@@ -87,12 +90,12 @@ public final class Poll {
             .setClaim(claim);
     var answers = new ArrayList<Async<PollAnswer>>();
     long first = tickets + 1;
-    for (Seat seat : node.group().configuration().getSeatsList()) {
+    for (Seat seat : configView.group().configuration().getSeatsList()) {
       if (seat.getRemovedVersion() == 0 && seat.getId() != question.getFromSeat()) {
         var answer = new Async<PollAnswer>();
         answers.add(answer);
         open.put(++tickets, answer);
-        Address contact = node.group().contact(seat);
+        Address contact = configView.reach().contact(seat);
         if (contact != null) {
           batchFor(contact).addQuestions(question.setTicket(tickets));
         }
@@ -100,7 +103,8 @@ public final class Poll {
     }
     Async<List<PollAnswer>> all = Async.all(answers);
     var deadline =
-        node.ports()
+        node.loop()
+            .ports()
             .scheduler()
             .after(
                 TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS + claim.getWaitMs()),
@@ -129,9 +133,9 @@ public final class Poll {
     Activate claim = question.getClaim();
     int table = configView.objectClass(claim.getClassName()).getTable();
     var shard =
-        new ShardId(table, Ids.shard(Ids.hash(claim.getId()), node.controller().shardCount()));
-    PrimaryHandle primary = node.shards().primary(shard);
-    Address elsewhere = node.shards().primaryAddress(shard);
+        new ShardId(table, Ids.shard(Ids.hash(claim.getId()), configView.view().shardCount()));
+    PrimaryHandle primary = node.loop().shards().primary(shard);
+    Address elsewhere = node.loop().shards().primaryAddress(shard);
     if (primary != null) {
       answer(question, table, primary);
     } else if (elsewhere != null && !question.getForwarded()) {
@@ -170,13 +174,13 @@ public final class Poll {
 
   private PollBatch.Builder batchFor(Address peer) {
     if (batches.isEmpty()) {
-      node.ports().scheduler().soon(this::flush);
+      node.loop().ports().scheduler().soon(this::flush);
     }
     return batches.computeIfAbsent(peer, _ -> PollBatch.newBuilder());
   }
 
   private void flush() {
-    batches.forEach((peer, batch) -> node.messenger().send(peer, batch.build()));
+    batches.forEach((peer, batch) -> node.loop().messenger().send(peer, batch.build()));
     batches.clear();
   }
 

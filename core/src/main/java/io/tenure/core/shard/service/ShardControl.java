@@ -1,0 +1,138 @@
+package io.tenure.core.shard.service;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Hop;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.HostHealth;
+import io.tenure.core.shard.Outage;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.health.Complainant;
+import io.tenure.core.shard.health.Judge;
+import io.tenure.core.shard.health.Lookout;
+import io.tenure.core.shard.health.ProbeService;
+import io.tenure.core.shard.replication.Reports;
+import io.tenure.core.shard.terms.Receipts;
+import io.tenure.core.shard.terms.TermIssuer;
+import io.tenure.core.store.Store;
+import io.tenure.core.view.ViewPublisher;
+import io.tenure.core.view.Views;
+import io.tenure.core.wire.DiskInquiry;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.WorkScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** Control's part in keeping the cluster's shards: their map, their terms, and hosts' health. */
+public final class ShardControl {
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Controller controller;
+  private final Views views;
+  private final ShardMapMachine map;
+  private final HostHealth health;
+  private final Receipts receipts;
+  private final Complainant complainant;
+
+  public ShardControl(
+      Ports ports,
+      Messenger messenger,
+      Controller controller,
+      Roster roster,
+      ViewPublisher publisher) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.controller = controller;
+    map = new ShardMapMachine(controller);
+    map.onChange(
+        shards -> shards.forEach(shard -> publisher.put(shard.packed(), map.state(shard))));
+    publisher.followSeals(map::recoveredAt);
+    views = publisher.views();
+    health = new Judge(ports, messenger, controller, roster, map).health();
+    health.onChange(
+        () ->
+            publisher.putSetAside(
+                roster.hosts().stream()
+                    .map(host -> host.peer().name())
+                    .filter(name -> health.verdict(name) != null)
+                    .collect(Collectors.toUnmodifiableSet())));
+    receipts = new Receipts(ports, messenger, controller, roster);
+    new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
+    complainant = new Complainant(ports, messenger, controller, roster, health);
+  }
+
+  /**
+   * Makes the shard loop's part from that loop's own things, with all that the two ask each other.
+   */
+  public ShardService serveOn(
+      Hop toLoop,
+      Ports loop,
+      Messenger ofLoop,
+      WorkScheduler work,
+      Views seen,
+      Store store,
+      LongSupplier ownGraceNanos) {
+    Hop back = toLoop.back();
+    var service =
+        new ShardService(
+            loop,
+            ofLoop,
+            work,
+            seen,
+            store,
+            new Lookout(loop, seen, ownGraceNanos, said -> back.tell(() -> complainant.send(said))),
+            new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
+            check ->
+                new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
+    new ProbeService(ports).serve(messenger, toLoop);
+    controller.reportUnsureTables(() -> toLoop.ask(() -> Async.of(service.unsureTables())));
+    messenger.serve(
+        DiskInquiry.class,
+        Messenger.Scope.CLUSTER,
+        (_, asked) ->
+            controller
+                .catchUp(asked.getPosition())
+                .then(_ -> toLoop.ask(() -> Async.of(service.reports(asked)))));
+    return service;
+  }
+
+  public ShardMap map() {
+    return map;
+  }
+
+  public Receipts receipts() {
+    return receipts;
+  }
+
+  public HostHealth health() {
+    return health;
+  }
+
+  /**
+   * Has other hosts take this process's shards and offices, for good. Completes, within seconds and
+   * never refused, when it can end unfelt or waiting longer would not help.
+   */
+  public Async<Done> handOver() {
+    complainant.announceStopping();
+    return new Retreat(ports, controller, map).await();
+  }
+
+  /** The cluster's shards that refuse all requests, in order. */
+  public List<Outage> unavailable() {
+    var outages = new ArrayList<Outage>();
+    for (ShardState state : views.current().shards().values()) {
+      String reason = Outage.reason(state, views.current().hosts());
+      if (reason != null) {
+        outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
+      }
+    }
+    return outages;
+  }
+}

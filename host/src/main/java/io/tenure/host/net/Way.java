@@ -1,0 +1,40 @@
+package io.tenure.host.net;
+
+import io.tenure.core.port.Lane;
+import io.tenure.core.port.Peer;
+import io.tenure.core.port.Side;
+import io.tenure.core.wire.LinkHello;
+
+/** What tells apart the links to one peer: the thread at each end, and the lane. */
+record Way(Side near, Side far, Lane lane) {
+  static final Way OF_CONTROL = new Way(Side.CONTROL, Side.CONTROL, Lane.CONTROL);
+  static final Way OF_STATES = new Way(Side.SHARDS, Side.SHARDS, Lane.DATA);
+
+  /** For the host that was dialled with that hello. */
+  static Way accepted(LinkHello hello) {
+    if (!hello.hasThreads()) {
+      return hello.getControl() ? OF_CONTROL : OF_STATES;
+    }
+    LinkHello.Threads threads = hello.getThreads();
+    return new Way(
+        threads.getToShards() ? Side.SHARDS : Side.CONTROL,
+        threads.getFromShards() ? Side.SHARDS : Side.CONTROL,
+        threads.getDataLane() ? Lane.DATA : Lane.CONTROL);
+  }
+
+  /** A host of 0.3.1 is thus left one link for its batches, which keeps them in order. */
+  LinkHello hello(Peer self) {
+    return LinkHello.newBuilder()
+        .setCluster(self.cluster())
+        .setName(self.name())
+        .setIncarnation(self.incarnation())
+        .setAddress(self.address().text())
+        .setControl(!equals(OF_STATES))
+        .setThreads(
+            LinkHello.Threads.newBuilder()
+                .setFromShards(near == Side.SHARDS)
+                .setToShards(far == Side.SHARDS)
+                .setDataLane(lane == Lane.DATA))
+        .build();
+  }
+}
