@@ -72,6 +72,7 @@ def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> N
         results.cpu_ms(phase.span),
         3.5 if alone else None,
     )
+    row("  of which a hypervisor gave to others", results.cpu_ms(phase.span, "stolen"))
     row("the generator's lag: p99 of the median second, ms", _median(each("lagP99Ms")))
 
 

@@ -118,9 +118,9 @@ class Results:
     def drivers(self) -> list[str]:
         return [m for m, trace in self.traces.items() if trace["machine"] in self.plan["drivers"]]
 
-    def cpu_ms(self, span: range) -> float:
+    def cpu_ms(self, span: range, key: str = "busy") -> float:
         """For an activation: all that the hosts' machines used, the kernel's work included."""
-        ticks = sum(self.rates("busy", span, self.servers())) * len(span)
+        ticks = sum(self.rates(key, span, self.servers())) * len(span)
         return 10 * ticks / max(1, sum(self.values("served", span, self.clusters)))
 
     def _phase(self, number: int, start: int, end: int) -> Phase:

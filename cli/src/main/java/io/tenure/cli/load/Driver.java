@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,17 @@ final class Driver implements AutoCloseable {
   /** Arrivals closer than this start together, or waking would cost more than the calls. */
   private static final long SHORTEST_PARK_NANOS = 50_000;
 
+  /** Then answers get a turn, so that a thread that has fallen behind still renews its sessions. */
+  private static final int ARRIVALS_PER_TURN = 1_024;
+
   private static final long IDLE_CHECK_NANOS = 20_000_000;
 
   private final EventLoop loop;
   private final Workload workload;
   private final Stripe stripe;
-  private final SplittableRandom arrivals;
+  private final SplittableRandom random;
   private final Map<Integer, Traffic> traffic = new LinkedHashMap<>();
+  private boolean arriving;
 
   Driver(
       Workload workload,
@@ -41,8 +46,8 @@ final class Driver implements AutoCloseable {
     this.workload = workload;
     this.stripe = stripe;
     List<String> driven = regions.stream().filter(Region::driven).map(Region::name).toList();
-    arrivals = new SplittableRandom(workload.seed << 32 ^ Objects.hash(driven, stripe.number()));
-    var draws = new Draws(workload, arrivals.split());
+    random = new SplittableRandom(workload.seed << 32 ^ Objects.hash(driven, stripe.number()));
+    var draws = new Draws(workload, random.split());
     CompletableFuture.runAsync(
             () -> {
               for (Region region : regions) {
@@ -123,31 +128,58 @@ final class Driver implements AutoCloseable {
     loop.close();
   }
 
-  /** Arrivals are timed on a thread of their own, as the loop's timers are a millisecond coarse. */
+  /**
+   * The loop starts the arrivals, in whatever turn finds them due. Its timers are a millisecond
+   * coarse, so this thread also wakes it on time. No arrival waits for both to wake, which takes
+   * long on a virtual machine.
+   */
   private void pace(long startNanos, Meter.Timing timing) {
     List<Traffic> sites = List.copyOf(traffic.values());
-    double[] shares = sites.stream().mapToDouble(at -> at.site().region.share()).toArray();
-    double total = Arrays.stream(shares).sum();
-    double gapAtOneASecond = 1e9 * stripe.count() / total;
-    long warmupNanos = timing.fromNanos() - startNanos;
-    if (workload.takeOverShare > 0) {
-      loop.execute(() -> sites.forEach(at -> at.quitters().start()));
-    }
-    double offset = gapAtOneASecond / workload.rateAt(-warmupNanos) * arrivals.nextExponential();
-    while (offset < timing.toNanos() - startNanos) {
-      long due = startNanos + (long) offset;
-      int chosen = 0;
-      for (double left = arrivals.nextDouble(total);
-          chosen < shares.length - 1 && left >= shares[chosen];
-          chosen++) {
-        left -= shares[chosen];
+    double total = sites.stream().mapToDouble(at -> at.site().region.share()).sum();
+    long seed = random.nextLong();
+    Supplier<Arrivals> schedule = () -> new Arrivals(workload, total / stripe.count(), startNanos, timing, seed);
+    loop.execute(
+        () -> {
+          if (workload.takeOverShare > 0) {
+            sites.forEach(at -> at.quitters().start());
+          }
+          startDue(schedule.get(), () -> choose(sites, total));
+        });
+    for (Arrivals wakings = schedule.get(); !wakings.ended(); ) {
+      parkUntil(wakings.dueNanos());
+      long now = System.nanoTime();
+      loop.execute(() -> {});
+      while (wakings.isDue(now)) {
+        wakings.advance();
       }
-      Traffic site = sites.get(chosen);
-      parkUntil(due);
-      loop.execute(() -> site.arrive(due));
-      double rate = workload.rateAt((long) offset - warmupNanos);
-      offset += gapAtOneASecond / rate * arrivals.nextExponential();
     }
+  }
+
+  private void startDue(Arrivals arrivals, Supplier<Traffic> site) {
+    long now = loop.nowNanos();
+    try {
+      for (int started = 0; started < ARRIVALS_PER_TURN && arrivals.isDue(now); started++) {
+        long due = arrivals.dueNanos();
+        arrivals.advance();
+        site.get().arrive(due);
+      }
+    } finally {
+      arriving = !arrivals.ended();
+      if (arriving) {
+        loop.after(Math.max(1, arrivals.dueNanos() - loop.nowNanos()), () -> startDue(arrivals, site));
+      }
+    }
+  }
+
+  private Traffic choose(List<Traffic> sites, double totalShare) {
+    double left = random.nextDouble(totalShare);
+    for (Traffic at : sites) {
+      left -= at.site().region.share();
+      if (left < 0) {
+        return at;
+      }
+    }
+    return sites.getLast();
   }
 
   private void startCycles(long endNanos) {
@@ -160,7 +192,7 @@ final class Driver implements AutoCloseable {
   }
 
   private void whenIdle(CompletableFuture<Boolean> finished) {
-    if (traffic.values().stream().allMatch(at -> at.open() == 0)) {
+    if (!arriving && traffic.values().stream().allMatch(at -> at.open() == 0)) {
       finished.complete(true);
     } else {
       loop.after(IDLE_CHECK_NANOS, () -> whenIdle(finished));
