@@ -4,7 +4,6 @@ import io.tenure.client.ClientCore;
 import io.tenure.client.Observer;
 import io.tenure.client.Options;
 import io.tenure.client.net.EventLoop;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +136,8 @@ final class Driver implements AutoCloseable {
     List<Traffic> sites = List.copyOf(traffic.values());
     double total = sites.stream().mapToDouble(at -> at.site().region.share()).sum();
     long seed = random.nextLong();
-    Supplier<Arrivals> schedule = () -> new Arrivals(workload, total / stripe.count(), startNanos, timing, seed);
+    Supplier<Arrivals> schedule =
+        () -> new Arrivals(workload, total / stripe.count(), startNanos, timing, seed);
     loop.execute(
         () -> {
           if (workload.takeOverShare > 0) {
@@ -166,7 +166,8 @@ final class Driver implements AutoCloseable {
     } finally {
       arriving = !arrivals.ended();
       if (arriving) {
-        loop.after(Math.max(1, arrivals.dueNanos() - loop.nowNanos()), () -> startDue(arrivals, site));
+        loop.after(
+            Math.max(1, arrivals.dueNanos() - loop.nowNanos()), () -> startDue(arrivals, site));
       }
     }
   }

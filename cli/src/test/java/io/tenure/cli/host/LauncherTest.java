@@ -82,6 +82,20 @@ class LauncherTest {
     assertThat(hostAfter("unset LANG LC_ALL LC_CTYPE")).contains("started in UTF-8");
   }
 
+  @Test
+  void aReleaseThatWasPreparedElsewhereStartsAtOnceIfItsJarKeptItsTime() throws IOException {
+    script("jdk/bin/java", "#!/bin/sh\ncase $2 in *Output=*) touch ${2#*=};; *) echo $*;; esac");
+    String home = "export XDG_CACHE_HOME=$PWD/home; ";
+    String release = "rm pom.xml; mkdir lib copy; touch -t 202001010000 lib/tenure.jar; ";
+    assertThat(
+            hostAfter(
+                home + release + "bin/tenure prepare 2>/dev/null; cp -a bin lib copy; cd copy"))
+        .contains("copy/lib/cache-")
+        .doesNotContain("preparing");
+    assertThat(hostAfter(home + "cd copy; touch lib/tenure.jar"))
+        .contains("preparing", "/home/tenure/");
+  }
+
   private String hostAfter(String commands) throws IOException {
     launch(commands);
     return new String(launcher.getInputStream().readAllBytes(), UTF_8);
