@@ -86,6 +86,7 @@ final class Forwarder {
     var submit =
         ControlSubmit.newBuilder()
             .setEra(identity.era())
+            .setApplied(machines.index())
             .addAllCommands(CommandQueue.commands(batch));
     Async<ControlResults> call =
         messenger.call(leader, submit.build(), ControlResults.class, CALL_NANOS);
@@ -94,6 +95,9 @@ final class Forwarder {
         results -> {
           open = null;
           flushes.request();
+          if (identity.era() == submit.getEra()) {
+            results.getEntriesList().forEach(machines::apply);
+          }
           machines
               .catchUp(results.getPosition())
               .whenDone(

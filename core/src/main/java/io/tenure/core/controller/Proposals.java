@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.ControlResults;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.protocol.wire.ErrorCode;
@@ -22,6 +23,7 @@ import java.util.List;
 final class Proposals {
   private static final int MAX_OPEN_BATCHES = 4;
   private static final int MAX_CONFIRMATIONS = 100_000;
+  private static final int MOST_RETURNED_BYTES = 16 << 10;
 
   /**
    * In a large cluster, the rest between rounds. Without it each host's report of a failover would
@@ -98,7 +100,18 @@ final class Proposals {
                 ControlResults.newBuilder()
                     .addAllResults(results)
                     .setPosition(machines.position())
+                    .addAllEntries(fewEntriesAfter(submit.getApplied()))
                     .build());
+  }
+
+  /** With these the sender need not wait for the next push. */
+  private List<ControlEntry> fewEntriesAfter(long index) {
+    if (index == 0 || !machines.recent().reachBackTo(index)) {
+      return List.of();
+    }
+    List<ControlEntry> entries = machines.recent().after(index);
+    int bytes = entries.stream().mapToInt(ControlEntry::getSerializedSize).sum();
+    return bytes <= MOST_RETURNED_BYTES ? entries : List.of();
   }
 
   private void flush() {

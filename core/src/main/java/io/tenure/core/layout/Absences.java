@@ -49,9 +49,10 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
    * @param awaited those for which copying waits
    * @param keeping those that keep their copies
    * @param overdue the slow ones that no shard should stay on
+   * @param demoted those that are absent only as primaries
    */
-  record Outlook(Set<String> awaited, Set<String> keeping, Set<String> overdue) {
-    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of());
+  record Outlook(Set<String> awaited, Set<String> keeping, Set<String> overdue, Set<String> demoted) {
+    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of(), Set.of());
 
     boolean mayReturn(String host) {
       return awaited.contains(host) || keeping.contains(host);
@@ -93,7 +94,7 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   }
 
   Outlook outlook() {
-    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>(), health.demoted());
     long now = scheduler.nowNanos();
     byHost.forEach(
         (host, absence) -> {

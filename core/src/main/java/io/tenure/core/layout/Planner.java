@@ -81,6 +81,7 @@ final class Planner {
   private final Absences absences;
   private final Coalesced rampStep;
   private final Coalesced stoppingStep;
+  private Set<String> demoted = Set.of();
   private List<Object> diskVerdicts = List.of();
   private Map<Integer, String> withheld = Map.of();
   private Scheduler.@Nullable Timer glance;
@@ -131,8 +132,8 @@ final class Planner {
     group.onChange(this::configurationChanged);
     controller.onUpgrade(this::configurationChanged);
     surveyor.onNotice(this::checkDisks);
-    map.onChange(
-        _ -> {
+    map.onMove(
+        () -> {
           mapChanged = true;
           followUp();
         });
@@ -273,7 +274,7 @@ final class Planner {
   }
 
   private boolean hasUnplannedLoss() {
-    return roster.hosts().stream()
+    return !demoted.containsAll(health.demoted()) || roster.hosts().stream()
         .anyMatch(host -> !isWell(host) && !lost.contains(host.peer().name()));
   }
 
@@ -467,12 +468,17 @@ final class Planner {
 
   private void noteLosses(HostSurvey survey) {
     noteAbsences();
+    boolean anew = !demoted.containsAll(health.demoted());
+    demoted = health.demoted();
     for (SurveyedHost host : survey.getHostsList()) {
       if (host.getWhyUnusable().isEmpty() && host.getWhySick().isEmpty()) {
         lost.remove(host.getName());
-      } else if (lost.add(host.getName())) {
-        tables.all().reversed().forEach(table -> rescues.add(table.number()));
+      } else {
+        anew |= lost.add(host.getName());
       }
+    }
+    if (anew) {
+      tables.all().reversed().forEach(table -> rescues.add(table.number()));
     }
     if (waitOver != null) {
       waitOver.cancel();

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Chooses which host leads each shard of a table: evenly, and with as few changes as may be. */
 final class PrimaryChooser {
@@ -14,8 +15,10 @@ final class PrimaryChooser {
   private final Map<String, Integer> led = new HashMap<>();
   private final Comparator<String> fittest;
   private final Ramp.Ages ages;
+  private final Set<String> demoted;
 
-  PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages) {
+  PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages, Set<String> demoted) {
+    this.demoted = demoted;
     this.ages = ages;
     this.terrain = terrain;
     fittest = Comparator.comparingInt(this::unfitness).thenComparingInt(this::count);
@@ -44,6 +47,7 @@ final class PrimaryChooser {
         .min(
             complete
                 .thenComparing(h -> !terrain.well(h))
+                .thenComparing(demoted::contains)
                 .thenComparing(warm)
                 .thenComparing(fittest))
         .map(h -> ledBy(h, hosts))
@@ -58,6 +62,18 @@ final class PrimaryChooser {
     return better ? ledBy(best, hosts) : hosts;
   }
 
+  /** The same hosts, under another complete member if the first is demoted and one is not. */
+  List<String> relieved(ShardState shard, List<String> hosts) {
+    if (hosts.isEmpty() || !demoted.contains(hosts.getFirst())) {
+      return hosts;
+    }
+    return hosts.stream()
+        .filter(h -> terrain.well(h) && !demoted.contains(h) && shard.getCompleteList().contains(h))
+        .min(fittest)
+        .map(h -> ledBy(h, hosts))
+        .orElse(hosts);
+  }
+
   void moved(List<String> from, List<String> to) {
     if (!from.isEmpty()) {
       led.merge(from.getFirst(), -1, Integer::sum);
@@ -69,7 +85,7 @@ final class PrimaryChooser {
 
   /** Sick is worse than drained, or evening out would undo what {@link #order} does. */
   private int unfitness(String host) {
-    return (terrain.well(host) ? 0 : 2) + (terrain.draining(host) ? 1 : 0);
+    return (terrain.well(host) ? 0 : 4) + (demoted.contains(host) ? 2 : 0) + (terrain.draining(host) ? 1 : 0);
   }
 
   int count(String host) {

@@ -74,7 +74,7 @@ final class TablePlan {
     racks = new TwoRacks(terrain, table);
     former = new FormerHosts(table, terrain, absent, ages);
     List<ShardState> known = terrain.shards(table.number());
-    primaries = new PrimaryChooser(terrain, known, ages);
+    primaries = new PrimaryChooser(terrain, known, ages, absent.demoted());
     for (int index = 0, next = 0; index < shardCount; index++) {
       boolean exists = next < known.size() && known.get(next).getPlacement().getIndex() == index;
       shards.add(exists ? known.get(next++) : unplaced(index));
@@ -122,6 +122,17 @@ final class TablePlan {
     int share = Math.ceilDiv(shards.size() * policy.replicas(), terrain.hostCount());
     ages.nanos().keySet().forEach(host -> placer.weighDown(host, 2 * share));
     conform(0, effortLimit, shard -> !placed(shard).stream().allMatch(terrain::well));
+  }
+
+  /** Takes the lead from demoted hosts. That copies nothing, so it needs no budget. */
+  void relieveDemoted() {
+    for (ShardPlacement now : outcome()) {
+      List<String> hosts = primaries.relieved(shards.get(now.getIndex()), now.getHostsList());
+      if (!hosts.equals(now.getHostsList())) {
+        changes.put(now.getIndex(), now.toBuilder().clearHosts().addAllHosts(hosts).build());
+        primaries.moved(now.getHostsList(), hosts);
+      }
+    }
   }
 
   private int conform(int from, long effortLimit, Predicate<ShardState> concerned) {

@@ -11,7 +11,7 @@ import java.util.List;
  * One turn of the {@link Planner}: a pass, or part of one, over some tables. It reads only what it
  * was given, which nothing else changes, so it can run off the leader's thread.
  *
- * @param rescue whether it only replaces lost and sick hosts, since calls wait for that
+ * @param rescue whether it only relieves lost, sick and demoted hosts, since calls wait for that
  */
 record Turn(
     List<Part> parts,
@@ -60,6 +60,7 @@ record Turn(
     var plan = new TablePlan(part.table(), shardCount, terrain, budget::take, absent, ages);
     if (rescue) {
       plan.rescue(EFFORT_LIMIT);
+      plan.relieveDemoted();
       return new Outcome(part.table(), moves(plan), true, false, false, 0);
     }
     int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);

@@ -1,6 +1,7 @@
 package io.tenure.core.shard;
 
 import io.tenure.core.wire.Verdict;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public interface HostHealth {
     Verdict verdict = verdict(host);
     return verdict != null && verdict.getKind() == Verdict.Kind.SLOW && usable(host);
   }
+
+  /** On the leader: those that should lead no shard for now. They stay members. */
+  Set<String> demoted();
 
   /** Whether a new leader is still trying the hosts, and so may know only part of a loss. */
   boolean callingRoll();

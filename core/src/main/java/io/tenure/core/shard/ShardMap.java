@@ -25,6 +25,9 @@ public interface ShardMap {
   /** Told which shards each command changed. */
   void onChange(Consumer<List<ShardId>> listener);
 
+  /** Like {@link #onChange}, but not told of lodged grants, which come and go all the time. */
+  void onMove(Runnable listener);
+
   /**
    * Says where shards should be, creating those that are new. Any placement is safe: new hosts join
    * at once, and a usable host that is no longer placed stays a member until they are complete. A

@@ -5,6 +5,7 @@ import io.tenure.core.controller.StateMachine;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.ShardGivenUp;
 import io.tenure.core.wire.ShardMapCommand;
@@ -35,8 +36,12 @@ public final class ShardMapMachine
   /** Keeps a command to about a hundred kilobytes. */
   private static final int SHARDS_PER_COMMAND = 1024;
 
+  /** For one shard. It bounds the map while a primary cannot commit. */
+  private static final int MOST_LODGED = 128;
+
   private final NavigableMap<ShardId, ShardState> states = new TreeMap<>();
   private final List<Consumer<List<ShardId>>> listeners = new ArrayList<>();
+  private final List<Runnable> moveListeners = new ArrayList<>();
   private final Function<ShardMapCommand, Async<ShardMapResult>> commit;
   private final Controller controller;
   private Async<?> plan = Async.DONE;
@@ -73,6 +78,11 @@ public final class ShardMapMachine
   @Override
   public void onChange(Consumer<List<ShardId>> listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public void onMove(Runnable listener) {
+    moveListeners.add(listener);
   }
 
   @Override
@@ -198,10 +208,16 @@ public final class ShardMapMachine
         put(shard, issued(state, issue, position), changed);
       }
     }
+    var lodgedIn = new ArrayList<ShardId>();
     for (TermProgress progress : command.getProgressList()) {
       ShardId shard = ShardId.unpack(progress.getShard());
       ShardState state = states.get(shard);
-      if (state != null && state.getClosedFor() == 0 && progress.getTerm() > recoveredAt) {
+      if (state == null || state.getClosedFor() != 0 || progress.getTerm() <= recoveredAt) {
+        continue;
+      }
+      if (progress.getLodgeCount() + progress.getForgetCount() > 0) {
+        put(shard, lodged(state, progress), lodgedIn);
+      } else {
         put(
             shard,
             progress.getDeclined() ? declined(state, progress) : progressed(state, progress),
@@ -209,6 +225,9 @@ public final class ShardMapMachine
       }
     }
     announce(changed);
+    if (!lodgedIn.isEmpty()) {
+      listeners.forEach(listener -> listener.accept(lodgedIn));
+    }
     return ShardMapResult.getDefaultInstance();
   }
 
@@ -238,6 +257,7 @@ public final class ShardMapMachine
             state.toBuilder()
                 .clearNext()
                 .clearEarly()
+                .clearLodged()
                 .setLost(state.getClosedFor() != 0)
                 .setRecovering(true)
                 .build());
@@ -309,6 +329,20 @@ public final class ShardMapMachine
         .build();
   }
 
+  /** The primary of a later term may have looked already, so an earlier one can add nothing. */
+  private static ShardState lodged(ShardState state, TermProgress progress) {
+    if (progress.getTerm() != Terms.latest(state).getNumber()) {
+      return state;
+    }
+    List<LodgedGrant> kept =
+        Stream.concat(state.getLodgedList().stream(), progress.getLodgeList().stream())
+            .filter(grant -> !progress.getForgetList().contains(grant))
+            .distinct()
+            .limit(MOST_LODGED)
+            .toList();
+    return state.toBuilder().clearLodged().addAllLodged(kept).build();
+  }
+
   private static ShardState declined(ShardState state, TermProgress progress) {
     if (progress.getTerm() != state.getNext().getNumber()) {
       return state;
@@ -374,6 +408,7 @@ public final class ShardMapMachine
   private void announce(List<ShardId> changed) {
     if (!changed.isEmpty()) {
       listeners.forEach(listener -> listener.accept(changed));
+      moveListeners.forEach(Runnable::run);
     }
   }
 

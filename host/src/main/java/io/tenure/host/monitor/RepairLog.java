@@ -30,7 +30,7 @@ final class RepairLog {
   }
 
   void follow() {
-    node.shards().map().onChange(_ -> changed());
+    node.shards().map().onMove(this::changed);
     node.roster().onChange(this::changed);
     node.controller().onLeadership(this::changed);
   }

@@ -45,22 +45,16 @@ class NoisyHostsTest {
     assertThat(terms()).isEqualTo(terms);
   }
 
-  /** No judge can tell such a spell from a sickness in time, so a verdict must cost little. */
   @Test
-  void aHostThatIsBusyForHalfASecondLeavesNoShardShort() {
+  void noneIsSetAsideForBeingBusyForHalfASecond() {
     start(12);
     for (Machine<Node> host : group.hosts()) {
       host.sendLate(ofMillis(40));
       play(ofMillis(500));
       host.sendLate(Duration.ZERO);
       play(ofSeconds(1));
-      assertThat(group.node("use").shards().map().states())
-          .allMatch(shard -> shard.getCompleteCount() >= 3);
     }
-
-    world.runFor(ofSeconds(5));
-    assertThat(world.probe("shard_host_proved_well"))
-        .isEqualTo(world.probe("shard_host_set_aside"));
+    assertThat(world.probe("shard_host_set_aside")).isZero();
   }
 
   @Test

@@ -47,6 +47,10 @@ class SickHostsTest {
       this.kind = kind;
     }
 
+    boolean mustLast() {
+      return this != STALLS && this != VERY_SLOW_DISK;
+    }
+
     /** Returns the cure. */
     Runnable afflict(Machine<Node> host) {
       return switch (this) {
@@ -88,7 +92,10 @@ class SickHostsTest {
     Machine<Node> sick = leads ? leader() : follower();
     long copies = world.probe("shard_copy_finished") + shardsOn(sick);
     Runnable cure = sickness.afflict(sick);
-    assertThat(playUntil(() -> shardsOn(sick) == 0)).isLessThan(Duration.ofMillis(withinMillis));
+    Duration leading = playUntil(() -> shardsLedBy(sick) == 0);
+    assertThat(leading).isLessThan(Duration.ofMillis(withinMillis));
+    assertThat(leading.plus(playUntil(() -> shardsOn(sick) == 0)))
+        .isLessThan(Duration.ofMillis(withinMillis + (sickness.mustLast() ? 1_500 : 0)));
 
     play(8);
     assertThat(verdicts()).containsExactly(Map.entry(sick.name(), sickness.kind));
@@ -122,11 +129,10 @@ class SickHostsTest {
 
   /** With repair paused, each verdict leaves shards short for as long as it stands. */
   @Test
-  void onceShardsHaveLongBeenShortOnlyALastingSlownessMovesMore() {
+  void onlyALastingSlownessMovesReplicas() {
     start(12, 4);
     world.await(witness().layout().pause(true));
     Sickness.LATE.afflict(group.hosts().get(5));
-    // An eighth of the shards are short, which uses up the savings in 2 s.
     play(4);
     Machine<Node> brief = group.hosts().get(6);
     Machine<Node> lasting = group.hosts().get(7);
@@ -144,14 +150,11 @@ class SickHostsTest {
   }
 
   @Test
-  void aHostThatWasSparedGoesThoughNobodyComplainsAgain() {
+  void aDemotedHostGoesThoughNobodyComplainsAgain() {
     start(12, 4);
-    world.await(witness().layout().pause(true));
-    Sickness.LATE.afflict(group.hosts().get(5));
-    play(4);
     Machine<Node> sick = group.hosts().get(7);
     Sickness.LATE.afflict(sick);
-    playUntil(() -> world.probe("shard_slow_host_spared") > 0);
+    playUntil(() -> world.probe("shard_host_demoted") > 0);
 
     world.runFor(Duration.ofSeconds(3));
 
@@ -205,7 +208,7 @@ class SickHostsTest {
     start(12, 4);
     Machine<Node> leader = leader();
     Sickness.DISK.afflict(outsideTheLeadersRack());
-    play(1);
+    playUntil(() -> !verdicts().isEmpty());
     Runnable caughtUp = leader.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
     playUntil(() -> verdicts().containsKey(leader.name()));
     caughtUp.run();
@@ -218,7 +221,7 @@ class SickHostsTest {
     start(12, 4);
     Machine<Node> leader = leader();
     Sickness.DISK.afflict(outsideTheLeadersRack());
-    play(1);
+    playUntil(() -> !verdicts().isEmpty());
     leader.stutter(Duration.ofMillis(95), Duration.ofMillis(100));
     play(8);
     assertThat(leader()).isNotEqualTo(leader);
@@ -238,7 +241,7 @@ class SickHostsTest {
     assertThat(verdicts()).as("a quarter of the hosts, on longer probation").hasSize(2);
 
     Sickness.DISK.afflict(hosts.get(2));
-    play(1);
+    play(2);
     assertThat(verdicts()).hasSize(2).containsKey(hosts.get(2).name());
   }
 
@@ -348,6 +351,12 @@ class SickHostsTest {
         .mapToInt(ShardState::getCompleteCount)
         .min()
         .orElseThrow();
+  }
+
+  private long shardsLedBy(Machine<Node> host) {
+    return witness().shards().map().states().stream()
+        .filter(state -> state.getOpen().getMembers(0).getHost().equals(host.name()))
+        .count();
   }
 
   private long shardsOn(Machine<Node> host) {

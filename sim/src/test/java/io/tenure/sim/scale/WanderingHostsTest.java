@@ -74,7 +74,7 @@ class WanderingHostsTest {
 
     double shortShare = shortShares.stream().mapToDouble(share -> share).average().orElseThrow();
     print(shortShare, world.network().sent() - packets);
-    assertThat(world.probe("shard_host_set_aside")).isGreaterThan(5);
+    assertThat(world.probe("shard_host_demoted")).isGreaterThan(5);
     assertThat(shortShare).isLessThan(0.01);
     assertThat(mostAtOneCopy).isZero();
     assertThat(refused).isZero();
@@ -90,12 +90,14 @@ class WanderingHostsTest {
     double offered = RATE * SECONDS;
     System.out.printf(
         "p99 %.1f ms in the median 5 s, %.1f in the worst; %.2f%% of calls over 10 ms; %.2f%% of shards short, up to %d with one copy;"
-            + " %d verdicts, %d kB copied, %.1f packets a call%n",
+            + " %d grants lodged, %d demotions, %d verdicts, %d kB copied, %.1f packets a call%n",
         p99s[p99s.length / 2],
         p99s[p99s.length - 1],
         100 * waitsBySecond.stream().flatMap(List::stream).filter(n -> n > 1e7).count() / offered,
         100 * shortShare,
         mostAtOneCopy,
+        world.probe("shard_grant_lodged"),
+        world.probe("shard_host_demoted"),
         world.probe("shard_host_set_aside"),
         copiedBytes / 1000,
         packets / offered);

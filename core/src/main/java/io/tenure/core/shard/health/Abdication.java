@@ -7,9 +7,10 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.Verdict;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Has a leader that was set aside hand its office to a healthy voter. Leases and every change of
+ * Has a leader that was demoted or set aside hand its office to a healthy voter. Leases and every change of
  * terms go through the leader, and from a sick one all other hosts look sick too. A mildly slow
  * leader stays, since that may be the office itself, and would pass to its successor.
  */
@@ -38,6 +39,17 @@ final class Abdication {
 
   void listen() {
     verdicts.onChange(this::consider);
+    quarantine.whenLeaderIsSlow(this::handOver);
+  }
+
+  private void handOver() {
+    Set<String> demoted = quarantine.demoted();
+    List<String> well = roster.voters().stream().filter(quarantine::well).toList();
+    List<String> quick = well.stream().filter(voter -> !demoted.contains(voter)).toList();
+    List<String> heirs = quick.isEmpty() && !well.contains(ports.self().name()) ? well : quick;
+    if (!heirs.isEmpty()) {
+      controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));
+    }
   }
 
   private void consider() {
@@ -45,13 +57,12 @@ final class Abdication {
     if (waiting || !controller.leading() || own == null || own.getMild()) {
       return;
     }
-    List<String> heirs = roster.voters().stream().filter(quarantine::well).toList();
     // The successor must know the verdict, or it would have to reach it all over again.
     boolean ready = verdicts.saved();
     // An election is work for everyone, so the office does not go from hand to hand.
     boolean due = !quarantine.newInOffice() || own.getKind() == Verdict.Kind.STOPPING;
-    if (ready && due && !heirs.isEmpty()) {
-      controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));
+    if (ready && due) {
+      handOver();
     }
     waiting = true;
     ports

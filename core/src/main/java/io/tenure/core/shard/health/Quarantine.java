@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.Verdict;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,11 +24,13 @@ final class Quarantine implements HostHealth {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final long NEW_IN_OFFICE_NANOS = SECONDS.toNanos(10);
 
+  final Demotions demotions;
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
   private final VerdictMachine verdicts;
   private Predicate<String> makeRoom = _ -> false;
+  private Runnable leaderIsSlow = () -> {};
   private long tookOfficeNanos;
   private int rollCalls;
 
@@ -36,6 +39,7 @@ final class Quarantine implements HostHealth {
     this.controller = controller;
     this.roster = roster;
     this.verdicts = verdicts;
+    demotions = new Demotions(ports.scheduler(), verdicts::announceSoon);
   }
 
   @Override
@@ -57,6 +61,11 @@ final class Quarantine implements HostHealth {
   }
 
   @Override
+  public Set<String> demoted() {
+    return demotions.hosts();
+  }
+
+  @Override
   public boolean callingRoll() {
     return rollCalls > 0;
   }
@@ -72,6 +81,11 @@ final class Quarantine implements HostHealth {
    */
   void whenFull(Predicate<String> lift) {
     makeRoom = lift;
+  }
+
+  /** Told when this host demotes itself, and its office is not the cause. */
+  void whenLeaderIsSlow(Runnable listener) {
+    leaderIsSlow = listener;
   }
 
   void tookOffice() {
@@ -109,6 +123,16 @@ final class Quarantine implements HostHealth {
 
   List<Roster.Host> up() {
     return roster.hosts().stream().filter(Roster.Host::up).toList();
+  }
+
+  /** Has other members lead the host's shards. */
+  void demote(Peer process, Verdict.Builder finding) {
+    LOG.info("Moving primaries off {}: {}", process, finding.getReason());
+    ports.probe().count("shard_host_demoted");
+    demotions.add(process.name(), Math.max(1, up().size() / 4));
+    if (process.equals(ports.self()) && !finding.getMild() && !newInOffice()) {
+      leaderIsSlow.run();
+    }
   }
 
   /** Has the host's shards moved wherever it has a substitute. */

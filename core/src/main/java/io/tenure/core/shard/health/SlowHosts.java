@@ -22,7 +22,7 @@ final class SlowHosts {
   /** A leader's everyday work seldom makes it take so many times the limit. */
   private static final double SEVERE = 2;
 
-  /** Changing terms can, on a small machine. A successor would have the same work, and be cold. */
+  /** Replacing a host can, on a small machine. A successor would have the same work, and be cold. */
   private static final long BUSY_NANOS = SECONDS.toNanos(2);
 
   /** Just after it was elected it has the most work, and has yet to compile the code for it. */
@@ -31,10 +31,8 @@ final class SlowHosts {
   /** Slowness is seen only in answers, which are few at a light load. */
   static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
 
-  /** Once the budget is spent, a host must be found slow twice, with this much time between. */
-  private static final long LASTING_NANOS = SECONDS.toNanos(2);
-
-  private static final long FORGIVEN_NANOS = SECONDS.toNanos(30);
+  /** Most spells pass sooner than this, and than the copies that a verdict begins. */
+  private static final long LASTING_NANOS = MILLISECONDS.toNanos(1_500);
 
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
@@ -44,11 +42,10 @@ final class SlowHosts {
   private final ShardMap map;
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
-  private final Map<String, Long> sparedAtNanos = new HashMap<>();
-  private final CopyBudget budget;
   private final Retrial retrial;
   private long countedNanos;
   private long busyUntilNanos;
+  private long wellHosts;
 
   /** Probes a host, to see whether a charge still holds. */
   interface Retrial {
@@ -60,10 +57,17 @@ final class SlowHosts {
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
-    budget = new CopyBudget(ports.scheduler(), map);
     countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
     busyUntilNanos = countedNanos;
-    map.onChange(_ -> busyUntilNanos = ports.scheduler().nowNanos() + BUSY_NANOS);
+    quarantine.onChange(this::noteHosts);
+  }
+
+  private void noteHosts() {
+    long well = quarantine.count(quarantine::well);
+    if (well < wellHosts) {
+      busyUntilNanos = ports.scheduler().nowNanos() + BUSY_NANOS;
+    }
+    wellHosts = well;
   }
 
   void hear(String witness, String accused, PeerComplaint complaint) {
@@ -89,46 +93,48 @@ final class SlowHosts {
             .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
             .get((witnesses.size() - 1) / 2);
-    if (!isSpared(process, middle)) {
-      convict(process, middle);
-    }
-  }
-
-  private void convict(Peer process, PeerComplaint middle) {
-    boolean leads = process.equals(ports.self());
-    boolean busy = leads && ports.scheduler().nowNanos() - busyUntilNanos < 0;
-    if (!(leads && quarantine.newInOffice()) || middle.getSeverity() >= NEW_LEADERS_ALLOWANCE) {
-      quarantine.setAside(
-          process,
-          Verdict.newBuilder()
-              .setKind(Verdict.Kind.SLOW)
-              .setMild(busy || middle.getSeverity() < SEVERE)
-              .setReason(
-                  "it keeps taking about %s to answer, where others take %s"
-                      .formatted(
-                          Lateness.text(middle.getSlowNanos()),
-                          Lateness.text(middle.getUsualNanos()))));
+    boolean excused =
+        process.equals(ports.self())
+            && quarantine.newInOffice()
+            && middle.getSeverity() < NEW_LEADERS_ALLOWANCE;
+    if (!excused && quarantine.well(host)) {
+      sentence(process, middle);
     }
   }
 
   /**
-   * Most spells pass sooner than the copies that a verdict begins. Witnesses may be silent for
-   * long, so the leader looks again by itself. It cannot probe itself, and so is never spared.
+   * Grants do not wait for a slow backup, so at first the host only stops leading. Writes do wait,
+   * so it is set aside if it stays slow, or is as slow as one that stands still. So is a leader that
+   * is too busy to hand its office over, since lodged grants wait for it.
    */
-  private boolean isSpared(Peer process, PeerComplaint charge) {
-    if (!budget.isSpent() || process.equals(ports.self())) {
-      return false;
-    }
-    long now = ports.scheduler().nowNanos();
-    sparedAtNanos.values().removeIf(then -> now - then >= FORGIVEN_NANOS);
-    if (sparedAtNanos.putIfAbsent(process.name(), now) == null) {
-      ports.probe().count("shard_slow_host_spared");
+  private void sentence(Peer process, PeerComplaint charge) {
+    long demotedNanos = quarantine.demotions.ageNanos(process.name());
+    Runnable setAside = () -> quarantine.setAside(process, finding(process, charge));
+    if (demotedNanos >= LASTING_NANOS
+        || isBusyLeader(process) || charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos())) {
+      setAside.run();
+    } else if (demotedNanos < 0) {
+      quarantine.demote(process, finding(process, charge));
+      // Its witnesses may not write to it again for long.
       ports
           .scheduler()
           .after(
-              LASTING_NANOS, () -> retrial.hold(process, charge, () -> convict(process, charge)));
+              LASTING_NANOS, () -> retrial.hold(process, charge, setAside));
     }
-    return now - sparedAtNanos.getOrDefault(process.name(), now) < LASTING_NANOS;
+  }
+
+  private boolean isBusyLeader(Peer process) {
+    return process.equals(ports.self()) && ports.scheduler().nowNanos() - busyUntilNanos < 0;
+  }
+
+  private Verdict.Builder finding(Peer process, PeerComplaint charge) {
+    return Verdict.newBuilder()
+        .setKind(Verdict.Kind.SLOW)
+        .setMild(isBusyLeader(process) || charge.getSeverity() < SEVERE)
+        .setReason(
+            "it keeps taking about %s to answer, where others take %s"
+                .formatted(
+                    Lateness.text(charge.getSlowNanos()), Lateness.text(charge.getUsualNanos())));
   }
 
   /** A quarter of the hosts that are placed to see it: those that it is a backup for. */

@@ -13,6 +13,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.CommitReceipt;
+import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -53,6 +54,7 @@ public final class Primaries {
   private final Reports reports;
   private final Declines declines;
   private final Loans loans;
+  private final LateGrants lateGrants;
   private final Preparation gathering;
   private final Map<ShardId, Gathered> gathered = new HashMap<>();
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
@@ -78,6 +80,7 @@ public final class Primaries {
     this.loans = loans;
     this.gathering = gathering;
     this.reports = reports;
+    lateGrants = new LateGrants(ports.scheduler(), views);
   }
 
   public @Nullable PrimaryHandle primary(long shard) {
@@ -139,6 +142,7 @@ public final class Primaries {
     }
     Primary primary = byShard.get(shard.packed());
     if (primary != null && primary.term().getNumber() == term.getNumber()) {
+      primary.lodgings.answerThoseLodged();
       if (!state.hasNext()) {
         primary.opened();
       }
@@ -191,6 +195,7 @@ public final class Primaries {
     List.copyOf(byShard.values()).forEach(Primary::tick);
     outbox.tidy();
     loans.tick();
+    lateGrants.save();
   }
 
   public int uncommitted() {
@@ -211,6 +216,19 @@ public final class Primaries {
 
   Loans loans() {
     return loans;
+  }
+
+  Reports reports() {
+    return reports;
+  }
+
+  LateGrants lateGrants() {
+    return lateGrants;
+  }
+
+  List<LodgedGrant> lodged(long shard) {
+    ShardState state = views.current().shard(shard);
+    return state == null ? List.of() : state.getLodgedList();
   }
 
   Probe probe() {

@@ -48,6 +48,7 @@ final class Primary implements CommitMachine.Effects {
   final Tail tail;
   final CommitMachine machine;
   final ShardLoans loans;
+  final Lodgings lodgings;
   private final Primaries host;
   private final Horizon horizon;
   private Members members;
@@ -80,6 +81,7 @@ final class Primary implements CommitMachine.Effects {
     tail = new Tail(budget, disk.committed());
     machine = new CommitMachine(tail, this);
     loans = new ShardLoans(host.loans(), replica.id.table(), tail);
+    lodgings = new Lodgings(this, host);
     horizon = new Horizon(replica);
     members = new Members(replica.id, ShardTerm.getDefaultInstance(), host.placementCheck());
     serveAfter = disk.last();
@@ -202,7 +204,9 @@ final class Primary implements CommitMachine.Effects {
     }
     if (patient) {
       lastPatient = tail.last();
-    } else if (!entry.overtakes()) {
+    } else if (entry.overtakes()) {
+      host.lateGrants().watch(this, entry);
+    } else {
       lastHurried = tail.last();
     }
   }
@@ -267,6 +271,7 @@ final class Primary implements CommitMachine.Effects {
   void advance() {
     long before = tail.committed();
     machine.advance();
+    host.lateGrants().forgetAnswered();
     if (!machine.isOpen()) {
       return;
     }
@@ -281,9 +286,17 @@ final class Primary implements CommitMachine.Effects {
         && tail.committed() >= serveAfter
         && !replica.coverage().hasGaps()
         && !host.isKnownAsFilling(replica.id)) {
+      serve();
+    }
+  }
+
+  private void serve() {
+    if (lodgings.restore()) {
       lastHandle = Math.max(lastHandle + 1, termNumber << HANDLE_BITS);
       handle = new LiveHandle(this, lastHandle);
       host.announce(handle);
+    } else {
+      serveAfter = tail.last();
     }
   }
 
@@ -365,6 +378,9 @@ final class Primary implements CommitMachine.Effects {
     members.backups.forEach(BackupProgress::tick);
     if (!resigned) {
       loans.followBound();
+    }
+    if (handle != null) {
+      lodgings.tidy();
     }
     stalledTicks = !machine.isIdle() && machine.steps() == stepsAtTick ? stalledTicks + 1 : 0;
     stepsAtTick = machine.steps();

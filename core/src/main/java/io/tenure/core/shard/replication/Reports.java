@@ -37,6 +37,7 @@ public final class Reports {
   private final PlacementCheck placementCheck;
   private final Function<List<TermProgress>, Async<Done>> controller;
   private final Backlog<Primary> due;
+  private final Backlog<TermProgress> once;
   private final Set<Primary> gathering = new LinkedHashSet<>();
   private final Coalesced afterCopies;
 
@@ -49,7 +50,8 @@ public final class Reports {
     this.controller = controller;
     this.scheduler = scheduler;
     this.views = views;
-    due = new Backlog<>(scheduler, this::send);
+    due = new Backlog<>(scheduler, this::sendNews);
+    once = new Backlog<>(scheduler, controller::apply);
     afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
   }
 
@@ -65,14 +67,12 @@ public final class Reports {
 
   /** Sent once: the host tries the term again before long, and declines again. */
   void decline(ShardId shard, long term) {
-    var _ =
-        controller.apply(
-            List.of(
-                TermProgress.newBuilder()
-                    .setShard(shard.packed())
-                    .setTerm(term)
-                    .setDeclined(true)
-                    .build()));
+    send(TermProgress.newBuilder().setShard(shard.packed()).setTerm(term).setDeclined(true).build());
+  }
+
+  /** Sent once, with any others of this moment. */
+  void send(TermProgress report) {
+    once.add(report);
   }
 
   private void gathered() {
@@ -80,7 +80,7 @@ public final class Reports {
     gathering.clear();
   }
 
-  private void send(List<Primary> primaries) {
+  private void sendNews(List<Primary> primaries) {
     var reports = new ArrayList<TermProgress>();
     var reporting = new ArrayList<Primary>();
     for (Primary primary : primaries) {

@@ -1,0 +1,178 @@
+package io.tenure.sim.objects;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ControlSubmit;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardState;
+import io.tenure.protocol.Ids;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A grant for which a member is late is answered once the controller has it. */
+class LodgedGrantTest {
+  private static final int SHARDS = 32;
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimClient owner;
+  private final SimClient rival;
+  private final ShardId shard;
+  private final String id;
+  private final List<Machine<Node>> members;
+
+  LodgedGrantTest() {
+    group.addCluster("use", 10, 5);
+    group.init(SHARDS);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    world.runFor(ofSeconds(5));
+    String leader = group.node("use").controller().status().leader();
+    ShardState chosen =
+        group.node("use").shards().map().states().stream()
+            .filter(state -> state.getPlacement().getTable() != ShardId.DIRECTORY)
+            .filter(state -> !Terms.hosts(state.getOpen()).contains(leader))
+            .findFirst()
+            .orElseThrow();
+    shard = ShardId.of(chosen.getPlacement());
+    members = Terms.hosts(chosen.getOpen()).stream().map(h -> group.host("use/" + h)).toList();
+    id =
+        IntStream.iterate(0, n -> n + 1)
+            .mapToObj(n -> "p" + n)
+            .filter(name -> Ids.shard(Ids.hash(name), SHARDS) == shard.index())
+            .findFirst()
+            .orElseThrow();
+    owner = group.client("use");
+    rival = group.client("use");
+    world.await(rival.session());
+    Holding first = world.await(owner.activate("inventory", id, Claim.FAIL.orCreate()));
+    world.await(owner.write(first, "saved"));
+    world.await(owner.release(first));
+    world.runFor(ofSeconds(1));
+  }
+
+  @AfterEach
+  void theMapForgetsItAndNoPromiseIsBroken() {
+    world.runFor(ofSeconds(3));
+    assertThat(state().getLodgedList()).isEmpty();
+    group.check();
+  }
+
+  @Test
+  void itIsAnsweredWithoutTheBackupsButItsFirstWriteIsNot() {
+    SimNetwork.Fault late = holdBackItsBatches();
+    Holding held = lodgedGrant();
+    Async<?> write = owner.write(held, "next");
+    world.runFor(ofMillis(30));
+    assertThat(write.isDone()).isFalse();
+
+    late.heal();
+    world.await(write);
+    assertThat(world.probe("shard_lodged_grant_restored")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itOutlivesSoManyMembersThoughNoSurvivorHadIt(int lost) {
+    holdBackItsBatches();
+    Holding held = lodgedGrant();
+
+    members.subList(0, lost).forEach(Machine::powerOff);
+
+    assertStillOwned(held);
+    assertThat(world.probe("shard_lodged_grant_restored")).isOne();
+  }
+
+  @Test
+  void andAPowerCutAfterWhichItsPrimaryStaysAway() {
+    holdBackItsBatches();
+    Holding held = lodgedGrant();
+
+    group.hosts().forEach(Machine::powerOff);
+    group.hosts().stream().filter(host -> !host.equals(members.getFirst())).forEach(Machine::start);
+
+    assertStillOwned(held);
+  }
+
+  @Test
+  void oneThatTheMapStillListsUndoesNoLaterWrite() {
+    SimNetwork.Fault late = holdBackItsBatches();
+    Holding held = lodgedGrant();
+    holdBackItsCommands();
+    late.heal();
+    world.await(owner.write(held, "next"));
+    world.await(owner.release(held));
+    assertThat(state().getLodgedList()).hasSize(1);
+
+    members.getFirst().kill();
+
+    assertThat(Stage.text(world.await(rival.activate("inventory", id, Claim.FAIL))))
+        .isEqualTo("next");
+  }
+
+  @Test
+  void aDeposedPrimaryLodgesNothing() {
+    holdBackItsBatches();
+    SimNetwork.Fault commands = holdBackItsCommands();
+    Async<Holding> claim = owner.activate("inventory", id, Claim.FAIL);
+    world.runFor(ofMillis(30));
+    members.getFirst().pause();
+    world.await(owner.release(world.await(claim)));
+
+    commands.heal();
+
+    assertThat(world.pollWithin(ofMillis(100), () -> state().getLodgedCount() > 0)).isFalse();
+  }
+
+  private Holding lodgedGrant() {
+    Async<Holding> claim = owner.activate("inventory", id, Claim.FAIL);
+    world.runFor(ofMillis(15));
+    assertThat(claim.isDone()).isTrue();
+    assertThat(world.probe("shard_grant_lodged")).isOne();
+    return claim.now();
+  }
+
+  private void assertStillOwned(Holding held) {
+    assertThatThrownBy(() -> world.await(rival.activate("inventory", id, Claim.FAIL)))
+        .hasMessageContaining("OWNED");
+    world.await(owner.write(held, "next"));
+  }
+
+  private SimNetwork.Fault holdBackItsBatches() {
+    return holdBack(ShardBatch.class);
+  }
+
+  private SimNetwork.Fault holdBackItsCommands() {
+    return holdBack(ControlSubmit.class);
+  }
+
+  private SimNetwork.Fault holdBack(Class<?> type) {
+    return world
+        .network()
+        .hold(flight -> flight.from().equals(members.getFirst()) && type.isInstance(flight.body()));
+  }
+
+  private ShardState state() {
+    return Objects.requireNonNull(members.getLast().get().shards().map().state(shard));
+  }
+}
