@@ -51,7 +51,8 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
    * @param overdue the slow ones that no shard should stay on
    * @param demoted those that are absent only as primaries
    */
-  record Outlook(Set<String> awaited, Set<String> keeping, Set<String> overdue, Set<String> demoted) {
+  record Outlook(
+      Set<String> awaited, Set<String> keeping, Set<String> overdue, Set<String> demoted) {
     static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of(), Set.of());
 
     boolean mayReturn(String host) {

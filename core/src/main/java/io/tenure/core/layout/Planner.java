@@ -274,8 +274,9 @@ final class Planner {
   }
 
   private boolean hasUnplannedLoss() {
-    return !demoted.containsAll(health.demoted()) || roster.hosts().stream()
-        .anyMatch(host -> !isWell(host) && !lost.contains(host.peer().name()));
+    return !demoted.containsAll(health.demoted())
+        || roster.hosts().stream()
+            .anyMatch(host -> !isWell(host) && !lost.contains(host.peer().name()));
   }
 
   private void failed() {

@@ -85,7 +85,9 @@ final class PrimaryChooser {
 
   /** Sick is worse than drained, or evening out would undo what {@link #order} does. */
   private int unfitness(String host) {
-    return (terrain.well(host) ? 0 : 4) + (demoted.contains(host) ? 2 : 0) + (terrain.draining(host) ? 1 : 0);
+    return (terrain.well(host) ? 0 : 4)
+        + (demoted.contains(host) ? 2 : 0)
+        + (terrain.draining(host) ? 1 : 0);
   }
 
   int count(String host) {

@@ -9,6 +9,7 @@ import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -78,7 +79,8 @@ class OvertakingGrantTest {
   }
 
   @Test
-  void itStillWaitsForEveryMember() {
+  void itStillWaitsForEveryMemberIfItCannotBeLodged() {
+    stage.world.network().drop(flight -> flight.body() instanceof RaftEnvelope);
     stage
         .world
         .network()

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Has a leader that was demoted or set aside hand its office to a healthy voter. Leases and every change of
- * terms go through the leader, and from a sick one all other hosts look sick too. A mildly slow
- * leader stays, since that may be the office itself, and would pass to its successor.
+ * Has a leader that was demoted or set aside hand its office to a healthy voter. Leases and every
+ * change of terms go through the leader, and from a sick one all other hosts look sick too. A
+ * mildly slow leader stays, since that may be the office itself, and would pass to its successor.
  */
 final class Abdication {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);

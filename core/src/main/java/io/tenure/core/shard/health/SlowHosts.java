@@ -22,7 +22,9 @@ final class SlowHosts {
   /** A leader's everyday work seldom makes it take so many times the limit. */
   private static final double SEVERE = 2;
 
-  /** Replacing a host can, on a small machine. A successor would have the same work, and be cold. */
+  /**
+   * Replacing a host can, on a small machine. A successor would have the same work, and be cold.
+   */
   private static final long BUSY_NANOS = SECONDS.toNanos(2);
 
   /** Just after it was elected it has the most work, and has yet to compile the code for it. */
@@ -104,22 +106,20 @@ final class SlowHosts {
 
   /**
    * Grants do not wait for a slow backup, so at first the host only stops leading. Writes do wait,
-   * so it is set aside if it stays slow, or is as slow as one that stands still. So is a leader that
-   * is too busy to hand its office over, since lodged grants wait for it.
+   * so it is set aside if it stays slow, or is as slow as one that stands still. So is a leader
+   * that is too busy to hand its office over, since lodged grants wait for it.
    */
   private void sentence(Peer process, PeerComplaint charge) {
     long demotedNanos = quarantine.demotions.ageNanos(process.name());
     Runnable setAside = () -> quarantine.setAside(process, finding(process, charge));
     if (demotedNanos >= LASTING_NANOS
-        || isBusyLeader(process) || charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos())) {
+        || isBusyLeader(process)
+        || charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos())) {
       setAside.run();
     } else if (demotedNanos < 0) {
       quarantine.demote(process, finding(process, charge));
       // Its witnesses may not write to it again for long.
-      ports
-          .scheduler()
-          .after(
-              LASTING_NANOS, () -> retrial.hold(process, charge, setAside));
+      ports.scheduler().after(LASTING_NANOS, () -> retrial.hold(process, charge, setAside));
     }
   }
 

@@ -51,7 +51,12 @@ public final class Reports {
     this.scheduler = scheduler;
     this.views = views;
     due = new Backlog<>(scheduler, this::sendNews);
-    once = new Backlog<>(scheduler, controller::apply);
+    once =
+        new Backlog<>(
+            scheduler,
+            reports -> {
+              var _ = controller.apply(reports);
+            });
     afterCopies = new Coalesced(scheduler, GATHER_NANOS, this::gathered);
   }
 
@@ -67,7 +72,8 @@ public final class Reports {
 
   /** Sent once: the host tries the term again before long, and declines again. */
   void decline(ShardId shard, long term) {
-    send(TermProgress.newBuilder().setShard(shard.packed()).setTerm(term).setDeclined(true).build());
+    send(
+        TermProgress.newBuilder().setShard(shard.packed()).setTerm(term).setDeclined(true).build());
   }
 
   /** Sent once, with any others of this moment. */
