@@ -12,6 +12,7 @@ from scale.results import Phase, Results
 P99 = "localP99Next5sMs"
 FAILOVER_SECONDS = 15
 MIXED_SECONDS = 23
+REFUSED_MS = 60_000
 
 
 def show(results: Results, region_p99: float | None) -> None:
@@ -80,6 +81,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     seen = results.run["events"][results.events.index(event)]
     print(f"{phase.second} s: {phase.label()}", *seen.get("refusals", [])[-1:])
     row("times that it was refused", len(seen.get("refusals", [])), 0)
+    row("the operator was answered, s", seen["answeredS"])
     version = str(seen["version"])
     faults = {
         e.what: e.kind
@@ -94,7 +96,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     mixed = "cut" in faults.values()
     if mixed:
         row("views were mixed for, s", _most(list(had.values())) - first, least=MIXED_SECONDS)
-    usual = _median(results.values(P99, steady.span, phase.stayed)) or math.nan
+    usual = _usual(results, steady, phase)
     worst = _most(results.values(P99, phase.span, phase.stayed))
     row("worst 5 s of the clusters that stayed, ms", worst)
     row("  over the steady p99", worst / usual, None if mixed else 1.5)
@@ -105,6 +107,12 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     for off in results.run["events"]:
         if event.kind == "retire" and (off["kind"], off["what"]) == ("off", event.what):
             row("safe to switch off, s", off["safeSAfterRetiring"] or math.inf)
+
+
+def _usual(results: Results, steady: Phase, phase: Phase) -> float:
+    """A steady phase that refused calls is no measure: nothing could be worse."""
+    p99 = _median(results.values(P99, steady.span, phase.stayed))
+    return p99 if 0 < p99 < REFUSED_MS else math.nan
 
 
 def _calls(results: Results, phase: Phase) -> float:
@@ -150,7 +158,7 @@ def _launch(results: Results, phase: Phase, steady: Phase) -> None:
     for after in results.phases[phase.number + 1 :][:1]:
         both = range(phase.span.start, after.span.stop)
         row("holds lost", sum(results.values("lost", both, results.clusters)), 0)
-        usual = _median(results.values(P99, steady.span, phase.stayed))
+        usual = _usual(results, steady, phase)
         p99s = results.values(P99, after.span, phase.stayed)
         normal = (second for second, p99 in enumerate(p99s) if p99 <= 1.5 * usual)
         row("the p99 is within 1.5 times steady again, s", next(normal, math.inf), 5)
