@@ -78,6 +78,13 @@ groups:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} has no room to save"
           action: Free space or raise its quota, and add hosts.
 
+      - alert: TenureArchiverBehind
+        expr: max by (cluster) (tenure_history_lag_seconds) > 60
+        labels: { severity: page }
+        annotations:
+          summary: "No archiver has had all of {{ $labels.cluster }}'s changes for {{ $value | humanizeDuration }}"
+          action: See the log of `tenure archive`, and its store. Hosts keep changes only so long, and then the history has a gap.
+
       - alert: TenureMemoryFull
         expr: tenure_memory_kept_bytes / tenure_memory_keepable_bytes >= 0.9
         for: 1m

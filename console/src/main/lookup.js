@@ -5,7 +5,7 @@ import { byId, h, show } from "./dom.js";
 import { count } from "./format.js";
 import { heading, muted, row, table, verbatim } from "./parts.js";
 
-/** @import { Child, ObjectInfo } from "./types.js" */
+/** @import { Child, ObjectInfo, Versions } from "./types.js" */
 
 const classes = /** @type {HTMLSelectElement} */ (byId("lookup-class"));
 const id = /** @type {HTMLInputElement} */ (byId("lookup-id"));
@@ -33,24 +33,41 @@ async function lookUp(className, objectId) {
   const turn = ++latest;
   const title = () => heading(verbatim(`${className}/${objectId}`));
   show("found", [title(), muted("Asking every cluster…")]);
-  const answer = await find(className, objectId).then(describe, (failure) => [
+  const past = find("history", className, objectId).then(describePast, (failure) =>
+    reason(failure).startsWith("UNAVAILABLE") ? [muted(`No versions. ${reason(failure)}`)] : [],
+  );
+  const answer = await find("objects", className, objectId).then(describe, (failure) => [
     h("p", { class: "toned warn" }, reason(failure)),
   ]);
   if (turn === latest) show("found", [title(), ...answer]);
+  const versions = await past;
+  if (turn === latest && versions.length > 0) byId("found").append(...versions);
 }
 
-/** @param {string} className @param {string} objectId @returns {Promise<ObjectInfo>} */
-async function find(className, objectId) {
+/** @param {"objects" | "history"} what @param {string} className @param {string} objectId */
+async function find(what, className, objectId) {
   if (objectId === "." || objectId === "..") {
     throw new Error("A browser cannot put this id in a URL; use “tenure object show”.");
   }
-  return get(
-    `v1/objects/${encodeURIComponent(className)}/${encodeURIComponent(objectId)}?placement`,
-  );
+  const path = `v1/${what}/${encodeURIComponent(className)}/${encodeURIComponent(objectId)}`;
+  return get(what === "objects" ? `${path}?placement` : path);
+}
+
+/** @param {Versions} past */
+function describePast({ versions, gaps }) {
+  const rows = versions
+    .map((each) =>
+      row([each.time, each.kind, count(each.version), each.cluster, verbatim(each.writer)]),
+    )
+    .reverse();
+  return [
+    table(["Time", "Change", "Version", "Cluster", "Writer"], rows),
+    ...gaps.map((gap) => muted(`Gap: ${gap}`)),
+  ];
 }
 
 /** @param {ObjectInfo} object */
-function describe({ owner, home, epoch, version, placement }) {
+function describe({ owner, home, epoch, version, placement, changed }) {
   /** @param {string} name @param {Child} value */
   const fact = (name, value) => h("div", {}, h("dt", {}, name), h("dd", {}, value));
   const nameless = owner === undefined ? "nobody" : "a session with no label";
@@ -66,6 +83,14 @@ function describe({ owner, home, epoch, version, placement }) {
       fact("Version", count(version)),
       fact("Epoch", epoch),
     ),
+    changed &&
+      h(
+        "p",
+        {},
+        `Last change: ${changed.kind} at ${changed.at}`,
+        changed.by && " by ",
+        verbatim(changed.by),
+      ),
     replicas.length > 0 && table(["Host", "Replica", "Why there"], replicas),
   ];
 }

@@ -95,6 +95,12 @@ export interface ObjectInfo {
   epoch: string;
   version: number;
   placement: { host: string; replica: string; why: string }[];
+  changed?: { at: string; kind: string; by: string };
+}
+
+export interface Versions {
+  versions: { time: string; kind: string; version: number; writer: string; cluster: string }[];
+  gaps: string[];
 }
 
 // The console's own.

@@ -63,11 +63,18 @@ test("finds an owner in another cluster, and keeps its label and id as text", as
   await page.keyboard.press("Enter");
   await shows("found", "Epoch");
   assert.deepEqual(await page.locator("#found dd").allTextContents(), [MARKUP, "deu", "0", epoch]);
+  await shows("found", "Last change: create");
   assert.equal(await page.locator("main img").count(), 0);
 
+  const deleted = { time: "then", kind: "delete", version: 0, writer: MARKUP, cluster: "deu" };
+  await page.route("**/v1/history/inventory/nobody", (route) =>
+    route.fulfill({ json: { versions: [deleted], gaps: ["some"] } }),
+  );
   await page.getByLabel("Object id").fill("nobody");
   await page.keyboard.press("Enter");
   await shows("found", "NOT_FOUND");
+  await shows("found", "Gap: some");
+  await shows("found", MARKUP);
 });
 
 test("counts calls by outcome and waits by kind, in a form that Prometheus accepts", async () => {

@@ -18,7 +18,8 @@ final class Chore implements AutoCloseable {
   }
 
   Chore(String name, Consumer<String> log, Step step) {
-    thread = Thread.ofPlatform().daemon().name(name).start(() -> repeat(name, log, step));
+    // An interrupt ends a virtual thread's wait for a socket too.
+    thread = Thread.ofVirtual().name(name).start(() -> repeat(name, log, step));
   }
 
   private void repeat(String name, Consumer<String> log, Step step) {

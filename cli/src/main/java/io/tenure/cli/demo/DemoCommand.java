@@ -1,15 +1,20 @@
 package io.tenure.cli.demo;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Main;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.client.TenureException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +35,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
   private final long start = System.nanoTime();
   private volatile boolean keepEvidence;
   private boolean cleaned;
+  private @Nullable Thread archiver;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -39,6 +45,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     try {
       var stage = new Stage(folder, this::say);
       say("The console is at " + stage.console());
+      startArchiver(stage, folder.resolve("archive"));
       var script = new Script(stage, this::say);
       Outcome outcome = script.play(folder.resolve("history.jsonl"));
       out.print(outcome, outcome::describe);
@@ -60,6 +67,30 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     }
   }
 
+  /** Its command is in a jar of its own, which {@code bin/tenure} adds for the demo. */
+  private synchronized void startArchiver(Stage stage, Path archive) throws IOException {
+    String[] args = {"archive", archive.toString(), "--host", stage.console()};
+    CommandLine command = Main.commandLine(args);
+    if (command.getSubcommands().containsKey(args[0])) {
+      command.setErr(new PrintWriter(archive + ".log", StandardCharsets.UTF_8));
+      archiver = Thread.startVirtualThread(() -> command.execute(args));
+      say(
+          "An archiver keeps every version. Try: tenure history show inventory/player-7 --archive "
+              + archive);
+    }
+  }
+
+  private void stopArchiver() {
+    try {
+      if (archiver != null) {
+        archiver.interrupt();
+        archiver.join();
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private synchronized void cleanUp(Path folder) {
     if (cleaned) {
       return;
@@ -67,6 +98,7 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
     cleaned = true;
     // Read first: after Ctrl-C, stopping the hosts makes the demo fail, and that needs no evidence.
     boolean keep = keepEvidence;
+    stopArchiver();
     Stage.stop(folder);
     try {
       if (keep) {

@@ -10,5 +10,5 @@ heap: 192MiB
 java-options: [-XX:TieredStopAtLevel=1] # thirteen optimising compilers would starve a small machine
 settings: {standing: 10s} # half the default, to halve the wait after an outage
 classes:
-  inventory: {replicas: 3, survive: cluster, rules: [at most 1 per rack]}
-  escrow: {replicas: 3, survive: cluster, rules: [at most 1 per rack]}
+  inventory: {replicas: 3, survive: cluster, history: true, rules: [at most 1 per rack]}
+  escrow: {replicas: 3, survive: cluster, history: true, rules: [at most 1 per rack]}

@@ -10,12 +10,16 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.work.Job;
+import io.tenure.core.work.Spotlight;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,9 @@ final class ObjectCall extends Job implements Runnable {
   private @Nullable ServedShard served;
   private Sessions.@Nullable Session session;
   private @Nullable Async<?> outcome;
+  private long admittedNanos;
+  private long queuedNanos = Long.MAX_VALUE;
+  private long untilServedNanos = Long.MAX_VALUE;
 
   ObjectCall(Router router, ObjectCalls calls, Caller caller, Request request, Reply reply) {
     super(Requests.stateBytes(request), Intake.patienceNanos(request));
@@ -63,6 +70,7 @@ final class ObjectCall extends Job implements Runnable {
       Dispatcher.refuse(calls.configView(), request.getId(), untouched, reply);
       return;
     }
+    admittedNanos = calls.configView().nowNanos();
     router.intake().submit(request, this);
   }
 
@@ -73,6 +81,7 @@ final class ObjectCall extends Job implements Runnable {
 
   @Override
   protected void start() {
+    queuedNanos = ageNanos();
     Async<?> begun;
     try {
       begun = route();
@@ -122,6 +131,7 @@ final class ObjectCall extends Job implements Runnable {
 
   private Async<?> perform(ServedShard here, Target to) {
     served = here;
+    untilServedNanos = ageNanos();
     session = calls.authorize(caller, to);
     return calls.perform(request, to, here);
   }
@@ -177,5 +187,56 @@ final class ObjectCall extends Job implements Runnable {
 
   private void close() {
     router.intake().close(bytes());
+    Spotlight spotlight = router.intake().work().spotlight();
+    if (spotlight.wantsSample()) {
+      objectName().ifPresent(spotlight::sample);
+    }
+    long nanos = ageNanos();
+    if (spotlight.isSlow(nanos)) {
+      objectName().ifPresent(object -> spotlight.add(describe(object, nanos)));
+    }
+  }
+
+  private long ageNanos() {
+    return calls.configView().nowNanos() - admittedNanos;
+  }
+
+  /** None for a call that was shed or malformed. */
+  private Optional<String> objectName() {
+    if (target != null) {
+      return name(target.className(), target.id());
+    }
+    ObjectRef ref = request.hasPost() ? request.getPost().getTo() : request.getLook();
+    return name(ref.getClassName(), ref.getId());
+  }
+
+  private static Optional<String> name(String className, String id) {
+    return id.isEmpty() || className.length() + id.length() > 2 * Limits.ID_BYTES
+        ? Optional.empty()
+        : Optional.of(className + "/" + id);
+  }
+
+  private Spotlight.Slow describe(String object, long nanos) {
+    Refusal refusal = requireNonNull(outcome).refusal();
+    long queued = Math.min(queuedNanos, nanos);
+    long untilServed = Math.min(untilServedNanos, nanos);
+    return new Spotlight.Slow(
+        object,
+        request.getCallCase().name(),
+        refusal == null ? manner(outcome.now()) : refusal.code().name(),
+        nanos / 1e6,
+        queued / 1e6,
+        (untilServed - queued) / 1e6,
+        (nanos - untilServed) / 1e6);
+  }
+
+  private static String manner(Object answer) {
+    return switch (answer) {
+      case Grant.Builder grant when grant.getContended() -> "CONTENDED";
+      case Grant.Builder grant when grant.getRoamed() -> "ROAMED";
+      case Response.Builder passedOn when passedOn.hasFailure() ->
+          passedOn.getFailure().getCode().name();
+      default -> "OK";
+    };
   }
 }

@@ -15,6 +15,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.core.wire.Stamp;
+import io.tenure.core.work.Spotlight;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -26,6 +27,7 @@ import io.tenure.sim.world.SimNetwork;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
@@ -158,6 +160,33 @@ class FeedTest {
     fault.heal();
     stage.run(5);
     assertThat(told(chronicler)).containsExactly("CREATE", "sword");
+  }
+
+  @Test
+  void aHostNamesItsHottestObjectAndItsSlowestCall() {
+    stage.put("b", RACK, "far", "");
+    stage.get("a", RACK, "far");
+    stage.put("a", RACK, "hot", "");
+    stage.run(70);
+    stage.get("b", RACK, "far");
+    stage.get("a", RACK, "far");
+    IntStream.range(0, 60).forEach(_ -> stage.get("a", RACK, "hot"));
+    List<Spotlight.Top> tops =
+        stage.group.hosts("a").stream().map(host -> host.get().work().spotlight().top()).toList();
+    assertThat(tops.stream().flatMap(top -> top.hottest().stream()))
+        .singleElement()
+        .satisfies(
+            hot -> {
+              assertThat(hot.object()).isEqualTo("inventory/hot");
+              assertThat(hot.calls()).isBetween(100L, 140L);
+            });
+    Spotlight.Slow slowest =
+        tops.stream()
+            .flatMap(top -> top.slowest().stream())
+            .max(Comparator.comparingDouble(Spotlight.Slow::totalMs))
+            .orElseThrow();
+    assertThat(slowest.object() + " " + slowest.outcome()).isEqualTo("inventory/far ROAMED");
+    assertThat(slowest.servingMs()).isGreaterThan(0.9 * Stage.ROUND_TRIP.toMillis());
   }
 
   @Test
