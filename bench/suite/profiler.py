@@ -15,6 +15,7 @@ FOLDER = ROOT / "target/profile"
 # Or time in an inlined method is put down to the nearest safepoint.
 JAVA_OPTIONS = "-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints"
 LISTED = 40
+PATIENCE_SECONDS = 60
 # What these do counts for their caller.
 PLUMBING = re.compile(r"io/tenure/(core/(wire|port)/|core/rpc/Async|protocol/)|\$\$Lambda")
 
@@ -36,7 +37,12 @@ def attach(library: Path, pid: int, options: str, seconds: float, file: Path) ->
     command = f"start,{options},threads,timeout={seconds:.0f},collapsed,total,file={file}"
     jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
     run([jcmd, pid, "JVMTI.agent_load", library, f'"{command}"'])
-    time.sleep(seconds + 1)
+    # A process that is short of CPU may write it much later.
+    deadline = time.monotonic() + seconds + PATIENCE_SECONDS
+    while not file.exists() and time.monotonic() < deadline:
+        time.sleep(0.1)
+    # The profiler takes one command at a time, so this returns once the file is whole.
+    run([jcmd, pid, "JVMTI.agent_load", library, '"status,file=/dev/null"'])
     stacks: Counter[str] = Counter()
     for line in file.read_text().splitlines():
         stack, _, total = line.rpartition(" ")

@@ -12,6 +12,7 @@ from suite.load import Load
 
 THREADS = {
     "core": "core",
+    "control": "control",
     "clients": "clients",
     "disk": "disk",
     "C1 Comp": "compilers",
@@ -30,9 +31,12 @@ class Usage:
 
     def each(self, count: int) -> Json:
         """For one of so many cycles or activations."""
-        return {
-            "cpuMicros": {kind: used / 1e3 / count for kind, used in self.cpu_nanos.most_common()}
-        } | {event: total / count for event, total in self.events.items()}
+        events = {event: total / count for event, total in self.events.items()}
+        return {"cpuMicros": micros_each(self.cpu_nanos, count)} | events
+
+
+def micros_each(cpu_nanos: Counter[str], count: int) -> Json:
+    return {kind: used / 1e3 / count for kind, used in cpu_nanos.most_common()}
 
 
 def measure(load: Load) -> Usage:

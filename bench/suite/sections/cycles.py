@@ -1,6 +1,6 @@
 """Cycles (activate, write, release) for each second of the servers' CPU time."""
 
-from suite import peers
+from suite import peers, usage
 from suite.bench import Bench, Json
 from suite.lab import Lab, three_servers
 from suite.load import offering
@@ -16,10 +16,14 @@ WARM_UP = 25
 def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
     workload = {"mode": "cycles", "objects": OBJECTS, "concurrency": IN_FLIGHT} | changes
     with offering(lab, workload, warmup, seconds) as load:
+        load.wait_until(0)
+        before = usage.cpu_by_thread(lab)
         cpu = load.server_cpu_seconds()
+        by_thread = usage.cpu_by_thread(lab) - before
         report = load.report()
     cycles = report.count("cycle")
     return {
+        "cpuMicros": usage.micros_each(by_thread, cycles),
         "cyclesPerCoreSecond": cycles / cpu,
         "cyclesPerSecond": cycles / seconds,
         "serverCores": cpu / seconds,
