@@ -120,6 +120,7 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
             READY,
             host.address(),
             host.httpUrl());
+    HeapSizer.start();
     // Java runs this at SIGTERM and at Ctrl-C, and ends when it returns.
     var handOver = new Thread(host::handOver, "hand-over");
     Runtime.getRuntime().addShutdownHook(handOver);

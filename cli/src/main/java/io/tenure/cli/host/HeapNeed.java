@@ -1,0 +1,52 @@
+package io.tenure.cli.host;
+
+import java.util.Arrays;
+import java.util.OptionalInt;
+
+/** How much free heap a host should have, by how fast it has lately made garbage. */
+final class HeapNeed {
+  /** G1 fills three fifths of the heap between collections, so they come about 10 s apart. */
+  private static final int ROOM_SECONDS = 16;
+
+  private static final long MOST_ROOM_BYTES = 1 << 30;
+
+  /** Below this even the first heap has such room. */
+  private static final long BUSY_BYTES_PER_SECOND = 3 << 20;
+
+  private final long maxHeapBytes;
+
+  /** The least of these counts, so that a short burst takes no memory. */
+  private final long[] lastSeconds = new long[3];
+
+  private int next;
+
+  HeapNeed(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
+  }
+
+  void noteSecond(long allocatedBytes) {
+    lastSeconds[next] = allocatedBytes;
+    next = (next + 1) % lastSeconds.length;
+  }
+
+  boolean isBusy() {
+    return bytesPerSecond() >= BUSY_BYTES_PER_SECOND;
+  }
+
+  /** Empty unless the heap would grow by half, since growing costs a marking. */
+  OptionalInt freePercentToGrow(long keptBytes, long heapBytes) {
+    long room = Math.min(MOST_ROOM_BYTES, ROOM_SECONDS * bytesPerSecond());
+    long wantedBytes = Math.min(maxHeapBytes, keptBytes + room);
+    if (!isBusy() || keptBytes == 0) {
+      return OptionalInt.empty();
+    }
+    int keptPercent = (int) Math.ceilDiv(100 * keptBytes, wantedBytes);
+    return 100 * keptBytes / keptPercent >= heapBytes * 3 / 2
+        ? OptionalInt.of(100 - keptPercent)
+        : OptionalInt.empty();
+  }
+
+  private long bytesPerSecond() {
+    return Arrays.stream(lastSeconds).min().orElseThrow();
+  }
+}
