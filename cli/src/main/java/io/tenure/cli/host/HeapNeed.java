@@ -5,12 +5,11 @@ import java.util.OptionalInt;
 
 /** How much free heap a host should have, by how fast it has lately made garbage. */
 final class HeapNeed {
-  /** G1 fills three fifths of the heap between collections, so they come about 10 s apart. */
-  private static final int ROOM_SECONDS = 16;
+  /** No more, since a virtual machine may take milliseconds to supply each new huge page. */
+  private static final int ROOM_SECONDS = 4;
 
   private static final long MOST_ROOM_BYTES = 1 << 30;
 
-  /** Below this even the first heap has such room. */
   private static final long BUSY_BYTES_PER_SECOND = 3 << 20;
 
   private final long maxHeapBytes;
@@ -35,8 +34,9 @@ final class HeapNeed {
 
   /** Empty unless the heap would grow by half, since growing costs a marking. */
   OptionalInt freePercentToGrow(long keptBytes, long heapBytes) {
-    long room = Math.min(MOST_ROOM_BYTES, ROOM_SECONDS * bytesPerSecond());
-    long wantedBytes = Math.min(maxHeapBytes, keptBytes + room);
+    // G1 marks without a break while more than 45% of the heap is kept.
+    long room = Math.max(keptBytes * 5 / 2, ROOM_SECONDS * bytesPerSecond());
+    long wantedBytes = Math.min(maxHeapBytes, keptBytes + Math.min(MOST_ROOM_BYTES, room));
     if (!isBusy() || keptBytes == 0) {
       return OptionalInt.empty();
     }

@@ -20,7 +20,7 @@ class HeapNeedTest {
 
   @Test
   void roomFollowsTheGarbageUpToAGibibyte() {
-    assertThat(after(8192, 10, 10, 10).freePercentToGrow(40 * MIB, 64 * MIB)).hasValue(80);
+    assertThat(after(8192, 40, 40, 40).freePercentToGrow(40 * MIB, 64 * MIB)).hasValue(80);
     assertThat(after(8192, 900, 900, 900).freePercentToGrow(1024 * MIB, 1200 * MIB)).hasValue(50);
   }
 
