@@ -4,7 +4,9 @@ import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.Reply;
 import io.tenure.core.port.Scheduler;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 
 /**
  * Counts and times game servers' calls. One that is passed on to another host does not go through
@@ -13,14 +15,38 @@ import io.tenure.protocol.wire.Request;
 record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally) implements Gateway {
   @Override
   public void handle(Caller caller, Request request, Reply reply) {
-    Request.CallCase call = request.getCallCase();
-    long beganNanos = clock.nowNanos();
     gateway.handle(
-        caller,
-        request,
-        response -> {
-          tally.add(call, response, clock.nowNanos() - beganNanos);
-          reply.respond(response);
-        });
+        caller, request, new Metered(this, request.getCallCase(), clock.nowNanos(), reply));
+  }
+
+  private record Metered(MeteredGateway meter, Request.CallCase call, long beganNanos, Reply reply)
+      implements Reply {
+    @Override
+    public void respond(Response response) {
+      meter.tally.add(call, response, waitedNanos());
+      reply.respond(response);
+    }
+
+    @Override
+    public void granted(long id, Grant grant) {
+      meter.tally.addSuccess(call, Wait.of(call, grant), waitedNanos());
+      reply.granted(id, grant);
+    }
+
+    @Override
+    public void written(long id, long version, boolean relaxed) {
+      meter.tally.addSuccess(call, Wait.WRITE, waitedNanos());
+      reply.written(id, version, relaxed);
+    }
+
+    @Override
+    public void done(long id) {
+      meter.tally.addSuccess(call, null, 0);
+      reply.done(id);
+    }
+
+    private long waitedNanos() {
+      return meter.clock.nowNanos() - beganNanos;
+    }
   }
 }

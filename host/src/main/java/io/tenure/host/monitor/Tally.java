@@ -7,6 +7,7 @@ import io.tenure.protocol.wire.Response;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that a host has answered. Plain arrays do, since one thread does all the counting. */
 // Ordinals are only indexes here, and unlike numbers they cover codes from a later release.
@@ -36,8 +37,11 @@ final class Tally {
       failed += FAILURES.contains(code) ? 1 : 0;
       return;
     }
+    addSuccess(call, Wait.of(call, response), nanos);
+  }
+
+  void addSuccess(CallCase call, @Nullable Wait wait, long nanos) {
     succeeded[call.ordinal()]++;
-    Wait wait = Wait.of(call, response);
     if (wait != null) {
       waits[Buckets.slot(wait, Buckets.of(nanos))]++;
       waitedNanos[wait.ordinal()] += (double) nanos;

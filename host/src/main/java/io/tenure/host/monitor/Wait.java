@@ -1,5 +1,6 @@
 package io.tenure.host.monitor;
 
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Request.CallCase;
 import io.tenure.protocol.wire.Response;
 import java.util.Locale;
@@ -20,19 +21,20 @@ enum Wait {
     if (response.hasWritten()) {
       return WRITE;
     }
-    if (!response.hasGrant()) {
-      return null;
-    }
-    if (response.getGrant().getContended()) {
+    return response.hasGrant() ? of(call, response.getGrant()) : null;
+  }
+
+  static Wait of(CallCase call, Grant grant) {
+    if (grant.getContended()) {
       return CONTENDED;
     }
-    if (response.getGrant().getRoamed()) {
+    if (grant.getRoamed()) {
       return ROAMING;
     }
     if (call == CallCase.MINT) {
       return MINTED;
     }
-    return response.getGrant().getCreated() ? FIRST : LOCAL;
+    return grant.getCreated() ? FIRST : LOCAL;
   }
 
   String label() {

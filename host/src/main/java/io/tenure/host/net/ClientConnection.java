@@ -18,6 +18,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
@@ -200,6 +201,11 @@ final class ClientConnection extends Framed implements Caller {
     private final Entrance entrance;
     private @Nullable Request request;
     private @Nullable Response response;
+    private Response.AnswerCase usual = Response.AnswerCase.ANSWER_NOT_SET;
+    private long id;
+    private @Nullable Grant grant;
+    private long version;
+    private boolean relaxed;
     private int accountedBytes;
 
     Call(Entrance entrance, Request request) {
@@ -219,17 +225,49 @@ final class ClientConnection extends Framed implements Caller {
         outbox.account(-accountedBytes);
       }
       openRequests--;
-      outbox.add(Objects.requireNonNull(response));
+      var answers = new FlatAnswers(outbox);
+      switch (usual) {
+        case GRANT -> answers.granted(id, Objects.requireNonNull(grant));
+        case WRITTEN -> answers.written(id, version, relaxed);
+        case DONE -> answers.done(id);
+        default -> answers.respond(Objects.requireNonNull(response));
+      }
     }
 
     @Override
     public void respond(Response answer) {
       response = answer;
-      int bytes = answer.hasDone() ? 0 : answer.getSerializedSize();
+      passBack(answer.getId(), Response.AnswerCase.ANSWER_NOT_SET, answer.getSerializedSize());
+    }
+
+    @Override
+    public void granted(long id, Grant grant) {
+      this.grant = grant;
+      passBack(id, Response.AnswerCase.GRANT, grant.getSerializedSize());
+    }
+
+    @Override
+    public void written(long id, long version, boolean relaxed) {
+      this.version = version;
+      this.relaxed = relaxed;
+      passBack(id, Response.AnswerCase.WRITTEN, 0);
+    }
+
+    @Override
+    public void done(long id) {
+      passBack(id, Response.AnswerCase.DONE, 0);
+    }
+
+    private void passBack(long id, Response.AnswerCase usual, int bytes) {
       if (bytes > SMALL_ANSWER_BYTES && outbox.isFull()) {
         String reason = "the answer was dropped, as earlier ones are still unread";
-        response = failure(answer.getId(), new Refusal(ErrorCode.UNKNOWN, reason, 200));
-      } else if (bytes > SMALL_ANSWER_BYTES) {
+        grant = null;
+        respond(failure(id, new Refusal(ErrorCode.UNKNOWN, reason, 200)));
+        return;
+      }
+      this.id = id;
+      this.usual = usual;
+      if (bytes > SMALL_ANSWER_BYTES) {
         accountedBytes = bytes;
         outbox.account(bytes);
       }

@@ -101,11 +101,8 @@ final class Link extends Framed {
     ByteBuf frame =
         startPacket(stamps, CodedOutputStream.computeUInt32SizeNoTag(length) + 1 + length);
     frame.writeByte(FLAT_TAG);
-    int rest = length;
-    for (; rest >= 0x80; rest >>>= 7) {
-      frame.writeByte(rest | 0x80);
-    }
-    frame.writeByte(rest).writeBytes(bytes, offset, length);
+    Outbox.writeVarint(frame, length);
+    frame.writeBytes(bytes, offset, length);
   }
 
   private ByteBuf startPacket(Packet packet, int bodyBytes) {

@@ -106,6 +106,14 @@ final class Outbox {
     pool.scratch.write(body, frame);
   }
 
+  static void writeVarint(ByteBuf frame, long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      frame.writeByte((int) rest | 0x80);
+    }
+    frame.writeByte((int) rest);
+  }
+
   /** The host's one, which serves for reading too. */
   Scratch scratch() {
     return pool.scratch;
