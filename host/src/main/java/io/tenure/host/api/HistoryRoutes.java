@@ -57,9 +57,18 @@ public final class HistoryRoutes implements RouteSet {
         "/v1/archive/pages",
         Role.OPERATOR_STEP,
         Pull.class,
-        (_, body) -> node.objects().feeds().pull(body.parsed()).map(Binary::new));
+        (call, body) -> {
+          Addressee.require(node, call);
+          return node.objects().feeds().pull(body.parsed()).map(Binary::new);
+        });
     var desk = new ArchiveDesk(node.loop().ports().scheduler());
-    router.post("/v1/archive/questions", Role.OPERATOR_STEP, _ -> desk.awaitQuestions());
+    router.post(
+        "/v1/archive/questions",
+        Role.OPERATOR_STEP,
+        call -> {
+          Addressee.require(node, call);
+          return desk.awaitQuestions();
+        });
     router.post(
         "/v1/archive/answers", Role.OPERATOR_STEP, Answer.class, (_, body) -> desk.answer(body));
     router

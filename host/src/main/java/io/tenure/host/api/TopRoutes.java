@@ -1,6 +1,7 @@
 package io.tenure.host.api;
 
 import io.tenure.core.Node;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.work.Spotlight;
 import io.tenure.host.http.Role;
@@ -9,6 +10,11 @@ import io.tenure.host.http.Router;
 
 /** What this host is busiest with. */
 public final class TopRoutes implements RouteSet {
+  @Override
+  public Side side() {
+    return Side.SHARDS;
+  }
+
   @Override
   public void addTo(Router router, Node node) {
     router

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 
 /** Archives every class during a run, with archivers that die, and compares that with the calls. */
 final class FeedCheck {
+  private static final long LAG_MS = 3000;
+
   private final SimGroup group;
   private final Dice dice;
   private final Map<String, Chronicler> byClass = new TreeMap<>();
@@ -49,6 +51,17 @@ final class FeedCheck {
   }
 
   /** Gaps are told by the hosts' clocks, so with wrong ones only a feed with no gap is checked. */
+  private boolean isVouchedFor(Call call, Chronicler chronicler, boolean clocksAreRight) {
+    long elapsedMs = group.world().nowNanos() / 1_000_000;
+    long zeroMs = group.world().wallMillis() - elapsedMs;
+    return clocksAreRight
+        ? chronicler.vouchesFor(
+            call.cluster(), zeroMs + call.startUs() / 1000 - 1, zeroMs + call.endUs() / 1000 + 1)
+        : chronicler.gaps(call.cluster()).size() == 1
+            && chronicler.isKeepingUp(call.cluster())
+            && call.endUs() / 1000 < elapsedMs - LAG_MS;
+  }
+
   void check(boolean clocksAreRight) {
     var archived = new HashSet<Saved>();
     byClass.forEach(
@@ -63,19 +76,13 @@ final class FeedCheck {
                                 change.getStamp().getEntry().getGeneration(),
                                 change.getVersion(),
                                 Call.digest(change.getState().asReadOnlyByteBuffer())))));
-    long nowMs = group.world().wallMillis();
-    long zeroMs = nowMs - group.world().nowNanos() / 1_000_000;
     for (Call call : group.history()) {
       Chronicler chronicler = byClass.get(call.object().split("/", 2)[0]);
       boolean deletes = call.op() == Call.Op.DELETE;
       if (chronicler == null
           || !(deletes || call.op() == Call.Op.WRITE)
           || !call.outcome().equals(Call.OK)
-          || !chronicler.vouchesFor(
-              call.cluster(), zeroMs + call.startUs() / 1000 - 1, zeroMs + call.endUs() / 1000 + 1)
-          || !(clocksAreRight
-              || (chronicler.gaps(call.cluster()).size() == 1
-                  && chronicler.isKeepingUp(call.cluster())))) {
+          || !isVouchedFor(call, chronicler, clocksAreRight)) {
         continue;
       }
       group.world().count("history_change_checked");
