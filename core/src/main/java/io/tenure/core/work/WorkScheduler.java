@@ -18,6 +18,7 @@ public final class WorkScheduler {
   /** In place of a patience, for a step of this host's own that nobody would give up on. */
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  private final Scheduler scheduler;
   private final Lag lag;
   private final Memory memory;
   private final Spotlight spotlight;
@@ -26,6 +27,7 @@ public final class WorkScheduler {
 
   public WorkScheduler(Scheduler scheduler, Probe probe, long heapBytes) {
     spotlight = new Spotlight(scheduler);
+    this.scheduler = scheduler;
     lag = new Lag(scheduler);
     memory = new Memory(probe, heapBytes);
     foreground = new Foreground(scheduler, probe, lag);
@@ -84,6 +86,11 @@ public final class WorkScheduler {
   /** The refusal of a client's call that would be too late for some other reason, counted. */
   public Refusal shed(Work kind) {
     return foreground.shed(kind);
+  }
+
+  /** Whether it has just turned a call away. */
+  public boolean isShedding() {
+    return foreground.isPressed(scheduler.nowNanos());
   }
 
   /** Gives the number of changes that wait for their replicas, which is the queue at the disks. */

@@ -8,6 +8,7 @@ import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.Verdict;
 import io.tenure.core.wire.Verdict.Kind;
+import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -243,6 +244,25 @@ class SickHostsTest {
     Sickness.DISK.afflict(hosts.get(2));
     play(2);
     assertThat(verdicts()).hasSize(2).containsKey(hosts.get(2).name());
+  }
+
+  @Test
+  void aHostThatWasOnlyBusyIsNotKeptFromAClusterThatIsOverloadedWithoutIt() {
+    start(4, 4);
+    Machine<Node> busiest = follower();
+    for (int tenth = 0; tenth < 120; tenth++) {
+      boolean away = verdicts().containsKey(busiest.name());
+      busiest.sendLate(Duration.ofMillis(away ? 0 : 20));
+      for (Machine<Node> host : group.hosts()) {
+        if (away && !host.equals(busiest)) {
+          var _ = host.get().work().shed(Work.CLAIM);
+        }
+      }
+      long end = world.nowNanos() + Duration.ofMillis(100).toNanos();
+      playUntil(() -> world.nowNanos() >= end);
+    }
+    assertThat(world.probe("shard_host_set_aside")).isOne();
+    assertThat(shardsOn(busiest)).isPositive();
   }
 
   @Test

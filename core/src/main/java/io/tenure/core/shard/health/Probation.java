@@ -55,11 +55,14 @@ final class Probation {
   private static final int MOST_DOUBLINGS = 4;
   private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(10);
 
-  /** An early one made room for another host. */
+  /** If so many of the other hosts turn calls away, the cluster cannot spare one that works. */
+  private static final double OVERLOADED_SHARE = 0.4;
+
+  /** An early one made room for another host, or was needed. */
   private record Release(int doublings, long atNanos, boolean early) {}
 
   /** What one probe would have taken with a single sync, and how much of that was the sync. */
-  private record Answer(long tookNanos, long syncNanos) {}
+  private record Answer(long tookNanos, long syncNanos, boolean sheds) {}
 
   private final Ports ports;
   private final Controller controller;
@@ -70,6 +73,7 @@ final class Probation {
   private final Map<String, Release> releases = new HashMap<>();
   private final AnswerTimes healthy = new AnswerTimes();
   private long healthyProbedAtNanos;
+  private double sheddingShare;
 
   Probation(
       Ports ports,
@@ -143,9 +147,13 @@ final class Probation {
     healthyProbedAtNanos = now();
     List<Peer> well = quarantine.wellHosts();
     if (!well.isEmpty()) {
-      probe(well.get(ports.random().nextInt(well.size())))
-          .whenDone(answer -> healthy.add(answer.tookNanos()), _ -> {});
+      probe(well.get(ports.random().nextInt(well.size()))).whenDone(this::noteHealthy, _ -> {});
     }
+  }
+
+  private void noteHealthy(Answer answer) {
+    healthy.add(answer.tookNanos());
+    sheddingShare += ((answer.sheds() ? 1 : 0) - sheddingShare) / MOST_ANSWERS;
   }
 
   private Async<Answer> probe(Peer process) {
@@ -158,7 +166,8 @@ final class Probation {
                 throw new Refusal(ErrorCode.UNAVAILABLE, "another process has its address");
               }
               long sync = reply.getSyncNanos();
-              return new Answer(Math.max(sync, now() - sent - (SYNCS - 1) * sync), sync);
+              return new Answer(
+                  Math.max(sync, now() - sent - (SYNCS - 1) * sync), sync, reply.getSheds());
             });
   }
 
@@ -226,7 +235,10 @@ final class Probation {
         verdict = as(verdict, Verdict.Kind.STALLS, "it is short of processor time");
         startAgain();
       }
-      if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {
+      if (wellForNanos() >= FIRST_PROOF_NANOS && sheddingShare > OVERLOADED_SHARE) {
+        quarantine.noteNeeded(process.name());
+        release(true);
+      } else if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {
         release(false);
       } else if (now() - beganNanos >= FIRST_EXCLUSION_NANOS << doublings) {
         // It answers, so a shard that has nobody else is better off with it.

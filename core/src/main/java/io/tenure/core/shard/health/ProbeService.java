@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +31,17 @@ public final class ProbeService {
   }
 
   /** A probe passes through the shard loop, as a host is of no use if that stands still. */
-  public void serve(Messenger messenger, Hop toLoop) {
+  public void serve(Messenger messenger, Hop toLoop, BooleanSupplier sheds) {
     messenger.serve(
         HealthProbe.class,
         Messenger.Scope.CLUSTER,
-        (_, probe) -> toLoop.ask(() -> Async.DONE).then(_ -> answer(probe)));
+        (_, probe) ->
+            toLoop.ask(() -> Async.of(sheds.getAsBoolean())).then(is -> answer(probe, is)));
   }
 
-  private Async<HealthProbeReply> answer(HealthProbe probe) {
-    var reply = HealthProbeReply.newBuilder().setIncarnation(ports.self().incarnation());
+  private Async<HealthProbeReply> answer(HealthProbe probe, boolean sheds) {
+    var reply =
+        HealthProbeReply.newBuilder().setIncarnation(ports.self().incarnation()).setSheds(sheds);
     if (probe.getSyncs() == 0 || ports.disk().freeBytes() < LEAST_FREE_BYTES) {
       return Async.of(reply.build());
     }

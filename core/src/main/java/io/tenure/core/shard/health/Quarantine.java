@@ -9,7 +9,9 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.Verdict;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,14 @@ import org.slf4j.LoggerFactory;
 final class Quarantine implements HostHealth {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final long NEW_IN_OFFICE_NANOS = SECONDS.toNanos(10);
+  private static final long NEEDED_NANOS = SECONDS.toNanos(120);
 
   final Demotions demotions;
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
   private final VerdictMachine verdicts;
+  private final Map<String, Long> neededAtNanos = new HashMap<>();
   private Predicate<String> makeRoom = _ -> false;
   private Runnable leaderIsSlow = () -> {};
   private long tookOfficeNanos;
@@ -86,6 +90,18 @@ final class Quarantine implements HostHealth {
   /** Told when this host demotes itself, and its office is not the cause. */
   void whenLeaderIsSlow(Runnable listener) {
     leaderIsSlow = listener;
+  }
+
+  /** The others were overloaded without a host that passes its probes. */
+  void noteNeeded(String host) {
+    ports.probe().count("shard_host_needed");
+    neededAtNanos.put(host, ports.scheduler().nowNanos());
+  }
+
+  /** Whether the cluster has lately been unable to spare the host. */
+  boolean isNeeded(String host) {
+    neededAtNanos.values().removeIf(then -> ports.scheduler().nowNanos() - then > NEEDED_NANOS);
+    return neededAtNanos.containsKey(host);
   }
 
   void tookOffice() {

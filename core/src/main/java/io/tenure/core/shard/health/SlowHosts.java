@@ -44,6 +44,7 @@ final class SlowHosts {
   private final ShardMap map;
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
+  private final Map<String, Long> sentencedForNanos = new HashMap<>();
   private final Retrial retrial;
   private long countedNanos;
   private long busyUntilNanos;
@@ -99,7 +100,8 @@ final class SlowHosts {
         process.equals(ports.self())
             && quarantine.newInOffice()
             && middle.getSeverity() < NEW_LEADERS_ALLOWANCE;
-    if (!excused && quarantine.well(host)) {
+    if (!excused && quarantine.well(host) && !isOnlyBusy(host, middle)) {
+      sentencedForNanos.put(host, middle.getSlowNanos());
       sentence(process, middle);
     }
   }
@@ -112,15 +114,23 @@ final class SlowHosts {
   private void sentence(Peer process, PeerComplaint charge) {
     long demotedNanos = quarantine.demotions.ageNanos(process.name());
     Runnable setAside = () -> quarantine.setAside(process, finding(process, charge));
-    if (demotedNanos >= LASTING_NANOS
-        || isBusyLeader(process)
-        || charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos())) {
+    if (demotedNanos >= LASTING_NANOS || isBusyLeader(process) || isGross(charge)) {
       setAside.run();
     } else if (demotedNanos < 0) {
       quarantine.demote(process, finding(process, charge));
       // Its witnesses may not write to it again for long.
       ports.scheduler().after(LASTING_NANOS, () -> retrial.hold(process, charge, setAside));
     }
+  }
+
+  /** The others were overloaded without it, and it is not much slower than it was then. */
+  private boolean isOnlyBusy(String host, PeerComplaint charge) {
+    return quarantine.isNeeded(host)
+        && charge.getSlowNanos() < 3 * sentencedForNanos.getOrDefault(host, 0L);
+  }
+
+  private static boolean isGross(PeerComplaint charge) {
+    return charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos());
   }
 
   private boolean isBusyLeader(Peer process) {

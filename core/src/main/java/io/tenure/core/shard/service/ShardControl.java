@@ -91,7 +91,7 @@ public final class ShardControl {
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
-    new ProbeService(ports).serve(messenger, toLoop);
+    new ProbeService(ports).serve(messenger, toLoop, work::isShedding);
     controller.reportUnsureTables(() -> toLoop.ask(() -> Async.of(service.unsureTables())));
     messenger.serve(
         DiskInquiry.class,
