@@ -16,7 +16,11 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -27,6 +31,7 @@ final class Folder implements AutoCloseable {
   private static final String FORMAT = "tenure-data 1";
   private static final String DRAFT_SUFFIX = "~";
   private static final String CANARY = "CANARY";
+  private static final int SYNCING_THREADS = 16;
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final Path root;
@@ -129,10 +134,10 @@ final class Folder implements AutoCloseable {
       if (name.endsWith(DRAFT_SUFFIX)) {
         Files.delete(file);
       } else {
-        sync(file);
         sizes.put(name, Files.size(file));
       }
     }
+    syncSideBySide(contents());
     sync(files());
     sync(root);
     return sizes;
@@ -215,6 +220,21 @@ final class Folder implements AutoCloseable {
       createDurably(parent);
       Files.createDirectories(directory);
       sync(parent);
+    }
+  }
+
+  /** A large log has hundreds of files, whose flushes the device can then share. */
+  private static void syncSideBySide(List<Path> files) throws IOException {
+    try (var threads = Executors.newFixedThreadPool(SYNCING_THREADS)) {
+      var syncs = new ArrayList<Future<Path>>();
+      for (Path file : files) {
+        syncs.add(threads.submit(() -> { sync(file); return file; }));
+      }
+      for (Future<Path> sync : syncs) {
+        sync.get();
+      }
+    } catch (ExecutionException | InterruptedException failed) {
+      throw failed.getCause() instanceof IOException cause ? cause : new IOException(failed);
     }
   }
 

@@ -21,6 +21,12 @@ final class LargeFile implements Disk.File {
   /** The JDK copies through a native buffer as large as the call, and each thread keeps its own. */
   private static final int SLICE_BYTES = 256 << 10;
 
+  /**
+   * Linux caches new parts of a file in units as large as the calls that wrote them, and a later
+   * write visits every block of its unit. So a file that takes small writes grows by small calls.
+   */
+  private static final int SMALL_SLICE_BYTES = 32 << 10;
+
   /** Unmapping waits for every thread, for milliseconds, so no write may queue behind it. */
   private static final String UNMAPPING_LANE = "/unmapping";
 
@@ -52,6 +58,7 @@ final class LargeFile implements Disk.File {
   /** From its start, so much has been written by this process, and so has its blocks for good. */
   private volatile long placedBytes;
 
+  private volatile boolean lastWriteWasSmall;
   private volatile @Nullable WriteBack writeBack;
 
   LargeFile(
@@ -268,6 +275,7 @@ final class LargeFile implements Disk.File {
 
   private void put(long offset, ByteBuffer data) throws IOException {
     room.patiently(() -> putOverBadPages(requireNonNull(channel), offset, data));
+    lastWriteWasSmall = data.remaining() <= SMALL_SLICE_BYTES;
   }
 
   private void putOverBadPages(FileChannel out, long offset, ByteBuffer data) throws IOException {
@@ -286,9 +294,10 @@ final class LargeFile implements Disk.File {
     }
   }
 
-  private static void put(FileChannel out, long offset, ByteBuffer data) throws IOException {
+  private void put(FileChannel out, long offset, ByteBuffer data) throws IOException {
+    int slice = lastWriteWasSmall ? SMALL_SLICE_BYTES : SLICE_BYTES;
     for (int done = 0; done < data.remaining(); ) {
-      int length = Math.min(SLICE_BYTES, data.remaining() - done);
+      int length = Math.min(slice, data.remaining() - done);
       done += out.write(data.slice(data.position() + done, length), offset + done);
     }
   }
