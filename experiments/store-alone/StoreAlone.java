@@ -68,7 +68,7 @@ final class StoreAlone implements Scheduler {
   private void run(Path folder, int cycles, int turns, boolean latestFormat) throws Exception {
     FolderDisk disk = FolderDisk.open(folder, OptionalLong.empty(), input::add);
     var self = new Peer("alone", "h1", 1, new Address("alone:1"));
-    var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, this::count);
+    var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, this::count, null);
     store = new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
     if (latestFormat) {
       // By name, so that builds with no such method can be measured too.

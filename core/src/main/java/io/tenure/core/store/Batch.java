@@ -18,7 +18,9 @@ final class Batch {
   private static final int SMALL_BYTES = 32 << 10;
   private static final int MOST_OVERLAPPING_BYTES = 256 << 10;
   private static final int MOST_AT_ONCE_BYTES = 1 << 20;
-  private static final int AHEAD_BYTES = 256 << 10;
+  private static final int BATCHES_AHEAD = 12;
+  private static final int LEAST_AHEAD_BYTES = 256 << 10;
+  private static final int MOST_AHEAD_BYTES = 896 << 10;
 
   /** The log's last write, and the address at which the last one with entries ended. */
   record Written(Parity parity, long entriesEnd) {}
@@ -140,8 +142,9 @@ final class Batch {
     }
     int end = offset + bytes();
     int ahead = 0;
-    if (end > segment.file.size() && bytes() < SMALL_BYTES) {
-      ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, AHEAD_BYTES));
+    if (end > segment.file.size() && BATCHES_AHEAD * bytes() <= MOST_AHEAD_BYTES) {
+      int wanted = Math.max(LEAST_AHEAD_BYTES, BATCHES_AHEAD * bytes());
+      ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, wanted));
     }
     parity.add(buffer, 0, bytes());
     int length = wholePages(Math.max(end + ahead, Parity.end(parity.from(), end))) - offset;

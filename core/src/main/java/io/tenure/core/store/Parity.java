@@ -80,6 +80,7 @@ public final class Parity {
   /** Takes the next bytes. */
   public void add(ByteBuffer in, int offset, int length) {
     byte[] bytes = in.array();
+    int folded = 0;
     for (int at = in.arrayOffset() + offset, end = at + length; at < end; ) {
       int column = to % SECTOR;
       int part = Math.min(SECTOR - column, end - at);
@@ -90,9 +91,24 @@ public final class Parity {
       }
       sector.update(bytes, at, part);
       checksums.add((int) sector.getValue());
-      xor(bytes, at, xor, column, part);
+      if (at >= folded && column == 0 && end - at >= 4 * SECTOR) {
+        foldFourSectors(bytes, at);
+        folded = at + 4 * SECTOR;
+      } else if (at >= folded) {
+        xor(bytes, at, xor, column, part);
+      }
       at += part;
       to += part;
+    }
+  }
+
+  /** With a quarter of the stores that one at a time takes. */
+  private void foldFourSectors(byte[] in, int at) {
+    for (int i = 0; i < SECTOR; i += Long.BYTES) {
+      long two = (long) WORDS.get(in, at + i) ^ (long) WORDS.get(in, at + i + SECTOR);
+      long more =
+          (long) WORDS.get(in, at + i + 2 * SECTOR) ^ (long) WORDS.get(in, at + i + 3 * SECTOR);
+      WORDS.set(xor, i, (long) WORDS.get(xor, i) ^ two ^ more);
     }
   }
 

@@ -18,12 +18,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** A data folder that this process alone uses, in a format that it knows. */
@@ -228,7 +228,12 @@ final class Folder implements AutoCloseable {
     try (var threads = Executors.newFixedThreadPool(SYNCING_THREADS)) {
       var syncs = new ArrayList<Future<Path>>();
       for (Path file : files) {
-        syncs.add(threads.submit(() -> { sync(file); return file; }));
+        syncs.add(
+            threads.submit(
+                () -> {
+                  sync(file);
+                  return file;
+                }));
       }
       for (Future<Path> sync : syncs) {
         sync.get();
