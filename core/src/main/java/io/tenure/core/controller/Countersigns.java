@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
+import io.tenure.core.work.Pulse;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
@@ -33,9 +34,11 @@ public final class Countersigns {
   private final Scheduler scheduler;
   private final VoterContacts contacts;
   private final Paced rounds;
+  private final Pulse pulse;
   private final ThriftyPolls polls;
   private final RelayCalls<CountersignByRelay> relayCalls;
   private Async<Done> next = new Async<>();
+  private Async<Done> patient = Async.DONE;
   private long signedNanos;
   private boolean lastSigned;
 
@@ -44,6 +47,8 @@ public final class Countersigns {
     this.contacts = contacts;
 
     rounds = new Paced(scheduler, this::beginRound);
+    // A patient save spans two pulses, so one of these falls within it.
+    pulse = new Pulse(scheduler, 2 * Pulse.PERIOD_NANOS, () -> hurry(patient));
     signedNanos = scheduler.nowNanos() - Timings.OWNER_PATIENCE_NANOS;
     polls = new ThriftyPolls(ports, messenger, contacts);
     relayCalls =
@@ -57,6 +62,19 @@ public final class Countersigns {
   public Async<Done> signature() {
     rounds.request();
     return next;
+  }
+
+  /** The same, but the round need not begin before a {@link Pulse}, unless it is hurried. */
+  public Async<Done> patientSignature() {
+    pulse.request();
+    patient = next;
+    return next;
+  }
+
+  public void hurry(Async<Done> signature) {
+    if (signature.equals(next)) {
+      rounds.request();
+    }
   }
 
   /**

@@ -18,7 +18,7 @@ public interface Scheduler {
     return nowNanos();
   }
 
-  /** For showing to people. Nothing is decided by it. */
+  /** For people, and for work that is cheaper if all hosts do it at once. It may be wrong. */
   long wallMillis();
 
   Timer after(long delayNanos, Runnable task);

@@ -56,8 +56,13 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
     if (Access.ifUnsigned(access) == null) {
       return queue();
     }
-    signature = countersigns.signature();
-    return countersigns.asksFirst() ? signature.then(_ -> queue()) : queue();
+    if (countersigns.asksFirst()) {
+      signature = countersigns.signature();
+      return signature.then(_ -> queue());
+    }
+    boolean patient = access == Access.Owner.SAVE && served.isCrowded();
+    signature = patient ? countersigns.patientSignature() : countersigns.signature();
+    return queue();
   }
 
   private Async<T> queue() {
@@ -179,6 +184,7 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
     if (signature.isDone() || !requireNonNull(outcome).succeeded()) {
       answer();
     } else {
+      records.countersigns().hurry(signature);
       signature.always(this::answer);
     }
   }

@@ -177,6 +177,10 @@ public final class SeatRecords {
     return new SeatRecord(configView, rpc, served, key, keyBytes, access);
   }
 
+  Countersigns countersigns() {
+    return countersigns;
+  }
+
   Inheritance inheritance() {
     return inheritance;
   }

@@ -207,6 +207,10 @@ public final class ServedShard {
         : new Change.SaveHead(key, head.toByteString());
   }
 
+  boolean isCrowded() {
+    return primary.isCrowded();
+  }
+
   /** Whether a new record could be {@linkplain #saving saved} now. */
   public boolean canSave() {
     try {

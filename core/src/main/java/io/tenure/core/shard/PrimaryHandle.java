@@ -59,6 +59,9 @@ public interface PrimaryHandle {
    */
   Async<Done> commit(Change change, boolean patient);
 
+  /** Whether patient changes have lately waited. */
+  boolean isCrowded();
+
   /** Ends the patience of the changes under way. */
   void hurry();
 

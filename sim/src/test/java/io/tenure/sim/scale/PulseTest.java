@@ -8,11 +8,14 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.CountersignByRelay;
+import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.work.Pulse;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +65,24 @@ class PulseTest {
     assertThat(slowestGrant()).isLessThan(alone[0] + Pulse.PERIOD_NANOS / 4);
     assertThat(slowestTakeover()).isLessThan(alone[1] + Pulse.PERIOD_NANOS / 2);
     group.check();
+  }
+
+  @Test
+  void aCrowdsSavesShareFewSignaturesAndNoneGoesWithout() {
+    gather();
+    var asked = new ArrayList<SimNetwork.Flight>();
+    world
+        .network()
+        .drop(flight -> flight.body() instanceof CountersignByRelay && !asked.add(flight));
+    saved = 0;
+    world.runFor(ofMillis(200));
+    assertThat(asked).as("questions and answers").hasSizeLessThan(saved / 2);
+
+    world.network().drop(flight -> flight.body() instanceof CountersignRequest);
+    world.runFor(ofMillis(30));
+    saved = 0;
+    world.runFor(ofMillis(200));
+    assertThat(saved).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.port.Scheduler;
 import java.time.Duration;
 
 /** Says whether patient changes gain by waiting for the {@link io.tenure.core.work.Pulse}. */
@@ -15,16 +16,19 @@ final class Crowd {
 
   private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
 
+  private final Scheduler scheduler;
   private long windowBeganNanos;
   private int changes;
   private boolean crowded;
 
-  Crowd(long nowNanos) {
-    windowBeganNanos = nowNanos;
+  Crowd(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    windowBeganNanos = scheduler.nowNanos();
   }
 
   /** Counts a patient change, and says whether it should wait. */
-  boolean join(long nowNanos, int peers) {
+  boolean join(int peers) {
+    long nowNanos = scheduler.nowNanos();
     long age = nowNanos - windowBeganNanos;
     if (age >= WINDOW_NANOS) {
       crowded = changes >= LEAST_CHANGES && age < 2 * WINDOW_NANOS;
@@ -32,6 +36,11 @@ final class Crowd {
       changes = 0;
     }
     changes++;
-    return crowded && peers >= LEAST_PEERS;
+    return isLarge(peers);
+  }
+
+  /** On a host that is behind, they would wait anyway. */
+  boolean isLarge(int peers) {
+    return (crowded && peers >= LEAST_PEERS) || scheduler.spacingNanos() > 0;
   }
 }

@@ -154,6 +154,11 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean isCrowded() {
+    return primary.isCrowded();
+  }
+
+  @Override
   public void hurry() {
     if (serving) {
       primary.hurry();

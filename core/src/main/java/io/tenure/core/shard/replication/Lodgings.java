@@ -65,7 +65,9 @@ final class Lodgings {
     for (LodgedGrant grant : lacking) {
       primary.count("shard_lodged_grant_restored");
       primary.append(
-          new Change.Amend(grant.getKey(), grant.getHead()), primary.needsBody(grant.getKey()));
+          new Change.Amend(grant.getKey(), grant.getHead()),
+          primary.needsBody(grant.getKey()),
+          false);
       var _ = primary.await(grant.getSerializedSize(), Need.MEMBERS);
     }
     return lacking.isEmpty();

@@ -55,7 +55,7 @@ public final class Outbox {
     this.store = store;
     pulse = new Pulse(ports.scheduler(), Pulse.PERIOD_NANOS, this::sendHeld);
     syncs = new OwnSyncs(ports.scheduler(), store, lookahead, pulse::request);
-    crowd = new Crowd(ports.scheduler().nowNanos());
+    crowd = new Crowd(ports.scheduler());
     this.lookout = lookout;
     messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
     messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, this::hear);
@@ -82,9 +82,13 @@ public final class Outbox {
         });
   }
 
-  /** Whether a change that nobody is in a hurry for should be patient. */
-  boolean hasCrowd() {
-    return crowd.join(ports.scheduler().nowNanos(), links.size());
+  boolean isCrowded() {
+    return crowd.isLarge(links.size());
+  }
+
+  /** Counts a change that may be patient, and says whether it should be. */
+  boolean joinCrowd() {
+    return crowd.join(links.size());
   }
 
   /** The primary has a part in the next sync. */

@@ -211,10 +211,6 @@ final class Primary implements CommitMachine.Effects {
     }
   }
 
-  void append(Change.Single change, boolean needsBody) {
-    append(change, needsBody, false);
-  }
-
   /** The entries since the last call count as one change, of their joint size. */
   Async<Done> await(int bytes, Need need) {
     Async<Done> result = tail.awaitLast(bytes, need);
@@ -230,7 +226,11 @@ final class Primary implements CommitMachine.Effects {
 
   /** Whether a change of that size gains by being patient. A large one is a batch by itself. */
   boolean gainsByPatience(int bytes) {
-    return bytes <= SMALL_TAIL_BYTES && host.outbox().hasCrowd();
+    return bytes <= SMALL_TAIL_BYTES && host.outbox().joinCrowd();
+  }
+
+  boolean isCrowded() {
+    return host.outbox().isCrowded();
   }
 
   /** Makes all of the tail go on at once. */
