@@ -93,13 +93,15 @@ public final class GroupMember implements Group {
     witnesses = new TermWitnesses(parts);
     var proposer = new VersionProposer(parts, acceptor);
     rollbacks = new Rollbacks(parts, acceptor);
-    lease = new HostLease(parts, roster, acceptor, contacts, rollbacks);
+    var gathered = new GatheredLeases(parts);
+    lease = new HostLease(parts, roster, acceptor, contacts, rollbacks, gathered);
     coldStart = new ColdStart(parts, lease, rollbacks);
     var finisher = new Finisher(parts, acceptor, proposer);
     standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease, coldStart);
     lapsed = new LapsedStanding(parts, acceptor, otherEras);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, lapsed, envoy);
+    gathered.serve(grantor::renewAll);
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor =
         new GroupSurveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);

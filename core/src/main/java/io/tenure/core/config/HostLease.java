@@ -8,6 +8,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.HostLeaseReply;
@@ -35,6 +36,7 @@ final class HostLease {
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final Contacts contacts;
+  private final GatheredLeases gathered;
   private final long leaseNanos;
   private final SeatLease standing = new SeatLease();
 
@@ -51,6 +53,7 @@ final class HostLease {
   private long seatedFor;
 
   private boolean wasActive;
+  private boolean wentWell;
   private long endNanos;
   private Runnable listener = () -> {};
 
@@ -59,7 +62,9 @@ final class HostLease {
       Roster roster,
       VersionAcceptor acceptor,
       Contacts contacts,
-      Rollbacks rollbacks) {
+      Rollbacks rollbacks,
+      GatheredLeases gathered) {
+    this.gathered = gathered;
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
@@ -75,13 +80,18 @@ final class HostLease {
     leaseNanos = parts.settings().hostLease().toNanos();
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
-    parts.controller().onLeadership(() -> parts.scheduler().soon(() -> renew(FIRST_RETRY_NANOS)));
+    parts.controller().onLeadership(() -> parts.scheduler().soon(this::renewAtOnce));
   }
 
   /** Also the answer to a new configuration, which the leader should hear of at once. */
   void start() {
     findSeat();
     requireSameTerms();
+    renewAtOnce();
+  }
+
+  private void renewAtOnce() {
+    wentWell = false;
     renew(FIRST_RETRY_NANOS);
   }
 
@@ -199,10 +209,12 @@ final class HostLease {
             .setVersion(version)
             .setOutlookRevision(contacts.outlookRevision())
             .build();
-    parts
-        .messenger()
-        .call(leader, request, HostLeaseReply.class, leaseNanos)
-        .whenDone(reply -> answered(reply, sent, version), retriedAnyway -> {});
+    Async<HostLeaseReply> answer = wentWell ? gathered.ask(request) : null;
+    wentWell = false;
+    if (answer == null) {
+      answer = parts.messenger().call(leader, request, HostLeaseReply.class, leaseNanos);
+    }
+    answer.whenDone(reply -> answered(reply, sent, version), retriedAnyway -> {});
   }
 
   private void answered(HostLeaseReply reply, long sentNanos, long version) {
@@ -227,6 +239,7 @@ final class HostLease {
     listener.run();
     logChange();
     if (version == parts.held().version() && (active() || seat() == null)) {
+      wentWell = true;
       long period = leaseNanos / Timings.RENEWALS_PER_LEASE;
       // Bounded, since a leader may have been started with a longer lease.
       schedule(Math.max(period / 4, period - reply.getSoonerNanos()), FIRST_RETRY_NANOS * 2);

@@ -7,8 +7,10 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.HostLeaseReplies;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.HostLeaseRequests;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.LinkedHashMap;
@@ -58,7 +60,7 @@ final class LeaseGrantor {
         .serve(
             HostLeaseRequest.class,
             Messenger.Scope.CLUSTER,
-            (from, request) -> confirm().map(confirmed -> renew(from, request)));
+            (from, request) -> confirm().map(confirmed -> renew(from, request, from)));
   }
 
   /** Whether leases from an earlier leader, of which this one knows nothing, may still run. */
@@ -87,6 +89,25 @@ final class LeaseGrantor {
     given.values().removeIf(lease -> lease.atNanos() - oldest < 0);
   }
 
+  Async<HostLeaseReplies> renewAll(Peer relay, HostLeaseRequests batch) {
+    return confirm()
+        .map(
+            _ -> {
+              var all = HostLeaseReplies.newBuilder();
+              for (HostLeaseRequests.One asked : batch.getRequestsList()) {
+                Roster.Host host = roster.host(asked.getName());
+                var answer = all.addRepliesBuilder();
+                // One that is down is sent no log, so it must reach the leader itself.
+                if (host != null
+                    && host.up()
+                    && host.peer().incarnation() == asked.getIncarnation()) {
+                  answer.setReply(renew(host.peer(), asked.getRequest(), relay));
+                }
+              }
+              return all.build();
+            });
+  }
+
   private Async<?> confirm() {
     if (!parts.controller().leading()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, parts.ports().self() + " is not the leader");
@@ -97,7 +118,7 @@ final class LeaseGrantor {
     return parts.controller().confirmLeadership();
   }
 
-  private HostLeaseReply renew(Peer from, HostLeaseRequest request) {
+  private HostLeaseReply renew(Peer from, HostLeaseRequest request, Peer bearer) {
     Roster.Host host = roster.host(from.name());
     if (host == null || host.peer().incarnation() != from.incarnation()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, from + " is not on the roster");
@@ -122,7 +143,7 @@ final class LeaseGrantor {
         .addAllPartedSeats(lapsed.seats())
         .setSeat(standing.seat())
         .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
-        .setSoonerNanos(soonerNanos(from, now))
+        .setSoonerNanos(soonerNanos(bearer, now))
         .build();
   }
 

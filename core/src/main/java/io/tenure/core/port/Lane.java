@@ -13,8 +13,10 @@ import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.HostBeatReply;
+import io.tenure.core.wire.HostLeaseReplies;
 import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.HostLeaseRequests;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.LargeAnswer;
@@ -58,6 +60,8 @@ public enum Lane {
           CountersignByRelay.class,
           HostLeaseRequest.class,
           HostLeaseReply.class,
+          HostLeaseRequests.class,
+          HostLeaseReplies.class,
           SessionRenewal.class,
           Lease.class,
           SessionRenewals.class,

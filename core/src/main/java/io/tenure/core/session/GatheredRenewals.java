@@ -1,11 +1,10 @@
 package io.tenure.core.session;
 
+import io.tenure.core.controller.Batches;
 import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Paced;
 import io.tenure.core.controller.RelayCalls;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.SessionLeases;
@@ -13,7 +12,6 @@ import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionRenewals;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.Lease;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,15 +28,19 @@ final class GatheredRenewals {
   /** In place of a lease. */
   static final Lease ALONE = Lease.getDefaultInstance();
 
-  private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long OWN_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private final Scheduler scheduler;
+  /** So the leader gets about 3,000 batches a second at most, however many relays there are. */
+  private static final long REST_PER_RELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+  private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private final Messenger messenger;
   private final Controller controller;
   private final RelayCalls<SessionLeases> relayCalls;
   private final Function<SessionRenewal, Async<Lease>> asLeader;
-  private final Batches own;
-  private final Batches passing;
+  private final Batches<SessionRenewal, Lease> own;
+  private final Batches<SessionRenewal, Lease> passing;
 
   /**
    * @param asLeader renews here, or gives {@link #ALONE}
@@ -48,16 +50,19 @@ final class GatheredRenewals {
       Messenger messenger,
       Controller controller,
       Function<SessionRenewal, Async<Lease>> asLeader) {
-    scheduler = ports.scheduler();
+
     this.messenger = messenger;
     this.controller = controller;
     this.asLeader = asLeader;
     relayCalls =
-        new RelayCalls<>(ports, messenger, controller, SessionLeases.class, 4 * REST_NANOS);
-    own =
-        new Batches(
-            batch -> relayCalls.call(relayCalls.relays(), batch.build(), () -> toLeader(batch)));
-    passing = new Batches(this::toLeader);
+        new RelayCalls<>(ports, messenger, controller, SessionLeases.class, LEAST_PATIENCE_NANOS);
+    own = new Batches<>(ports.scheduler(), () -> OWN_REST_NANOS, ALONE, this::toRelay);
+    passing =
+        new Batches<>(
+            ports.scheduler(),
+            () -> (long) (REST_PER_RELAY_NANOS * Math.sqrt(controller.hostCount())),
+            ALONE,
+            all -> toLeader(all).map(SessionLeases::getLeasesList));
     messenger.serve(SessionRenewals.class, Messenger.Scope.CLUSTER, (_, batch) -> serve(batch));
   }
 
@@ -72,49 +77,22 @@ final class GatheredRenewals {
         .map(leases -> SessionLeases.newBuilder().addAllLeases(leases).build());
   }
 
-  private Async<SessionLeases> toLeader(SessionRenewals.Builder batch) {
+  private Async<List<Lease>> toRelay(List<SessionRenewal> renewals) {
+    var batch = SessionRenewals.newBuilder().addAllRenewals(renewals).build();
+    return relayCalls
+        .call(relayCalls.relays(), batch, () -> toLeader(renewals))
+        .map(SessionLeases::getLeasesList);
+  }
+
+  private Async<SessionLeases> toLeader(List<SessionRenewal> renewals) {
     Address leader = controller.leader();
     if (leader == null) {
       return Async.of(SessionLeases.getDefaultInstance());
     }
     return messenger.call(
         leader,
-        batch.setPassedOn(true).build(),
+        SessionRenewals.newBuilder().addAllRenewals(renewals).setPassedOn(true).build(),
         SessionLeases.class,
         Timings.RENEWAL_PATIENCE_NANOS / 2);
-  }
-
-  private final class Batches {
-    private final Function<SessionRenewals.Builder, Async<SessionLeases>> send;
-    private final Paced sending = new Paced(scheduler, this::flush);
-    private SessionRenewals.Builder next = SessionRenewals.newBuilder();
-    private List<Async<Lease>> waiting = new ArrayList<>();
-
-    Batches(Function<SessionRenewals.Builder, Async<SessionLeases>> send) {
-      this.send = send;
-    }
-
-    Async<Lease> add(SessionRenewal renewal) {
-      next.addRenewals(renewal);
-      waiting.add(new Async<>());
-      sending.request();
-      return waiting.getLast();
-    }
-
-    private void flush() {
-      SessionRenewals.Builder batch = next;
-      List<Async<Lease>> asked = waiting;
-      next = SessionRenewals.newBuilder();
-      waiting = new ArrayList<>();
-      sending.rest(REST_NANOS);
-      send.apply(batch)
-          .whenDone(answer -> deal(asked, answer.getLeasesList()), _ -> deal(asked, List.of()));
-    }
-
-    private static void deal(List<Async<Lease>> asked, List<Lease> leases) {
-      for (int at = 0; at < asked.size(); at++) {
-        asked.get(at).complete(at < leases.size() ? leases.get(at) : ALONE);
-      }
-    }
   }
 }

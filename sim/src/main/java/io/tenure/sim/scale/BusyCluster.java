@@ -8,6 +8,11 @@ import io.tenure.core.gateway.SessionGateway;
 import io.tenure.core.port.Side;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.HostBeat;
+import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.HostLeaseRequests;
+import io.tenure.core.wire.SessionRenewal;
+import io.tenure.core.wire.SessionRenewals;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Hold;
@@ -31,6 +36,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One cluster with no fault, in which sessions are opened and renewed, and every host is sent
@@ -68,6 +74,7 @@ public final class BusyCluster {
    * @param busiestInLogins the most kilobytes that a host sent while the sessions were opened
    * @param busiestHost the most packets that a host sent and got in a second, with the writes
    * @param signingPerWrite the packets in all that a write's countersignature took
+   * @param leasesAtLeader the messages a second that ask the leader for host leases
    */
   public record Cost(
       int hosts,
@@ -79,13 +86,17 @@ public final class BusyCluster {
       long busiestInLogins,
       long busiestHost,
       long medianHost,
-      double signingPerWrite) {}
+      double signingPerWrite,
+      long leasesAtLeader,
+      long beatsAtLeader,
+      long renewalsAtLeader) {}
 
   private final World world;
   private final SimGroup group;
   private final Map<Machine<?>, long[]> traffic = new HashMap<>();
   private final Map<Request.CallCase, List<Long>> waits = new HashMap<>();
   private final List<Long> sessions = new ArrayList<>();
+  private final Map<Class<?>, Long> toLeader = new HashMap<>();
   private long signing;
   private long refused;
 
@@ -125,6 +136,7 @@ public final class BusyCluster {
     traffic.clear();
     waits.clear();
     signing = 0;
+    toLeader.clear();
     fault.run();
     world.runFor(TIMED);
     long[] packets = sortedTraffic(0);
@@ -139,7 +151,14 @@ public final class BusyCluster {
         logins,
         packets[hosts - 1],
         packets[hosts / 2],
-        Math.round(100.0 * signing / Math.max(1, write.calls())) / 100.0);
+        Math.round(100.0 * signing / Math.max(1, write.calls())) / 100.0,
+        toLeader(HostLeaseRequest.class, HostLeaseRequests.class),
+        toLeader(HostBeat.class),
+        toLeader(SessionRenewal.class, SessionRenewals.class));
+  }
+
+  private long toLeader(Class<?>... types) {
+    return Stream.of(types).mapToLong(type -> toLeader.getOrDefault(type, 0L)).sum();
   }
 
   private void open(Machine<Node> host) {
@@ -238,6 +257,11 @@ public final class BusyCluster {
     sender[0]++;
     sender[1] += flight.body().getSerializedSize();
     traffic.computeIfAbsent(flight.to(), _ -> new long[2])[0]++;
+    if (flight.to().running()
+        && flight.to().get() instanceof Node to
+        && to.controller().leading()) {
+      toLeader.merge(flight.body().getClass(), 1L, Long::sum);
+    }
     if (flight.body().getClass().getName().contains("Countersign")) {
       signing++;
     }
