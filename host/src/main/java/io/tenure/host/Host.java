@@ -133,6 +133,7 @@ public final class Host implements AutoCloseable {
     // The shard loop stands still while control's thread builds the parts of both.
     host.loop.execute(
         () -> {
+          host.loop.letClockRun();
           waiting.complete(Done.DONE);
           wired.join();
         });

@@ -171,6 +171,10 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public void soon(Runnable task) {
+    Thread working = inTask;
+    if (working != null && !working.equals(Thread.currentThread())) {
+      throw new IllegalStateException("one thread used the scheduler of " + working.getName());
+    }
     putOff.add(task);
     queueEndOfTurn();
   }
