@@ -21,9 +21,7 @@ def cpu_seconds(pids: list[int]) -> float:
 
 
 def race(folder: Path, hosts: int, cores: int, loops: int) -> str:
-    # A loop takes a second thread for its clients only where there is a core for it.
-    processors = cores if cores >= 2 * loops + 1 else 2
-    options = [f"-Dtenure.loops={loops}", f"-XX:ActiveProcessorCount={processors}"]
+    options = [f"-Dtenure.loops={loops}", f"-XX:ActiveProcessorCount={cores}"]
     kind = {"replicas": hosts, "survive": "rack"}
     topology = {
         "clusters": {"use": {"hosts": hosts}},
