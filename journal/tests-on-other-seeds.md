@@ -75,6 +75,7 @@ It now forgets the answers after 2 s, as a restart would. `UncommittedRemovalTes
 
 - With stalls of up to 1.4 s on every host and the leader's rack lost, an owner lost its objects in 2 runs of about 270. In another the election took 36 s.
   Each of the two tests has 20 runs, so about one change of timing in five will fail one.
+  One cause is mended: MicroRaft counted a late pre-vote toward the next term, so a voter stood against the candidate that it had just elected. Over 100 seeds the longest election fell from 32 s to 18.
 - With stalls of 1.5 s and no loss, `aStarvedClusterKeeps…` judged a host wrongly on 1 shift of 21.
 - When half of the hosts turn slow at once, up to 11 of 24 were set aside, on 2 shifts of 20. By reading, the first are judged before a third are accused.
 

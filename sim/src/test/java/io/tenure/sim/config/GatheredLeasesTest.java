@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.HostLeaseReplies;
 import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.HostLeaseRequests;
 import io.tenure.sim.group.SimGroup;
@@ -71,5 +73,23 @@ class GatheredLeasesTest {
     world.runFor(ofSeconds(9));
 
     assertThat(cutOff.get().group().active()).isFalse();
+  }
+
+  @Test
+  void norDoesAProcessThatTheRosterHasReplaced() {
+    Peer host = group.hosts().getLast().get().ports().self();
+    var batch = HostLeaseRequests.newBuilder();
+    batch.addRequestsBuilder().setName(host.name()).setIncarnation(host.incarnation());
+    batch.addRequestsBuilder().setName(host.name()).setIncarnation(host.incarnation() + 1);
+
+    var answer =
+        leader
+            .get()
+            .messenger()
+            .call(host.address(), batch.build(), HostLeaseReplies.class, ofSeconds(1).toNanos());
+
+    assertThat(world.await(answer).getRepliesList())
+        .map(HostLeaseReplies.One::hasReply)
+        .containsExactly(true, false);
   }
 }
