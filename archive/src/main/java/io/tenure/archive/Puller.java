@@ -53,7 +53,7 @@ final class Puller implements Chore.Step {
   private final Supplier<List<HostClient>> hosts;
   private final Consumer<String> log;
 
-  /** By host. One that is slow or frozen is not waited for, and not asked again meanwhile. */
+  /** By host. One that is slow or frozen holds no batch up, and is not asked again meanwhile. */
   private final Map<String, Future<byte[]>> asked = new HashMap<>();
 
   private @Nullable FeedCursors cursors;
@@ -95,17 +95,21 @@ final class Puller implements Chore.Step {
     }
     FeedCursors at = requireNonNull(cursors);
     lastingRefusal = null;
-    for (List<HostClient> due = hosts.get(); !due.isEmpty() && batchBytes < BATCH_BYTES; ) {
+    List<HostClient> due = hosts.get();
+    while (!due.isEmpty()
+        && batchBytes < BATCH_BYTES
+        && System.nanoTime() - began < interval.toNanos()) {
       due = pull(at, due);
     }
-    boolean full = batchBytes >= BATCH_BYTES;
+    // A busy host gives only a share of its time, which must not go unused while this stores.
+    due.forEach(host -> ask(host, at.pull(host.url(), false)));
     if (hasNews(at) && store(at)) {
       hosts.get().forEach(host -> ask(host, at.pull(host.url(), true)));
     }
     if (lastingRefusal != null) {
       throw lastingRefusal;
     }
-    return full ? Duration.ZERO : interval.minusNanos(System.nanoTime() - began);
+    return !due.isEmpty() ? Duration.ZERO : interval.minusNanos(System.nanoTime() - began);
   }
 
   /** False while another archiver fills the series. */
@@ -120,7 +124,7 @@ final class Puller implements Chore.Step {
     return !hasRival;
   }
 
-  /** Gives the hosts that have more. */
+  /** Gives the hosts that have more, or have yet to answer. */
   private List<HostClient> pull(FeedCursors at, List<HostClient> due)
       throws IOException, InterruptedException {
     for (HostClient host : due) {
@@ -172,6 +176,7 @@ final class Puller implements Chore.Step {
       return pages.getPagesList().stream().anyMatch(FeedPage::getMore);
     } catch (TimeoutException late) {
       asked.put(host.url(), call);
+      return true;
     } catch (ExecutionException failed) {
       // A host that is down has no shards. One that refuses for good needs an operator.
       if (CommandFailure.unwrap(failed) instanceof CommandFailure refusal

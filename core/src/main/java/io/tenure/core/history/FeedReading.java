@@ -39,7 +39,11 @@ final class FeedReading {
 
   /** What the pages of one answer may still take. */
   static final class Room {
-    long bytes = 2 << 20;
+    long bytes;
+
+    Room(long heapBytes) {
+      bytes = Math.min(16 << 20, heapBytes / 128);
+    }
   }
 
   final ShardFeed feed;

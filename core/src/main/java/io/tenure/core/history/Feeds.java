@@ -102,7 +102,7 @@ public final class Feeds {
         shard -> shard.table() != table || shard.index() % pull.getParts() != pull.getPart());
     // Those that come first may take all the room.
     Collections.shuffle(wanted, ports.random());
-    var room = new FeedReading.Room();
+    var room = new FeedReading.Room(ports.heapBytes());
     var pages = new ArrayList<Async<FeedPages.Builder>>();
     for (ShardId shard : wanted) {
       var cursor = cursors.getOrDefault(shard.index(), FeedPull.Cursor.getDefaultInstance());

@@ -14,7 +14,7 @@ public enum Work {
   /** What cannot wait for a quiet moment: a shard's last copy, space that is running out. */
   URGENT(0.25),
   /** Handing changes to an archiver. The later that is, the more of them must be copied. */
-  FEED(0.15),
+  FEED(0.4),
   /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
   REPAIR(0.04),
   /** Moving records and directory entries between clusters. */

@@ -24,6 +24,7 @@ import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -110,6 +111,20 @@ class FeedTest {
         .containsExactly("CREATE", "1", "2", "3", "4", "DELETE", "CREATE", "5");
     assertThat(chronicler.gaps("a")).hasSize(1);
     assertThat(stage.records("a")).noneMatch(key -> key.kind() == Key.Kind.KEPT);
+  }
+
+  @Test
+  void aNewPrimaryMissesNoChangeThatIsUnderWayAsItScans() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+    chronicler.kill();
+    stage.group.hosts("a").forEach(Machine::restart);
+    stage.run(40);
+    stage.group.hosts("a").forEach(host -> host.disk().latency(Duration.ofMillis(30)));
+    Holding ann = stage.hold("a", RACK, "ann");
+    chronicler.start();
+    List<String> states = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+    states.forEach(state -> stage.await(stage.client("a").write(ann, state)));
+    assertThat(told(chronicler)).containsSequence(states);
   }
 
   @Test
