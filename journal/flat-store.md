@@ -34,7 +34,39 @@ At one cycle a sync, garbage went from 45 KB to 10, the core's thread from 73 to
 
 **What is left** has no peak. Of the process's time, the kernel's writes and flushes are 22%, reads 14%, commits 8%, appends 9%, second copies and parity 9%, and compaction 5%. Most samples sit on the first touch of a row, a frame or a replica.
 The log is still half as large again as its changes: per cycle about 160 bytes of ledger, 160 of echoes, 130 of roll calls and marks, and 200 of compaction *(est.)*.
-The ledger already names every frame, so a roll call that only said "the ledger is whole since here" could replace the names, their echo and half of each mark. That is a new format, and the best next step.
+The ledger already names every frame, so a roll call that only said "the ledger is whole since here" could replace the names, their echo and half of each mark. That is a new format.
+
+## A second pass
+
+Flat out on three hosts, the store took 20 µs of a cycle's 88 and the disk 17. No method took more than 1.2. Together the changes below took the store alone from 6.6 and 7.0 µs to 5.6 and 6.2, side by side,
+and its garbage from 1.7 KB to 0.7. They were not timed apart, so the table has each one's share of the profile.
+
+| Change | Before | After |
+|---|---|---|
+| A small tail is copied at once. A promised frame had made every later one in its batch wait as an object | 3.5% | None |
+| A compaction moves a record's bytes, and keeps its checksum (`Mover`) | 6.2% | 3.6% |
+| The index's links lie apart from its rows, with a byte of each key; segments are found in an array; a read applies only its own replica's commits | 13.4% | 9.4% |
+| Parity folds four sectors at a time; timed by itself | 76 ns a KiB | 55 |
+
+So the store is still four times its roofline. What remains is the first touch of a row or a frame, and the second copies that damage needs.
+
+| Not taken | Why |
+|---|---|
+| Heads in rows | The head's read is 0.7 µs of a cycle, and the row's own 1.7. Wider rows make the second worse |
+| Touching a call's row ahead | It [lost twice](../experiments/call-lookahead/README.md) |
+| Roll calls that lean on the ledger | Making the names is 0.2 µs of a cycle: too little for a new format |
+| Choosing a mark's names with no branch | Built. 43 to 52 µs against 41 to 57, at two cycles a sync |
+
+## A million records of 3 KiB
+
+The store alone took 16 µs a cycle of its thread, and a replay 1.1 s of CPU. The longest task of a lap was 1 to 7 ms once files were used again. While the log grew it was up to 150 ms, on a machine so crowded that collections took 120.
+
+| Problem | Change | Gain | Cost |
+|---|---|---|---|
+| A compaction read cold records on the core's thread | Other threads fetch the next 32 | With the cache dropped twice a second, time in tasks of over 1 ms fell from 163 to 348 ms a lap to 14 to 49 | |
+| On virtual machines, logs grew from 4.7 GB to as much as 13, past the page cache. The first touch of fresh pages alone was 5% of all CPU | Twice the garbage only while the log fits in the heap's size | 373 files for 485, at 400,000 records | 5.5 KB written a cycle for 4.4, and 13 µs for 11 |
+
+The second loses on a machine with memory to spare. A larger heap gives the old policy back.
 
 ## What lost
 

@@ -40,4 +40,37 @@ Two bad marks beside a sound older one would then be what a crash leaves. Today 
 
 [The store alone](flat-store.md) has more figures. Flat out it gains nothing.
 
-**Not tested.** No test cuts a real device's power, so the order of write and flush rests on how Linux is known to work.
+## Cheaper rounds, and fewer
+
+On ten virtual machines at a light load, the disk's kernel time and its threads' wake-ups were a quarter of all CPU. Each request to the device leaves the virtual machine.
+The floor for a round is two waits: one for the two writes, and one for the flush.
+
+**The inode.** With no journal, as on those machines, ext4's `fdatasync` also writes the inode whenever the file's time has moved. One round of 8 KiB and a mark of 12, in C (`experiments/store-alone/rounds.c`); means of 1,200 in turn, on a crowded machine:
+
+| Way | CPU, µs | Wait, µs | Sleeps |
+|---|---|---|---|
+| As above | 141 | 682 | 3 |
+| **Both by `sync_file_range`, then a sync of a file that never changes** | **106** | **489** | **2** |
+| The same, naming the ranges | 103 | 493 | 2 |
+| The mark by `O_DIRECT` | 119 | 509 | 2 |
+| Both direct, in one `io_submit` | 92 | 489 | 2 |
+
+Direct writes would save 14 µs more, and cost each grant a read from the device. The unchanging file (`DeviceCache`) is used only where ext4 has no journal, and only for blocks that this process has synced before.
+With a journal there is nothing to gain. Rounds that follow each other at once gain only about 4%, most likely as the time then seldom moves.
+
+**Batches of middling size** took two rounds, as a mark copied only 16 KiB: five saves of 3 KiB. It now copies up to 128 KiB. The files grow for that only after 32 such batches, and only with 256 MiB to spare.
+Growing them at once was tried first. A small store then took five times the disk, and tests that aim damage past the mark's copy found it mended.
+
+Each change alone, in the store alone, with the two builds side by side:
+
+| Change | Load | Gain | Cost |
+|---|---|---|---|
+| A mark copies 128 KiB, with the inode's change | 20 cycles a sync; one run | The process: 72 µs a cycle to 54 | 2.6 KB written to 4.5 |
+| Batches of up to 75 KiB write zeros ahead, not only those of 32 | 22 cycles a sync in a growing log; three runs | The disk's threads: 16.3 µs to 11.5 | 4.5 KB to 6.3, until files are used again |
+| A mark waits for a batch that is being spaced | Not measured alone | One flush for each large batch of a host with no idle time | Up to 3 ms there |
+| A file that takes small writes grows by calls of 32 KiB | 2 cycles a sync; three runs | None that shows | |
+
+The last is for the page cache's large folios. Linux charged a host 110 KB for each small round, as it counts a whole folio as written.
+
+**Tested** on a loop device with a volatile cache, whose power was cut seven times under saves, with a journal and without: every acknowledged save and both its marks were there.
+No test cuts a real device's power.
