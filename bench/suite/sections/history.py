@@ -1,10 +1,12 @@
 """What history costs the hosts and an archiver."""
 
+import shutil
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
-from suite.bench import Bench, Json, run
+from suite.bench import Bench, Json, run, timed
 from suite.lab import Lab, classes, three_servers
 from suite.load import offering
 from suite.machine import core_list, cpu_seconds
@@ -21,27 +23,31 @@ def cost(bench: Bench) -> Json:
     run(bench.tenure("archive", "--help"))
     with three_servers(bench) as lab:
         without = {name: _measure(lab, load, []) for name, load in WORKLOADS.items()}
-    with three_servers(bench) as lab, _archiver(lab) as pid:
+    archive = bench.new_path("archive")
+    show = bench.tenure("history", "show", "inventory/use-p7", "--archive", archive)
+    with three_servers(bench) as lab, _archiver(lab, archive) as pid:
         return {
             "without": without,
             "with": {name: _measure(lab, load, [pid]) for name, load in WORKLOADS.items()},
+            "showSeconds": timed(lambda: run(show)),
         }
 
 
 @contextmanager
-def _archiver(lab: Lab) -> Iterator[int]:
+def _archiver(lab: Lab, archive: Path) -> Iterator[int]:
     bench = lab.bench
     archived = {name: entry | {"history": True} for name, entry in classes().items()}
     lab.command("class", "apply", bench.new_file("classes", {"classes": archived}))
     command = [
         *("taskset", "--cpu-list", core_list(lab.client_cores)),
-        *bench.tenure("archive", bench.new_path("archive"), "--host", lab.hosts()[0].http),
+        *bench.tenure("archive", archive, "--host", lab.hosts()[0].http),
     ]
     with subprocess.Popen(list(map(str, command))) as process:
         try:
             yield process.pid
         finally:
             process.kill()
+    shutil.rmtree(archive)
 
 
 def _measure(lab: Lab, workload: Json, archivers: list[int]) -> Json:
