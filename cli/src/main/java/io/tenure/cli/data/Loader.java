@@ -34,7 +34,7 @@ final class Loader {
 
   private static final int AT_ONCE_FOR_A_HOST = 8;
   private static final int MOST_AT_ONCE = 512;
-  private static final int WINDOW_OBJECTS = 64 << 10;
+  private static final int WINDOW_OBJECTS = 256 << 10;
   private static final int EXAMPLES = 10;
 
   private final Homes homes;
@@ -46,7 +46,7 @@ final class Loader {
   private final Workers sorter = new Workers(1);
 
   /** A small heap gets small windows: two of them, and the batches under way, must fit. */
-  private final long windowCharacters = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private final long windowCharacters = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16);
 
   /** The first line of each window that is not done, with how many of its objects are not. */
   private final TreeMap<Long, Integer> openLines = new TreeMap<>();
