@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "bench"))
 
-from suite import world
+from suite import profiler, world
 from suite.api import ask
 from suite.bench import ROOT, Bench, Failed, Json, run
 from suite.lab import Lab, classes, group
@@ -32,6 +32,7 @@ from suite.sections.change import (
     inherited_records,
     is_handed_over,
 )
+from suite.sections.costs import STATE_BYTES, objects_file
 
 WARMUP = 25
 STEADY = 12
@@ -165,14 +166,36 @@ def follow_handover(lab: Lab, load: Load) -> list[str]:
     return rates
 
 
+def store(lab: Lab, cluster: str, count: int, state_bytes: int) -> None:
+    """Objects of players who are away."""
+    if count:
+        file = objects_file(lab.bench, cluster, count, state_bytes)
+        words = ["--rate", "1000000", "--host", lab.hosts(cluster)[0].http]
+        run(lab.bench.tenure("import", "inventory", file, *words))
+        file.unlink()
+
+
+def profile(lab: Lab) -> None:
+    """One host of each cluster for its time, and another for its garbage."""
+    for cluster in (HEIR, RETIRED, JOINED[0]):
+        events = {"cpu": "event=cpu,interval=500us", "alloc": "event=alloc"}
+        for host, (kind, event) in zip(lab.hosts(cluster), events.items(), strict=False):
+            words = (lab.bench, [host.pid], f"{cluster}-{kind}", event, 15)
+            threading.Thread(target=profiler.sample, args=words).start()
+
+
 def play(bench: Bench, options: argparse.Namespace) -> None:
+    adds = any(event == "add" for _, event in options.events)
     topology = world.topology(bench, [*JOINED, SPARE]) | {
-        "joined": JOINED,
+        "joined": JOINED if adds else [*JOINED, SPARE],
+        "shards": options.shards,
         "clusters": {cluster: {"hosts": options.hosts} for cluster in [*JOINED, SPARE]},
         "classes": classes(replicas=options.hosts),
     }
     java = f"-Xlog:safepoint:file={bench.scratch}/pauses-%p:timemillis {options.java}"
     with group(bench, topology, java) as lab, ExitStack() as stack:
+        store(lab, RETIRED, options.stored, STATE_BYTES)
+        store(lab, JOINED[0], options.names, 0)
         load, *others = loads(lab, stack, options)
         roles = {HEIR: "heir", RETIRED: "gone", SPARE: "spare"}
         pids = {host.pid: roles.get(host.cluster, "rest") for host in lab.hosts()}
@@ -182,6 +205,8 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         for second, event in options.events:
             load.wait_until(second)
             act(lab, event)
+        if options.profile:
+            profile(lab)
         inherited = follow_handover(lab, load)
         if any(each.process.wait() for each in [load, *others]):
             raise Failed(f"a load failed; see {bench.scratch}")
@@ -224,6 +249,10 @@ def main() -> None:
     add("--hosts", type=int, default=3, help="in each cluster, and replicas")
     add("--rate", type=int, default=3_000)
     add("--objects", type=int, default=60_000)
+    add("--shards", type=int, default=1_024)
+    add("--stored", type=int, default=0, help="idle objects in the cluster that is retired")
+    add("--names", type=int, default=0, help="empty ones elsewhere, for their directory entries")
+    add("--profile", action="store_true", help="sample the last event into target/profile")
     add("--every", type=int, default=1, help="after 30 s, show one second in so many")
     add("--dir", default="/var/tmp")
     add("--keep", action="store_true", help="leave the logs")
