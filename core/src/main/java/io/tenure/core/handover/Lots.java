@@ -1,5 +1,6 @@
 package io.tenure.core.handover;
 
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.record.Key;
@@ -17,13 +18,11 @@ import java.util.function.ToIntFunction;
  * Records that wait to be done together. Those of a lot are of one list, and so go the same way.
  */
 final class Lots {
-  /** Enough to make a commit's own cost small. A client may wait behind a whole lot. */
-  private static final int MOST_RECORDS = 512;
-
-  private static final int MOST_BYTES = 256 << 10;
+  /** A small record costs about as much as one of this size. */
+  private static final int LEAST_BYTES = 512;
 
   /** A shard may have records of a thousand lists, whose lots would fill too slowly. */
-  private static final int MOST_WAITING = 4 * MOST_RECORDS;
+  private static final int MOST_WAITING = 2_048;
 
   private record ListId(Key.Kind kind, int subject, int list) {}
 
@@ -33,11 +32,13 @@ final class Lots {
   }
 
   private final ToIntFunction<Scanned> bytes;
+  private final IntSupplier lotBytes;
   private final Map<ListId, Lot> filling = new LinkedHashMap<>();
   private final ArrayDeque<Lot> full = new ArrayDeque<>(0);
   private int waiting;
 
-  Lots(ToIntFunction<Scanned> bytes) {
+  Lots(ToIntFunction<Scanned> bytes, IntSupplier lotBytes) {
+    this.lotBytes = lotBytes;
     this.bytes = bytes;
   }
 
@@ -46,9 +47,9 @@ final class Lots {
     var list = new ListId(key.kind(), key.subject(), key.list());
     Lot lot = filling.computeIfAbsent(list, _ -> new Lot());
     lot.records.add(record);
-    lot.bytes += bytes.applyAsInt(record);
+    lot.bytes += Math.max(LEAST_BYTES, bytes.applyAsInt(record));
     waiting++;
-    if (lot.records.size() == MOST_RECORDS || lot.bytes >= MOST_BYTES) {
+    if (lot.bytes >= lotBytes.getAsInt()) {
       full.add(filling.remove(list));
     }
   }

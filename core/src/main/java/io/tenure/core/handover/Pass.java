@@ -59,7 +59,7 @@ final class Pass {
   private final Chore chore;
   private final BooleanSupplier wanted;
   private final int batch;
-  private final Lots lots = new Lots(this::bytes);
+  private final Lots lots;
   private final ArrayDeque<Scanned> alone = new ArrayDeque<>(0);
   private final List<Scanned> failed = new ArrayList<>();
   private boolean scanned;
@@ -69,8 +69,14 @@ final class Pass {
     this.pace = pace;
     this.scan = served.primary().scan();
     this.chore = chore;
+    lots = new Lots(this::bytes, pace::lotBytes);
     this.wanted = () -> served.serving() && wanted.getAsBoolean();
     batch = served.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
+  }
+
+  /** About the most that a pass over the shard moves, with a round at each end. */
+  static long mostBytes(PrimaryHandle shard) {
+    return shard.bytes() + KEY_BYTES * shard.records() + 2 * Pace.ROUND_BYTES;
   }
 
   /** True once every record's chore has succeeded. */

@@ -150,7 +150,7 @@ final class Bundles {
   }
 
   private ClusterAnswer answer(List<ClusterOutcome> outcomes) {
-    var answer = ClusterAnswer.newBuilder().setShards(servedShards.shardCount());
+    var answer = ClusterAnswer.newBuilder().setShards(servedShards.shardCount()).setHasClients(work.hasClients());
     int bytes = 0;
     for (int i = 0; i < outcomes.size() && bytes < FULL_BYTES; i++) {
       answer.addOutcomes(outcomes.get(i));
@@ -189,6 +189,9 @@ final class Bundles {
             answer -> {
               long began = scheduler.freshNanos();
               shardsBySeat.put(seat, answer.getShards());
+              if (answer.getHasClients()) {
+                work.timetable().noteClientsAfar();
+              }
               handOut(first, others, answer.getOutcomesList());
               work.charge(kind, scheduler.freshNanos() - began);
             },

@@ -47,7 +47,10 @@ final class Background {
   /** A gentle class gains its floor once more for each such time that its work has lasted. */
   private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Handover then has a quarter of the thread. */
+  /**
+   * Handover has that at once, which is a quarter of the thread. Its senders keep a timetable, and
+   * parcels that had to wait for a lower share would only lengthen the collections here.
+   */
   private static final double MOST_GROWTH = 6.25;
 
   /**
@@ -93,7 +96,7 @@ final class Background {
     }
 
     double growth() {
-      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
+      return kind == Work.HANDOVER ? MOST_GROWTH : Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
     }
   }
 
@@ -140,6 +143,10 @@ final class Background {
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
+  boolean hasClients() {
+    return scheduler.nowNanos() - lastClaimNanos < AFTER_CLAIMS_NANOS;
+  }
+
   void noteClaim() {
     lastClaimNanos = scheduler.nowNanos();
   }
@@ -148,7 +155,7 @@ final class Background {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     boolean pressed = clients.isPressed(now);
-    double floor = kind.floor * (isGentle(lane, now) && !pressed ? lane.growth() : 1);
+    double floor = kind.floor * (isGentle(lane) && !pressed ? lane.growth() : 1);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
     rest(lane, nanos, now);
   }
@@ -169,8 +176,8 @@ final class Background {
     restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
   }
 
-  private boolean isGentle(Lane lane, long now) {
-    return lane.kind.manner == Work.Manner.GENTLE && now - lastClaimNanos < AFTER_CLAIMS_NANOS;
+  private boolean isGentle(Lane lane) {
+    return lane.kind.manner == Work.Manner.GENTLE && hasClients();
   }
 
   /** Whether a class that goes in parcels has the host to itself. */
@@ -205,7 +212,7 @@ final class Background {
       if (now - lane.owedAtNanos >= 0) {
         return lane;
       }
-      first = first == null && !isGentle(lane, now) ? lane : first;
+      first = first == null && !isGentle(lane) ? lane : first;
     }
     return now - restedAtNanos >= 0 ? first : null;
   }
@@ -221,7 +228,7 @@ final class Background {
   private void runSlice(Lane lane) {
     long began = scheduler.nowNanos();
     long owedBefore = lane.owedAtNanos;
-    long leastNanos = isGentle(lane, began) ? GENTLE_SLICE_NANOS : 0;
+    long leastNanos = isGentle(lane) ? GENTLE_SLICE_NANOS : 0;
     long mostNanos = isUnwatched(lane, began) ? UNWATCHED_SLICE_NANOS : leastNanos;
     lane.noteRun(began);
     long spentNanos = 0;
@@ -249,7 +256,7 @@ final class Background {
     long delay = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
       if (!lane.jobs.isEmpty()) {
-        long spareIn = isGentle(lane, now) ? Long.MAX_VALUE : restedAtNanos - now;
+        long spareIn = isGentle(lane) ? Long.MAX_VALUE : restedAtNanos - now;
         delay = Math.min(delay, Math.max(0, Math.min(spareIn, lane.owedAtNanos - now)));
       }
     }

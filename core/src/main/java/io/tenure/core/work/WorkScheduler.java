@@ -24,6 +24,7 @@ public final class WorkScheduler {
   private final Spotlight spotlight;
   private final Foreground foreground;
   private final Background background;
+  private final Timetable timetable;
 
   public WorkScheduler(Scheduler scheduler, Probe probe, long heapBytes) {
     spotlight = new Spotlight(scheduler);
@@ -32,6 +33,7 @@ public final class WorkScheduler {
     memory = new Memory(probe, heapBytes);
     foreground = new Foreground(scheduler, probe, lag);
     background = new Background(scheduler, lag, foreground);
+    timetable = new Timetable(scheduler::nowNanos, background::hasClients);
   }
 
   /**
@@ -83,6 +85,11 @@ public final class WorkScheduler {
     background.noteClaim();
   }
 
+  /** Whether one has done so in the last minute. */
+  public boolean hasClients() {
+    return background.hasClients();
+  }
+
   /** The refusal of a client's call that would be too late for some other reason, counted. */
   public Refusal shed(Work kind) {
     return foreground.shed(kind);
@@ -100,6 +107,11 @@ public final class WorkScheduler {
 
   public Spotlight spotlight() {
     return spotlight;
+  }
+
+  /** That of the handovers which this host sends. */
+  public Timetable timetable() {
+    return timetable;
   }
 
   public Lag lag() {
