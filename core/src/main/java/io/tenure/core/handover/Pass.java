@@ -45,6 +45,9 @@ final class Pass {
   /** What reading a key costs, as so many bytes of state. */
   private static final int KEY_BYTES = 128;
 
+  /** Likewise for sending a record's key and head. */
+  private static final int HEAD_BYTES = 256;
+
   private static final int BATCH_OF_OBJECTS = 32;
   private static final int BATCH_OF_NAMES = 128;
 
@@ -76,7 +79,7 @@ final class Pass {
 
   /** About the most that a pass over the shard moves, with a round at each end. */
   static long mostBytes(PrimaryHandle shard) {
-    return shard.bytes() + KEY_BYTES * shard.records() + 2 * Pace.ROUND_BYTES;
+    return shard.bytes() + HEAD_BYTES * shard.records() + 2 * Pace.ROUND_BYTES;
   }
 
   /** True once every record's chore has succeeded. */
@@ -168,7 +171,7 @@ final class Pass {
   }
 
   private int bytes(Scanned record) {
-    return chore.movesStates() ? record.front().bytes() : 0;
+    return chore.movesStates() ? HEAD_BYTES + record.front().bytes() : 0;
   }
 
   private Async<Done> putOff(List<Scanned> records) {

@@ -43,6 +43,10 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     this.lastHeard = lastHeard;
   }
 
+  int size() {
+    return sessions.size();
+  }
+
   @Nullable Session get(long id) {
     return sessions.get(id);
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.session;
 
+import java.util.Collections;
 import io.tenure.core.wire.SessionWanted;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.Lease;
@@ -54,10 +55,17 @@ final class WantedNotices {
 
   void add(SessionWanted wanted, long now) {
     lookedNanos = now;
-    if (count < (wanted.getOnlyIfStray() ? MAX_BESIDE_DOUBTS : MAX)
-        || notices.getOrDefault(wanted.getTenancy().getSession(), Map.of()).containsKey(wanted)) {
+    var ofSession = notices.getOrDefault(wanted.getTenancy().getSession(), Map.of());
+    boolean hasRoom =
+        wanted.getOnlyIfStray() ? count < MAX_BESIDE_DOUBTS : count < MAX || ofSession.size() < ownPlaces();
+    if (hasRoom || ofSession.containsKey(wanted)) {
       remind(wanted).remindedNanos = now;
     }
+  }
+
+  /** As many again are dealt out among the sessions, so that none can crowd another out. */
+  private int ownPlaces() {
+    return MAX / Math.max(1, table.size());
   }
 
   /** The claimant's own notices may have been lost, or have found no room. */
@@ -86,12 +94,18 @@ final class WantedNotices {
   /** Puts the session's notices and revocations into its renewal. */
   void handOut(Lease.Builder lease, long now) {
     lookedNanos = now;
-    Map<SessionWanted, Notice> ofSession = notices.getOrDefault(lease.getSession(), Map.of());
+    Map<SessionWanted, Notice> ofSession = notices.getOrDefault(lease.getSession(), Collections.emptyMap());
     ofSession.entrySet().stream()
         .filter(each -> each.getValue().due)
         .sorted(Comparator.comparingInt(each -> rank(each.getKey(), each.getValue())))
         .limit(MAX_PER_RENEWAL)
         .forEach(each -> tell(lease, each.getKey(), each.getValue(), now));
+    if (count >= MAX) {
+      // No revocation depends on when a wait was told, so it makes room for one that was not.
+      count -= ofSession.size();
+      ofSession.entrySet().removeIf(each -> each.getKey().getTenancy().getWaits() && !each.getValue().due);
+      count += ofSession.size();
+    }
     for (Tenancy revoked : table.revoked(lease.getSession())) {
       Notice notice = ofSession.get(SessionWanted.newBuilder().setTenancy(revoked).build());
       Long unrevoked = notice == null ? null : spareUntilSaved(notice, now);

@@ -1,5 +1,6 @@
 package io.tenure.sim.session;
 
+import java.util.HashSet;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMillis;
@@ -325,15 +326,31 @@ class SessionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "wait-untold-past-limit: the notices of other sessions take all the room",
-      withExceptions = AssertionError.class)
   void soIsOneWhoseObjectIsOnlyWaitedFor() {
     fillTheLeadersNotices();
     sessions.tellWanted(tenancy());
     world.runFor(ofSeconds(1));
 
     assertThat(renew().getWantedList()).containsExactly(tenancy());
+  }
+
+  @Test
+  void andWaitsThatHaveBeenToldMakeRoomForTheRestOfTheirSession() {
+    Tenancy last = tenancy().toBuilder().setWaits(true).build();
+    Sessions leader = host(true).get().sessions();
+    for (int id = 0; id < 100_000; id++) {
+      leader.tellWanted(last.toBuilder().setId("q" + id).build());
+    }
+    world.runFor(ofMillis(500));
+
+    var told = new HashSet<Tenancy>();
+    for (int renewal = 0; renewal < 30; renewal++) {
+      sessions.tellWanted(last);
+      world.runFor(ofMillis(20));
+      told.addAll(renew().getWantedList());
+    }
+
+    assertThat(told.contains(last)).isTrue();
   }
 
   private void fillTheLeadersNotices() {
