@@ -110,7 +110,11 @@ public final class Bequests {
         // Once the shard is pinned, no primary of it will grant or move these records again.
         .then(answered -> served.pin(configView.version()))
         .then(pinned -> pack(served, lot, duty, taker, parcel))
-        .then(kept -> parcel.getItemsCount() == 0 ? Async.of(kept) : send.get().map(left -> Parcels.union(List.of(kept, left))));
+        .then(
+            kept ->
+                parcel.getItemsCount() == 0
+                    ? Async.of(kept)
+                    : send.get().map(left -> Parcels.union(List.of(kept, left))));
   }
 
   /** Completes once the seat's present holder has the record, or a later one. */

@@ -1,6 +1,5 @@
 package io.tenure.core.handover;
 
-import java.util.stream.Collectors;
 import io.tenure.core.Settings;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.tenure.core.handover;
 
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.record.Key;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /**

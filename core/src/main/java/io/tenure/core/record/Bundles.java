@@ -150,7 +150,10 @@ final class Bundles {
   }
 
   private ClusterAnswer answer(List<ClusterOutcome> outcomes) {
-    var answer = ClusterAnswer.newBuilder().setShards(servedShards.shardCount()).setHasClients(work.hasClients());
+    var answer =
+        ClusterAnswer.newBuilder()
+            .setShards(servedShards.shardCount())
+            .setHasClients(work.hasClients());
     int bytes = 0;
     for (int i = 0; i < outcomes.size() && bytes < FULL_BYTES; i++) {
       answer.addOutcomes(outcomes.get(i));

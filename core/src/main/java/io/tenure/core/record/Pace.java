@@ -1,8 +1,8 @@
 package io.tenure.core.record;
 
-import io.tenure.core.work.Timetable;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.work.Timetable;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
@@ -94,7 +94,8 @@ public final class Pace {
       open += weight;
       outcome.always(() -> leave(weight, scheduler.nowNanos() - beganNanos));
     }
-    long restNanos = timetable.restAfter(outcome.isDone() ? stepBytes : Math.max(stepBytes, ROUND_BYTES));
+    long restNanos =
+        timetable.restAfter(outcome.isDone() ? stepBytes : Math.max(stepBytes, ROUND_BYTES));
     if (restNanos == 0) {
       rested();
     } else {

@@ -1,12 +1,12 @@
 package io.tenure.core.session;
 
-import java.util.Collections;
 import io.tenure.core.wire.SessionWanted;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,7 +57,9 @@ final class WantedNotices {
     lookedNanos = now;
     var ofSession = notices.getOrDefault(wanted.getTenancy().getSession(), Map.of());
     boolean hasRoom =
-        wanted.getOnlyIfStray() ? count < MAX_BESIDE_DOUBTS : count < MAX || ofSession.size() < ownPlaces();
+        wanted.getOnlyIfStray()
+            ? count < MAX_BESIDE_DOUBTS
+            : count < MAX || ofSession.size() < ownPlaces();
     if (hasRoom || ofSession.containsKey(wanted)) {
       remind(wanted).remindedNanos = now;
     }
@@ -94,7 +96,8 @@ final class WantedNotices {
   /** Puts the session's notices and revocations into its renewal. */
   void handOut(Lease.Builder lease, long now) {
     lookedNanos = now;
-    Map<SessionWanted, Notice> ofSession = notices.getOrDefault(lease.getSession(), Collections.emptyMap());
+    Map<SessionWanted, Notice> ofSession =
+        notices.getOrDefault(lease.getSession(), Collections.emptyMap());
     ofSession.entrySet().stream()
         .filter(each -> each.getValue().due)
         .sorted(Comparator.comparingInt(each -> rank(each.getKey(), each.getValue())))
@@ -103,7 +106,9 @@ final class WantedNotices {
     if (count >= MAX) {
       // No revocation depends on when a wait was told, so it makes room for one that was not.
       count -= ofSession.size();
-      ofSession.entrySet().removeIf(each -> each.getKey().getTenancy().getWaits() && !each.getValue().due);
+      ofSession
+          .entrySet()
+          .removeIf(each -> each.getKey().getTenancy().getWaits() && !each.getValue().due);
       count += ofSession.size();
     }
     for (Tenancy revoked : table.revoked(lease.getSession())) {

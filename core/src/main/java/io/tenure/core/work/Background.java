@@ -96,7 +96,9 @@ final class Background {
     }
 
     double growth() {
-      return kind == Work.HANDOVER ? MOST_GROWTH : Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
+      return kind == Work.HANDOVER
+          ? MOST_GROWTH
+          : Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
     }
   }
 

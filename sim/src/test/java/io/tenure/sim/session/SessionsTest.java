@@ -1,6 +1,5 @@
 package io.tenure.sim.session;
 
-import java.util.HashSet;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static java.time.Duration.ofMillis;
@@ -26,13 +25,13 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"), "aus");
