@@ -11,10 +11,15 @@ import java.util.function.LongSupplier;
  */
 public final class Timetable {
   /** Leaves time to tell the group within that minute. */
-  private static final long SPAN_NANOS = Duration.ofSeconds(50).toNanos();
+  private static final long SPAN_NANOS = Duration.ofSeconds(48).toNanos();
 
   /** Work that has been held up for so long goes as fast as the hosts' shares allow. */
   private static final long OVERDUE_NANOS = Duration.ofSeconds(70).toNanos();
+
+  /** A first handover runs code that Java has yet to compile, at several times its later cost. */
+  private static final double WARMING_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private static final double COLD_SHARE = 0.2;
 
   /** A whole cluster sends no less, so a small handover is soon over. One host can take that. */
   private static final double LEAST_BYTES_PER_NANO = 8e6 / 1e9;
@@ -33,6 +38,7 @@ public final class Timetable {
   private final LongSupplier clock;
   private final BooleanSupplier hasClients;
   private double bytesPerNano = LEAST_BYTES_PER_NANO;
+  private long beganNanos;
   private long endNanos;
   private long nextNanos;
   private long feltAfarUntilNanos;
@@ -41,6 +47,7 @@ public final class Timetable {
     this.clock = clock;
     this.hasClients = hasClients;
     endNanos = clock.getAsLong();
+    beganNanos = endNanos;
     nextNanos = endNanos;
     feltAfarUntilNanos = endNanos;
   }
@@ -59,7 +66,11 @@ public final class Timetable {
   public void add(long bytes, double share) {
     long now = clock.getAsLong();
     double needed = Math.max((double) bytes / SPAN_NANOS, LEAST_BYTES_PER_NANO * share);
-    bytesPerNano = endNanos - now > 0 ? bytesPerNano + needed : needed;
+    if (endNanos - now <= 0) {
+      beganNanos = now;
+      bytesPerNano = 0;
+    }
+    bytesPerNano += needed;
     endNanos = now + OVERDUE_NANOS;
   }
 
@@ -71,16 +82,21 @@ public final class Timetable {
   /** How much one step should move. */
   public int stepBytes() {
     return isFelt()
-        ? Math.clamp((long) (bytesPerNano * STEP_NANOS), LEAST_STEP_BYTES, MOST_STEP_BYTES)
+        ? Math.clamp((long) (rate() * STEP_NANOS), LEAST_STEP_BYTES, MOST_STEP_BYTES)
         : MOST_STEP_BYTES;
   }
 
   /** Notes a step, and gives how long to wait before the next. */
   public long restAfter(long bytes) {
     long now = clock.getAsLong();
-    long takesNanos = isFelt() && endNanos - now > 0 ? (long) (bytes / bytesPerNano) : 0;
+    long takesNanos = isFelt() && endNanos - now > 0 ? (long) (bytes / rate()) : 0;
     nextNanos = now + Math.clamp(nextNanos - now, -SLACK_NANOS, 0) + takesNanos;
     return Math.max(0, nextNanos - now);
+  }
+
+  private double rate() {
+    return bytesPerNano
+        * Math.min(1, COLD_SHARE + (clock.getAsLong() - beganNanos) / WARMING_NANOS);
   }
 
   private boolean isFelt() {
