@@ -27,6 +27,7 @@ which is some 5,000 objects of 3 KiB a second for each host, with their names.
 | **The sender spreads what it has over the owners' minute, and the heir takes it as it comes** | Chosen. The even rate is the lowest peak that meets the deadline, and nothing waits in a heap |
 
 The least rate is a cluster's and not a host's, or 200 hosts would flood an heir of three. An heir says whether it has clients, since a cluster is often emptied before it is retired.
+A sender says whether it keeps a timetable; for one that does not, as of 0.3.1, the heir's share grows as before.
 A parcel has about 5 ms of the rate, from 48 to 256 KiB.
 
 ## Measured

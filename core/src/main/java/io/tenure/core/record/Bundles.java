@@ -97,6 +97,9 @@ final class Bundles {
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());
+    if (bundle.getTimetabled()) {
+      work.timetable().noteKeptAfar();
+    }
     var gatheredBytes = new AtomicLong();
     ClusterRequest first = requests.getFirst();
     var slices =
@@ -180,7 +183,8 @@ final class Bundles {
   }
 
   private void dispatch(List<Rider> riders) {
-    ClusterRequest.Builder bundle = riders.getFirst().request().toBuilder();
+    ClusterRequest.Builder bundle =
+        riders.getFirst().request().toBuilder().setTimetabled(work.timetable().isKept());
     // The first request is always answered, so it is not kept: it may be a large one.
     Async<ClusterAnswer> first = riders.getFirst().result();
     List<Rider> others = List.copyOf(riders.subList(1, riders.size()));

@@ -48,8 +48,8 @@ final class Background {
   private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
 
   /**
-   * Handover has that at once, which is a quarter of the thread. Its senders keep a timetable, and
-   * parcels that had to wait for a lower share would only lengthen the collections here.
+   * Handover then has a quarter of the thread. One that keeps a timetable has that at once, since
+   * parcels that waited for a lower share would only lengthen the collections.
    */
   private static final double MOST_GROWTH = 6.25;
 
@@ -96,15 +96,14 @@ final class Background {
     }
 
     double growth() {
-      return kind == Work.HANDOVER
-          ? MOST_GROWTH
-          : Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
+      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
     }
   }
 
   private final Scheduler scheduler;
   private final Lag lag;
   private final Foreground clients;
+  private final Timetable timetable;
   private final Map<Work, Lane> lanes = new EnumMap<>(Work.class);
   private final Refusal busy =
       new Refusal(ErrorCode.OVERLOADED, "this host has enough background work");
@@ -120,6 +119,7 @@ final class Background {
     this.scheduler = scheduler;
     this.lag = lag;
     this.clients = clients;
+    timetable = new Timetable(scheduler::nowNanos, this::hasClients);
     restedAtNanos = scheduler.nowNanos();
     lastClaimNanos = restedAtNanos - AFTER_CLAIMS_NANOS;
     Arrays.stream(Work.values())
@@ -145,6 +145,10 @@ final class Background {
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
+  Timetable timetable() {
+    return timetable;
+  }
+
   boolean hasClients() {
     return scheduler.nowNanos() - lastClaimNanos < AFTER_CLAIMS_NANOS;
   }
@@ -157,7 +161,9 @@ final class Background {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     boolean pressed = clients.isPressed(now);
-    double floor = kind.floor * (isGentle(lane) && !pressed ? lane.growth() : 1);
+    double growth =
+        kind == Work.HANDOVER && timetable.isKeptAtEitherEnd() ? MOST_GROWTH : lane.growth();
+    double floor = kind.floor * (isGentle(lane) && !pressed ? growth : 1);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
     rest(lane, nanos, now);
   }

@@ -42,6 +42,7 @@ public final class Timetable {
   private long endNanos;
   private long nextNanos;
   private long feltAfarUntilNanos;
+  private long keptAfarUntilNanos;
 
   Timetable(LongSupplier clock, BooleanSupplier hasClients) {
     this.clock = clock;
@@ -50,6 +51,7 @@ public final class Timetable {
     beganNanos = endNanos;
     nextNanos = endNanos;
     feltAfarUntilNanos = endNanos;
+    keptAfarUntilNanos = endNanos;
   }
 
   /** One that holds nothing back. */
@@ -79,6 +81,20 @@ public final class Timetable {
     feltAfarUntilNanos = clock.getAsLong() + HEARSAY_NANOS;
   }
 
+  /** A sender has said that its own {@link #isKept}. */
+  public void noteKeptAfar() {
+    keptAfarUntilNanos = clock.getAsLong() + HEARSAY_NANOS;
+  }
+
+  /** Whether it holds this host's sending back. */
+  public boolean isKept() {
+    return isFelt() && endNanos - clock.getAsLong() > 0;
+  }
+
+  boolean isKeptAtEitherEnd() {
+    return isKept() || keptAfarUntilNanos - clock.getAsLong() > 0;
+  }
+
   /** How much one step should move. */
   public int stepBytes() {
     return isFelt()
@@ -89,7 +105,7 @@ public final class Timetable {
   /** Notes a step, and gives how long to wait before the next. */
   public long restAfter(long bytes) {
     long now = clock.getAsLong();
-    long takesNanos = isFelt() && endNanos - now > 0 ? (long) (bytes / rate()) : 0;
+    long takesNanos = isKept() ? (long) (bytes / rate()) : 0;
     nextNanos = now + Math.clamp(nextNanos - now, -SLACK_NANOS, 0) + takesNanos;
     return Math.max(0, nextNanos - now);
   }

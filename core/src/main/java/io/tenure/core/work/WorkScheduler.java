@@ -24,7 +24,6 @@ public final class WorkScheduler {
   private final Spotlight spotlight;
   private final Foreground foreground;
   private final Background background;
-  private final Timetable timetable;
 
   public WorkScheduler(Scheduler scheduler, Probe probe, long heapBytes) {
     spotlight = new Spotlight(scheduler);
@@ -33,7 +32,6 @@ public final class WorkScheduler {
     memory = new Memory(probe, heapBytes);
     foreground = new Foreground(scheduler, probe, lag);
     background = new Background(scheduler, lag, foreground);
-    timetable = new Timetable(scheduler::nowNanos, background::hasClients);
   }
 
   /**
@@ -111,7 +109,7 @@ public final class WorkScheduler {
 
   /** That of the handovers which this host sends. */
   public Timetable timetable() {
-    return timetable;
+    return background.timetable();
   }
 
   public Lag lag() {
