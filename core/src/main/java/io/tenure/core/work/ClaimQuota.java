@@ -15,6 +15,17 @@ final class ClaimQuota {
   /** The weight of one tick in the recent rate, which is so of about three seconds. */
   private static final double WEIGHT = 0.03;
 
+  private static final double LATEST_WEIGHT = 0.2;
+
+  /**
+   * The quota begins only if claims have just risen by this factor, or the queues have been too
+   * long for that share of the recent ticks. After a stall it would only keep the host from
+   * catching up.
+   */
+  private static final double SURGE = 1.5;
+
+  private static final double LASTING = 0.4;
+
   /** For each tick. Small, since the effect of a change is not felt until its writes come. */
   private static final double DOWN = 0.99;
 
@@ -35,6 +46,8 @@ final class ClaimQuota {
   private long refilledNanos;
   private int admitted;
   private double recentPerTick;
+  private double latestPerTick;
+  private double troubledShare;
   private double perTick;
   private double tokens;
   private int ticksLeft;
@@ -49,13 +62,16 @@ final class ClaimQuota {
   /** The queues have passed a limit. */
   void tooMuch(long now) {
     tick(now);
+    tooMuch = true;
     if (ticksLeft == 0) {
+      if (latestPerTick < SURGE * recentPerTick && troubledShare < LASTING) {
+        return;
+      }
       perTick = Math.max(LEAST_PER_TICK, recentPerTick);
       tokens = perTick;
       refilledNanos = now;
     }
     ticksLeft = QUIET_TICKS;
-    tooMuch = true;
   }
 
   boolean isOn() {
@@ -85,16 +101,23 @@ final class ClaimQuota {
       return;
     }
     tickNanos += ticks * TICK_NANOS;
-    recentPerTick = recentPerTick * StrictMath.pow(1 - WEIGHT, (double) ticks) + WEIGHT * admitted;
+    recentPerTick = averaged(recentPerTick, WEIGHT, ticks, admitted);
+    latestPerTick = averaged(latestPerTick, LATEST_WEIGHT, ticks, admitted);
+    troubledShare = averaged(troubledShare, WEIGHT, ticks, tooMuch ? 1 : 0);
     if (tooMuch) {
       perTick = Math.max(LEAST_PER_TICK, perTick * DOWN);
       easyTicks = 0;
     } else if (reached) {
       perTick *= ++easyTicks > SURE_TICKS ? UP_WHEN_SURE : UP;
     }
-    ticksLeft = (int) Math.max(0, (tooMuch || reached ? QUIET_TICKS : ticksLeft) - ticks);
+    ticksLeft =
+        (int) Math.max(0, (isOn() && (tooMuch || reached) ? QUIET_TICKS : ticksLeft) - ticks);
     admitted = 0;
     tooMuch = false;
     reached = false;
+  }
+
+  private static double averaged(double average, double weight, long ticks, int sum) {
+    return average * StrictMath.pow(1 - weight, (double) ticks) + weight * sum;
   }
 }

@@ -45,6 +45,12 @@ final class Foreground {
    */
   private static final int FEW = SLICE / 4;
 
+  /**
+   * A queue that was empty so lately comes of a stall or a burst, and will empty again. On a busy
+   * machine those never cease, and would keep a rush going for good (journal/standing-queues.md).
+   */
+  private static final long STANDING_NANOS = Duration.ofMillis(100).toNanos();
+
   /** Rivals for one object never have so many changes under way. */
   private static final int COMPANY = 2;
 
@@ -64,6 +70,7 @@ final class Foreground {
   private IntSupplier uncommitted = () -> 0;
   private int sliceLeft = SLICE;
   private boolean queueing;
+  private long queueingSinceNanos;
   private long rushEndsNanos;
   private long pressedUntilNanos;
 
@@ -95,6 +102,7 @@ final class Foreground {
       queueOf(kind).add(job);
       if (!queueing) {
         queueing = true;
+        queueingSinceNanos = now;
         lag.after(0, this::nextSlice);
       }
     }
@@ -178,7 +186,9 @@ final class Foreground {
   }
 
   private boolean isPast(Limits limits, long now) {
-    return (isCrowded() && longestWaitNanos(claims, now) > limits.waitNanos())
+    return (isCrowded()
+            && now - queueingSinceNanos > STANDING_NANOS
+            && longestWaitNanos(claims, now) > limits.waitNanos())
         || uncommitted.getAsInt() >= limits.uncommitted();
   }
 

@@ -24,6 +24,7 @@ class WorkSchedulerTest {
   private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
   private final Map<Work, Long> usedNanos = new EnumMap<>(Work.class);
   private int granted;
+  private int refusals;
   private long longestWriteWaitNanos;
 
   @Test
@@ -188,13 +189,7 @@ class WorkSchedulerTest {
     var claims = new ArrayList<Integer>();
     var waits = new ArrayList<Long>();
     for (int rate : List.of(5, 5, 5, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 5, 5)) {
-      granted = 0;
-      longestWriteWaitNanos = 0;
-      for (int milli = 0; milli < 1_000; milli++) {
-        thread.after(milli * MILLI, () -> IntStream.range(0, rate).forEach(_ -> claim()));
-      }
-      thread.run(SECOND, 10 * MICRO);
-      claims.add(granted);
+      claims.addAll(offer(1, rate, this::claim));
       waits.add(longestWriteWaitNanos / MILLI);
     }
     assertThat(claims.subList(6, 15)).allMatch(each -> each > 5_000 && each < 11_000);
@@ -202,8 +197,59 @@ class WorkSchedulerTest {
     assertThat(claims.getLast()).isBetween(4_950, 5_050);
   }
 
-  private void claim() {
-    work.run(
+  @Test
+  void atThreeTimesTheGreatestLoadMostOfItIsServedAndRefusalsEndWithTheBurst() {
+    offer(3, 5, this::claim);
+
+    List<Integer> burst = offer(20, 30, this::claim);
+    offer(2, 5, this::claim);
+
+    assertThat(burst.stream().mapToInt(each -> each).average().orElseThrow()).isGreaterThan(9_000);
+    assertThat(offer(1, 5, this::claim).getFirst()).isBetween(4_950, 5_050);
+    assertThat(longestWriteWaitNanos).isLessThan(10 * MILLI);
+  }
+
+  /** Its machine runs it for two thirds of the time, which is enough for 6,600 claims a second. */
+  @Test
+  void aHostThatOftenStandsStillStopsRefusingOnceItHasCaughtUp() {
+    thread.every(100 * MILLI, () -> thread.now += 50 * MILLI);
+    offer(10, 5, this::claimUntilGranted);
+    thread.after(0, () -> IntStream.range(0, 200).forEach(_ -> claimUntilGranted()));
+    thread.after(1, () -> thread.now += 400 * MILLI);
+    offer(5, 5, this::claimUntilGranted);
+    int untilCaughtUp = refusals;
+
+    offer(10, 5, this::claimUntilGranted);
+
+    assertThat(refusals).isPositive().isEqualTo(untilCaughtUp);
+  }
+
+  /** Gives the grants of each second. */
+  private List<Integer> offer(int seconds, int perMilli, Runnable claim) {
+    var grants = new ArrayList<Integer>();
+    while (grants.size() < seconds) {
+      granted = 0;
+      longestWriteWaitNanos = 0;
+      for (int milli = 0; milli < 1_000; milli++) {
+        thread.after(milli * MILLI, () -> IntStream.range(0, perMilli).forEach(_ -> claim.run()));
+      }
+      thread.run(SECOND, 10 * MICRO);
+      grants.add(granted);
+    }
+    return grants;
+  }
+
+  private void claimUntilGranted() {
+    claim()
+        .whenDone(
+            _ -> {},
+            _ ->
+                thread.after(
+                    (Timings.RETRY_AFTER_MS + ++refusals % 200) * MILLI, this::claimUntilGranted));
+  }
+
+  private Async<Integer> claim() {
+    return work.run(
         Work.CLAIM,
         0,
         Timings.CLAIM_PATIENCE_NANOS,
