@@ -14,7 +14,7 @@ from typing import Any
 
 from scale import copies, costs, faults, logs, trace
 from scale.changes import Operator, ask, sleep_until
-from scale.plan import TENURE, Play, heir
+from scale.plan import RULED_OUT, TENURE, Play, heir
 
 LOG_ENDS = 4000
 
@@ -43,6 +43,23 @@ class Machine:
             return 0
         self._save("logs", [logs.read(host) for host in self._hosts()])
         return self._lab("down")
+
+    def settle(self) -> int:
+        """Loading may have moved work off some hosts. One that stays idle is no reason to stop."""
+        deadline = time.time() + 60
+        for host in self._hosts() if self.serves else []:
+            peers = sum(each["cluster"] == host["cluster"] for each in self.plan["hosts"])
+            while True:
+                classes = ask(f"{host['http']}/v1/repair").get("classes", [])
+                share = sum(each["shards"] for each in classes) // peers
+                led = trace.read(host)["sizes"].get("primaries", 0)
+                if led >= 0.75 * share or costs.host_id(host) == RULED_OUT:
+                    break
+                if time.time() > deadline:
+                    print(f"{costs.host_id(host)} leads {led} of {share}")
+                    break
+                time.sleep(3)
+        return 0
 
     def idle(self) -> int:
         if self.serves:

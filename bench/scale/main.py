@@ -23,6 +23,7 @@ def main() -> int:
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
     step("down", "keep the end of each host's log, and end the hosts")
+    step("settle", "wait a minute at most until each host leads its share of the shards")
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="by recorded calls, not by import")
@@ -83,5 +84,4 @@ def main() -> int:
         return machine.read_back(args.without.split(","), args.added.split(","))
     if args.step == "preload":
         return machine.preload(args.history)
-    plain = {"up": machine.up, "down": machine.down, "idle": machine.idle, "scan": machine.scan}
-    return plain[args.step]()
+    return int(getattr(machine, args.step)())

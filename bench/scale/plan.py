@@ -16,6 +16,7 @@ TENURE = os.environ.get("TENURE", str(Path(__file__).resolve().parents[2] / "bin
 CLUSTERS = "use usc usw bra uks deu swe uae ind sgp jpn kor aus zaf can".split()  # noqa: SIM905
 RACKS_PER_CLUSTER = 4
 THRESHOLD_MIB = 2048
+RULED_OUT = "use/h17"
 LOG_PAUSES = ["-Xlog:async", "-Xlog:gc:stdout:utctime"]
 KINDS = (
     "rate",
@@ -152,7 +153,7 @@ def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]
 
 
 def write(args: argparse.Namespace) -> int:
-    rules = ["at most 1 per rack", "host != use/h17", f"freedisk > {THRESHOLD_MIB}MiB"]
+    rules = ["at most 1 per rack", f"host != {RULED_OUT}", f"freedisk > {THRESHOLD_MIB}MiB"]
     shares = {name: args.ratio**place for place, name in enumerate(CLUSTERS[: args.clusters])}
     peaks = dict(shares)
     for name in args.retiring:

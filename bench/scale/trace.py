@@ -21,6 +21,7 @@ COUNTER = re.compile(
     r'^(?:tenure_events_total\{.*event="(\w+)"|tenure_(calls|calls_failed)_total\{).* (\S+)$',
     re.MULTILINE,
 )
+PRIMARIES = re.compile(r"^tenure_primaries\{.* (\S+)$", re.MULTILINE)
 PROFILE_SECONDS = 8
 FRAMES_KEPT = 16
 
@@ -75,11 +76,11 @@ def _readings(host: Any, play: Play) -> list[dict[str, Any]]:
         for second in play.phase_bounds():
             # A second early, so that reading them is not part of what follows an event.
             sleep_until(play.time_of(second) - 1)
-            readings.append(pool.submit(_read, host))
+            readings.append(pool.submit(read, host))
         return [each.result() for each in readings]
 
 
-def _read(host: Any) -> dict[str, Any]:
+def read(host: Any) -> dict[str, Any]:
     threads: Counter[str] = Counter()
     counts: Counter[str] = Counter()
     sizes = {}
@@ -93,8 +94,10 @@ def _read(host: Any) -> dict[str, Any]:
         pages = int((process / "statm").read_text().split()[1])
         sizes["residentMiB"] = pages * os.sysconf("SC_PAGESIZE") >> 20
         with urllib.request.urlopen(f"{host['http']}/metrics", timeout=8) as page:
-            for event, other, value in COUNTER.findall(page.read().decode()):
-                counts[event or other] += int(float(value))
+            text = page.read().decode()
+        for event, other, value in COUNTER.findall(text):
+            counts[event or other] += int(float(value))
+        sizes["primaries"] = sum(int(float(value)) for value in PRIMARIES.findall(text))
         sizes["diskMiB"] = sum(file.stat().st_size for file in Path(host["data"]).rglob("*")) >> 20
     return {"threads": threads, "counts": counts, "sizes": sizes}
 
