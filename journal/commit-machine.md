@@ -51,6 +51,9 @@ The other design keeps one stream for each set of members, with three numbers fo
   behind a stuck disk. Each needs progress for the shard, which is a second mechanism beside the first.
 - With scattered shards on many hosts, a stream is one shard.
 
+Two more visits were [taken out](../experiments/pulse/README.md): asking each member of a call's shard how slow it is, and the first touches of runs that wait for the [pulse](pulse.md).
+The layer's share of a cycle went from 17.9% to 17.0%, in one run each on a busy machine, with other changes between. The misses only moved to the next code that needs those objects, so it was not kept.
+
 ## The seal
 
 A primary waits until both mark files cover a change. It asked for that after every sync, so a lone save flushed its disk four times. The vouch is written only after

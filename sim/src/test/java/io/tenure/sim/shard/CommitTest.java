@@ -93,6 +93,22 @@ class CommitTest extends OnSpareHosts {
   }
 
   @Test
+  void aPatientHeadWaitsForItsSealThoughNothingFollowsIt() {
+    cluster.save("k", "one");
+    cluster.world.runFor(Duration.ofMillis(2500));
+    cluster.machine(a).spaceWork(Duration.ofNanos(1));
+    assertThat(cluster.primary().isCrowded()).isTrue();
+    var writes = new ArrayList<Integer>();
+    cluster.machine(a).disk().watch(bytes -> writes.add(bytes.remaining()));
+
+    Async<Done> release =
+        cluster.primary().commit(new Change.Amend(bytes("k"), bytes("free")), true);
+
+    assertThat(cluster.world.runWithin(Duration.ofMillis(15), release::succeeded)).isTrue();
+    assertThat(writes).as("the entry and both marks").hasSize(3);
+  }
+
+  @Test
   void tooMuchInFlightIsRefusedAtOnceAndTheRestCommits() {
     PrimaryHandle primary = cluster.primary();
     ByteString body = ByteString.copyFrom(new byte[4 << 20]);
