@@ -15,7 +15,8 @@ import java.util.Objects;
 /**
  * One row: an object as a change left it.
  *
- * @param kind a stamp's cause, or {@link #TRANSFER}; in a base, {@link #BASE} or {@link #LOST}
+ * @param kind a stamp's cause, {@link #TRANSFER} or {@link #UNCONFIRMED}; in a base, {@link #BASE}
+ *     or {@link #LOST}
  * @param batch the number of the file that it first came in
  * @param previousCluster where the change before it was made; empty if that is in no feed
  */
@@ -39,6 +40,7 @@ public record Change(
     byte[] envelope,
     byte[] state) {
   public static final String TRANSFER = "transfer";
+  public static final String UNCONFIRMED = "unconfirmed";
   public static final String ERASE = "erase";
   public static final String BASE = "base";
   public static final String LOST = "lost";
@@ -54,12 +56,13 @@ public record Change(
     FeedEntry entry = stamp.getEntry();
     int previous = entry.getPreviousSeat();
     boolean step = entry.getStep();
+    String kind = step ? TRANSFER : stamp.getCause().name().toLowerCase(Locale.ROOT);
     return new Change(
         change.getId(),
         entry.getGeneration(),
         entry.getSequence(),
         change.getVersion(),
-        step ? TRANSFER : stamp.getCause().name().toLowerCase(Locale.ROOT),
+        change.getUnconfirmed() ? UNCONFIRMED : kind,
         entry.getDeleted(),
         entry.getTimeMs(),
         step ? "" : stamp.getWriter(),

@@ -180,7 +180,8 @@ final class FeedReading {
       return wasRefused(serial, page);
     }
     Key key = Key.parse(place);
-    if (key.kind() == Key.Kind.HOME && ShardFeed.awaitsStandby(head) && mayBeSettled(serial, key)) {
+    boolean unconfirmed = ShardFeed.awaitsStandby(head);
+    if (key.kind() == Key.Kind.HOME && unconfirmed && mayBeSettled(serial, key)) {
       return false;
     }
     var body = Wrapped.of(head.getWrapping(), served.primary().body(place, Permit.WITHIN_STEP));
@@ -189,6 +190,7 @@ final class FeedReading {
             .setId(KeptChanges.idIn(key))
             .setVersion(head.getVersion())
             .setStamp(stamp)
+            .setUnconfirmed(unconfirmed)
             .setState(body.state())
             .setEnvelope(body.exported(head))
             .build();

@@ -123,11 +123,8 @@ final class ShardFeed implements Feed {
   }
 
   private void keep(long serial, Change.Single change, ByteString head) {
-    if (change instanceof Change.Remove && awaitsStandby(parse(head))) {
-      noteGap();
-    }
     try {
-      kept.keep(serial, change.key(), head);
+      kept.keep(serial, change.key(), asKept(head, change));
       unarchived.add(serial, change.key()); // A scan that is under way may meet neither record.
       ports.probe().count("history_change_kept");
     } catch (Refusal refusal) {
@@ -136,6 +133,19 @@ final class ShardFeed implements Feed {
       }
       lapse();
     }
+  }
+
+  /** Any change but a restore's first settles the one before, though its head may not say so. */
+  private ByteString asKept(ByteString head, Change.Single change) {
+    Head parsed = parse(head);
+    if (!awaitsStandby(parsed)) {
+      return head;
+    }
+    if (change instanceof Change.Remove || configView.group().configuration().hasRestore()) {
+      noteGap();
+      return head;
+    }
+    return parsed.toBuilder().clearUnconfirmed().build().toByteString();
   }
 
   /** Zero unless the record has all of a change that was made in this feed. */

@@ -12,6 +12,7 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.FeedCursors;
 import io.tenure.core.record.Key;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.core.wire.Stamp;
@@ -175,6 +176,27 @@ class FeedTest {
     fault.heal();
     stage.run(5);
     assertThat(told(chronicler)).containsExactly("CREATE", "sword");
+  }
+
+  @Test
+  void oneThatADarkClustersHeirWentOnWithoutIsMarked() {
+    Chronicler chronicler = archive(SimGroup.ESCROW);
+    Hold hold = stage.holdDeaf("a", CLUSTER, "ann");
+    stage.raw("a", Stage.write(hold, 1, "saved"));
+    SimNetwork.Fault dark = stage.group.isolate(stage.group.site("a"));
+    assertThat(stage.raw("a", Stage.write(hold, 2, "cut short")).hasFailure()).isTrue();
+    stage.run(8);
+    stage.retire("b", "a", "b");
+    stage.run(40);
+    stage.put("b", CLUSTER, "ann", "at the heir");
+    dark.heal();
+    stage.run(40);
+    assertThat(told(chronicler)).containsExactly("CREATE", "saved", "cut short", "at the heir");
+    assertThat(chronicler.changes())
+        .filteredOn(FeedChange::getUnconfirmed)
+        .extracting(change -> change.getState().toStringUtf8())
+        .containsExactly("cut short");
+    assertThat(chronicler.gaps("a")).hasSizeGreaterThan(1);
   }
 
   @Test
