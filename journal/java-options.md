@@ -39,3 +39,31 @@ hosts wait for it. picocli's classes are too old a format to be cached.
 A fresh host spends more CPU in the optimising compiler than in its own work: 2.9 s against 2.8 s in
 a leader's first minute. The demo's 13 hosts on 2 shared cores had a local p99 of 432 ms, and 98 ms with
 that compiler off (one run each). A busy host needs it, so it is a lab's choice and not the default.
+
+## Room for a busy host
+
+Each marking shrank the heap until over 45% of it was in use, which is where the next one begins. In one lab 11 of 15 loaded hosts marked without a break, in 134 MiB of
+their 2 GiB, and each marking paused them for 12 to 33 ms to look for classes to unload. That search is now off.
+
+| Option for the size | |
+|---|---|
+| `-Xms1g`, or a fixed ratio of free heap | An idle host would not stay under 200 MiB |
+| Room for 16 s of garbage | Built first. But on ten virtual machines at the target's load, pauses took only 0.03% of the time, while [a new huge page](pacing-handover.md) can stall a thread for 7 ms |
+| **Room for 4 s of garbage, and no shrinking while busy** | `HeapSizer` sets G1's ratios as the host runs. A light load hardly grows the heap |
+
+Flat out both reach the bound of 1 GiB. Collections then came 5 s apart, and the collector's threads took 0.3 to 0.5 µs a cycle in six runs, against 1.9 in one run before.
+That was on a busy machine, so the effect on the p99 is not measured.
+
+## The compilers' tenth
+
+Half a minute into `cycles` the compilers still took a tenth of the CPU, and 15% in `light-load`. A host's log shows that this is the tail of warming up:
+790 optimised methods in its second five seconds, 60 in its seventh, and 20 in its twelfth. Single runs on a busy machine, in µs a cycle:
+
+| | Compilers | The shards' thread | All |
+|---|---|---|---|
+| **Defaults** | 10.5; 9.1 | 58; 51 | 86; 76 |
+| `InlineSmallCode=1000 MaxInlineLevel=9 FreqInlineSize=150` | 2.6; 2.7 | 55; 63 | 73; 83 |
+| `InlineSmallCode=500 FreqInlineSize=100` | 2.5 | 68 | 90 |
+| `PerMethodTrapLimit=0 PerBytecodeTrapLimit=0` | 2.7 | 66 | 87 |
+
+Each ends the compiling sooner, and seems to pay for it with slower code for the rest of the host's life. None was taken.

@@ -61,3 +61,22 @@ save has already begun.
 
 Each such call looked at its contact every 20 ms, though nothing could be concluded before the round trip and 150 ms more. Under load with
 `survive: cluster` that was the dearest method of this layer, at 5% of it. The first look now comes when the call is overdue. The gain was not measured.
+
+## All of a cycle
+
+By `bench/run --quick --only profile` at commit cae69de8, and `profile-nine` at f60606c8: one run each, on 12 cores of a busy machine, so only shares mean anything.
+
+| µs a cycle | Three hosts | Nine |
+|---|---|---|
+| The store; the disk, with its kernel | 17; 18 | 26; 40 |
+| Replication and shards | 17 | 25 |
+| Sockets and loops; their kernel | 10; 9 | 33; 38 |
+| Gateway, ownership, record, move and work | 10 | 14 |
+| The controller, mostly countersigning | 3 | 13 |
+| Compilers; collector | 11; 2 | 74; 2 |
+| All | 100 | 277 |
+
+No method between the socket and a commit takes over 1.4 µs of the 100. Reading requests is 0.9, writing answers 0.65, and parsing heads 0.8.
+So reading frames in place (`Framed`) and writing answers flat (`FlatAnswers`) can each gain under 1 µs, which no run here could show.
+Flat requests, flat heads and reused calls were not built. They would take most of these layers' 12 KB of a cycle's 20 KB of garbage, but collecting all of it now costs 0.4 µs.
+On nine hosts the cost is in events: six times the packets, and four times the flushes.

@@ -26,9 +26,9 @@ CPU leaves the compilers out. The request path was still that of 0.3.1.
 | Three hosts, 150 cycles in flight: cycles a second | 10,300 | 9,800 | 6,400 | |
 | A lone caller: cycles a second | 200 | 122 | | |
 
-## The choice
+## The first choice, since [undone](#the-rests-taken-out)
 
-Turns begin 0.6 ms apart, which is the most that no wait showed. The p99 matters more than the CPU, so the 2 ms that saves 38% stays out.
+Turns began 0.6 ms apart, which is the most that no wait showed. The p99 matters more than the CPU, so the 2 ms that saves 38% stays out.
 
 A lone caller loses two fifths by any rest, and neither the rate of wake-ups nor the busy share tells it from a crowd. The changes under way do. A host rests only for 20 ms after a call has found two or more
 uncommitted, which a lone caller never causes, nor rivals for one object. The price is paid by a few dozen callers that each wait for their answer: by the table, 5 to 35% of their rate.
@@ -63,3 +63,20 @@ Commit b5af8b88 and release 0.3.1, by `bench/run --quick`, one run each on the q
 
 Four labs side by side on one disk could not rank the Java options, so none was changed. In two rounds, cycles for each core-second were 6,200 and 10,000 with two threads, 11,000 and 10,600 with one,
 and 12,300 and 11,000 with two and `-Xms1g`. So a larger first heap and a single thread are the next things to race, one lab at a time. The runs with the parallel collector failed, for a cause that was not traced.
+
+## The rests, taken out
+
+"No wait showed" had rested on one lab, in which an activation took 6 ms. Once it took under 4, and writes waited for a shared pulse, the rests were raced again:
+commit f60606c8 with and without them, by `bench/run --quick --only light-load`, three runs each in turn on the quiet machine. Medians, with ranges.
+
+| For an activation | Turns 0.6 ms apart | No rests |
+|---|---|---|
+| Local p50, ms | 3.8 (3.5 to 3.9) | **2.4** (2.4 to 2.6) |
+| Local p99, ms | 10.6 (8.0 to 10.9) | **7.9** (7.1 to 8.1) |
+| A write's p99, ms | 21.4 (18.2 to 22.5) | 16.9 (16.0 to 17.3) |
+| CPU, µs | 4,070 (3,750 to 4,130) | 4,530 (4,340 to 4,770) |
+| Wake-ups; flushes; packets | 30; 5.0; 47 | 39; 5.9; 49 |
+
+A grant needs four turns in a row, and waited half a rest for each. So a tenth of the CPU was bought with 1.4 ms of every activation, and the wait matters more.
+Two of the three runs with rests had the high p99, and in one of them the machine's own host was busy, so the p99's gain is less sure than the median's.
+Hosts that are short of CPU were not raced, nor were separate machines, where a wake-up costs more.

@@ -53,12 +53,6 @@ public interface Scheduler {
   }
 
   /**
-   * Says that several callers are at work at once, so that a short wait between turns would let
-   * them share packets, syncs and wake-ups. A lone caller would only lose by it.
-   */
-  default void noteCompany() {}
-
-  /**
    * Runs a long computation where it holds nothing up, and then hands over its result. It may read
    * only what nothing changes meanwhile, and use no port.
    */

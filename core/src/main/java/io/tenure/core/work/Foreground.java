@@ -51,9 +51,6 @@ final class Foreground {
    */
   private static final long STANDING_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Rivals for one object never have so many changes under way. */
-  private static final int COMPANY = 2;
-
   /** A rush lasts until no limit has been passed for this long. */
   private static final long RUSH_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -89,9 +86,6 @@ final class Foreground {
 
   void submit(Work kind, Job job) {
     long now = scheduler.nowNanos();
-    if (uncommitted.getAsInt() >= COMPANY) {
-      scheduler.noteCompany();
-    }
     if (turnsAway(kind, now)) {
       job.shed(shed(kind));
     } else if (!queueing && sliceLeft > 0) {

@@ -6,9 +6,6 @@ import java.util.concurrent.TimeUnit;
  * How long a host lets work gather. A wake-up or a sync costs the same for one change as for
  * hundreds, so fewer of them leave more time for calls.
  *
- * <p>While callers have company, the thread's turns begin a little apart. See
- * journal/resting-a-loop.md.
- *
  * <p>Other threads' work gathers only while the core's thread is hardly ever idle, since it would
  * then have had to wait for that thread anyway. If the waits leave the thread idle, they shrink
  * again, so they do not become what limits the host. See journal/gathering.md.
@@ -26,10 +23,6 @@ final class Gathering {
   /** The weight of the last period in the share. A pause is one period, so it starts nothing. */
   private static final double WEIGHT = 0.5;
 
-  private static final long TURNS_APART_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
-
-  private long companyUntilNanos;
-  private long wokeNanos;
   private long periodBeganNanos;
   private long idleSinceNanos;
   private long idleNanos;
@@ -40,18 +33,12 @@ final class Gathering {
   Gathering(long nowNanos) {
     periodBeganNanos = nowNanos;
     idleSinceNanos = nowNanos;
-    companyUntilNanos = nowNanos;
-  }
-
-  void noteCompany(long nowNanos) {
-    companyUntilNanos = nowNanos + PERIOD_NANOS;
   }
 
   /** The thread begins a task. */
   void work(long nowNanos) {
     if (idle) {
       idle = false;
-      wokeNanos = nowNanos;
       idleNanos += nowNanos - idleSinceNanos;
     }
     long period = nowNanos - periodBeganNanos;
@@ -64,15 +51,12 @@ final class Gathering {
     }
   }
 
-  /** The thread has run out of tasks. Returns for how long it should let nothing wake it. */
-  long idle(long nowNanos) {
+  /** The thread has run out of tasks. */
+  void idle(long nowNanos) {
     if (!idle) {
       idle = true;
       idleSinceNanos = nowNanos;
     }
-    return nowNanos - companyUntilNanos < 0
-        ? Math.max(0, wokeNanos + TURNS_APART_NANOS - nowNanos)
-        : 0;
   }
 
   /** How far apart the work of the host's other threads should start. From any thread. */

@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -26,7 +25,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -56,7 +54,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final LongSupplier clock;
   private final long originNanos;
   private final boolean epoll = Epoll.isAvailable();
-  private final IoThread thread;
+  private final SingleThreadIoEventLoop thread;
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
   private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
@@ -74,16 +72,6 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private @Nullable Thread inTask;
 
   private long taskNanos;
-
-  private static final class IoThread extends SingleThreadIoEventLoop {
-    IoThread(ThreadFactory threads, IoHandlerFactory sockets) {
-      super(null, threads, sockets);
-    }
-
-    long untilTimerNanos() {
-      return delayNanos(ticker().nanoTime());
-    }
-  }
 
   /** {@code onBug} is given any exception that escapes the core, and must stop the process. */
   public Loop(Consumer<Throwable> onBug) {
@@ -103,7 +91,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     this.served = served;
     SelectStrategyFactory resting = () -> this::select;
     thread =
-        new IoThread(
+        new SingleThreadIoEventLoop(
+            null,
             new DefaultThreadFactory(name),
             epoll
                 ? EpollIoHandler.newFactory(0, resting)
@@ -118,11 +107,6 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   @Override
   public long spacingNanos() {
     return gathering.spacingNanos();
-  }
-
-  @Override
-  public void noteCompany() {
-    gathering.noteCompany(nowNanos());
   }
 
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
@@ -334,12 +318,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     if (hasTasks) {
       return pollSockets.get();
     }
-    long own = gathering.idle(nowNanos());
-    // A late timer would pass for a busy host, and slow its repairs.
-    long rest =
-        served == null
-            ? (own == 0 ? 0 : Math.min(own, thread.untilTimerNanos()))
-            : served.spacingNanos() * 2 / 3;
+    gathering.idle(nowNanos());
+    long rest = served == null ? 0 : served.spacingNanos() * 2 / 3;
     if (rest <= 0) {
       return SelectStrategy.SELECT;
     }

@@ -34,22 +34,6 @@ class GatheringTest {
     assertThat(spacingAfter(2, 100, 50_000)).isZero();
   }
 
-  @Test
-  void turnsAreKeptApartOnlyWhileCallersHaveCompany() {
-    assertThat(restAfterATurnOf(100)).isZero();
-    gathering.noteCompany(now);
-    assertThat(restAfterATurnOf(100)).isEqualTo(500 * MICROS);
-    assertThat(restAfterATurnOf(700)).isZero();
-    now += 20_000 * MICROS;
-    assertThat(restAfterATurnOf(100)).isZero();
-  }
-
-  private long restAfterATurnOf(long micros) {
-    gathering.work(now);
-    now += micros * MICROS;
-    return gathering.idle(now);
-  }
-
   private long spacingAfter(int tasks, long taskMicros, long idleMicros) {
     for (int i = 0; i < tasks; i++) {
       gathering.work(now);
