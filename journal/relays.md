@@ -47,7 +47,20 @@ Two things got worse. A large cluster sends more packets for a write, as it no l
 - **A batch of renewals carries no notices.** The leader counts a notice as told once it is in a lease. With none in batches, they can be repeated and hedged freely, and their size is bounded.
 - **Starved hosts go direct, and ask all five.** Each hop is another stall there, and no voter's last answer predicts its next.
 
+## Shorter rests, and host leases
+
+A renewal rested 10 ms at its host and 10 at the relay. The first hardly matters to a large cluster, whose hosts each renew less than once in that time, and the second need only grow with the relays.
+They are now 2 ms and 0.3 √N. Host leases go through the relays too, and the leader draws a whole group to one moment. One seed, with 50,000 sessions:
+
+| | Hosts | Before | After |
+|---|---|---|---|
+| A renewal's p99, ms | 15; 214 | 18.5; 26.4 | 9.4; 10.8 |
+| The busiest host's packets a second | 15; 214 | 17,700; 18,200 | **31,000; 20,400** |
+| Calls for host leases at the leader each second | 214 | 171, by the period | 54 |
+
+The cost at 15 hosts comes only with thousands of sessions on each.
+
 ## What is left
 
-Beats and host leases still come to the leader one by one: 1,200 a second at 1,000 hosts. They grow with the hosts, and beats must stay direct, since their silence is the evidence. Commit reports are up to 10 s stale there.
-The voters and relays do this work on a thread that also serves shards.
+Beats still come to the leader one by one: 92 a second at 214 hosts, and 500 at 1,000 by their period. They must stay direct, since their silence is the evidence.
+Resting for √N would flatten them, but the wait before a clone is admitted counts from the last beat, and would have to be shown safe again. Commit reports are up to 10 s stale at 1,000 hosts.

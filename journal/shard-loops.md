@@ -7,23 +7,25 @@ One thread runs all of a host's shards, so a host gains little beyond two cores.
 
 ## The design
 
-A shard's loop is its index modulo K, and every host of a cluster has the same K. So loop 3 replicates only with loop 3 of other hosts, and
-the commit machine, the batches and the store do not change. Each loop has its own `Ports`, `Messenger`, `WorkScheduler`, log and object service.
-The first shares control's thread.
+A shard's loop is its index modulo its host's K, which the roster has. Each loop has its own `Ports`, `Messenger`, `WorkScheduler`, log and object service, and reaches
+[control](control-thread.md) as the one loop does today. The commit machine, the batches and the store do not change.
 
 | Question | Option | |
 |---|---|---|
-| How a message finds its loop | Every packet through control's thread | One thread would again carry all bytes. Not built |
-| | **An address for each loop** | `primaryAddress` gives the loop's. Forwarded calls, cluster requests, routes and a backup's musters then take a loop for a host, and needed no change |
-| How a loop learns of a view | Posted to it | A task could begin under an old configuration after the host has reported the new one |
-| | Control waits until each loop has it | A stalled loop would stall renewals and votes |
-| | **The loop takes the latest before each task** | A task under way counts as having run just before the change, with its output late. This is argued, and not tested |
-| How a loop asks control | Only by messages | `HostPolicy`, `Lookout` and the tally would need rewriting |
-| | **By messages, or by waiting; control never waits for a loop** | No deadlock, and in a simulator the wait is a plain call. Frequent answers are kept for 10 to 100 ms |
+| How a message finds its loop | Every packet through one thread | That thread would again carry all bytes. Not built |
+| | A port for each loop | The first patch. A game server connected to each, and all hosts needed the same K |
+| | **An address for each loop, `host:port#2`, behind one port** | A link's hello names the loop. Forwarded calls, cluster requests and a backup's musters take a loop for a host, and needed no change |
+| How a game server's call finds it | **Its connection's thread hashes the id** | Routes still name hosts, so no client changes |
+| An older folder | **It keeps one loop** | The first loop's files have today's names. To change K, drain the host |
+
+## Tests
+
+With one to four loops on each host, and pauses that stall a single loop, 230 seeds passed on an earlier base. Six real hosts of two loops kept every promise in one run of 49,000 calls, with two kills, a stop and six backups.
+The scripted fault tests, the audit and an upgrade have not run with it.
 
 ## Figures
 
-A quiet EPYC machine of 32 cores, 128,000 objects, 15 s of warm-up and 10 s measured, with the load on the other cores. CPU includes the compiler, which had not
+These are of the first patch, whose first loop also ran control. A quiet EPYC machine of 32 cores, 128,000 objects, 15 s of warm-up and 10 s measured, with the load on the other cores. CPU includes the compiler, which had not
 finished. One loop had 4,000 cycles in flight, three had 6,000, and six 12,000. No run had a wrong answer or a refusal.
 
 | Hosts, each with | Loops | Runs | Cycles a second | Cores used | µs a cycle | Activation p99, ms |
@@ -41,10 +43,10 @@ Neither that nor their p99 was traced. The first guess is that the first loop, w
 
 | Part | Needed |
 |---|---|
-| Tests | The simulator has one address and disk for a host, so no fault test or seed has run with two loops. Nor has a real failover |
-| K | It is a Java property. It must be kept in the data folder and on the roster, and a host with another K refused |
-| Ports | Each loop listens on its own, and a game server connects to each. A link's greeting should name the loop, and the clients' threads pick it |
-| Disk room and memory | `Gatekeeper` and `Lender` see only the first loop's store, and each log believes that it has the whole quota |
-| A rebuild | Only the first loop reports its unsure tables |
-| A broken link; other clusters' packets | Only the first loop goes round through other hosts, screens strangers, gives calls grace, and tells the judge of a reset |
-| Metrics, `lab cut`, `lab slow` | They reach only the first loop |
+| K | It is a Java property, and travels as a tag. It needs a default by the cores, a field on the roster, and a folder format that older releases refuse |
+| Hosts of 0.3.1 | They cannot read a loop's address. K must stay 1 until the whole group is upgraded |
+| Disk room | Each loop reserves room, keeps its store's reserve, tells the leader of its disk, and copies at the whole throttle, as if it were alone |
+| Memory | The heap is split evenly, but a host's few dozen replicas are not, so one loop is full early |
+| The first loop | It takes all HTTP calls, imports, posts and looks, and passes them on over the loopback |
+| `history erase` | Refused, as it would purge one log only |
+| A restarted peer | A loop may keep a dead link to its earlier process, and report the new one as gone |
