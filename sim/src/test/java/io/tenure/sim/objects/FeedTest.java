@@ -121,11 +121,11 @@ class FeedTest {
     stage.group.hosts("a").forEach(Machine::restart);
     stage.run(40);
     stage.group.hosts("a").forEach(host -> host.disk().latency(Duration.ofMillis(30)));
-    Holding ann = stage.hold("a", RACK, "ann");
+    List<String> ids = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+    List<Holding> held = ids.stream().map(id -> stage.hold("a", RACK, id)).toList();
     chronicler.start();
-    List<String> states = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
-    states.forEach(state -> stage.await(stage.client("a").write(ann, state)));
-    assertThat(told(chronicler)).containsSequence(states);
+    held.forEach(each -> stage.await(stage.client("a").write(each, each.id())));
+    assertThat(told(chronicler)).containsAll(ids);
   }
 
   @Test

@@ -1,0 +1,58 @@
+# History
+
+## The problem
+
+Support asks what a player had yesterday, and who changed it. Tenure could not say. A bad deploy could be undone only to the last backup, and a deleted state stayed on the disks.
+The store keeps only a record's last change, so there is no log to tail. [The manual](../docs/history.md) says what was built.
+
+## Keeping a change until it is archived
+
+| Design | Costs | Verdict |
+|---|---|---|
+| Log every change twice | Half the write bandwidth, as FoundationDB's first backup did | Not built |
+| Keep changes in the primary's memory | Nothing on disk, but every failover is a gap, and a heap holds seconds | Not built |
+| Keep them in every replica's memory | A restart of the cluster is a gap, and replication must learn of it | Not built |
+| **The record is its own entry, and is copied only if it is replaced first** | Nothing for a game that saves every 30 s | Built |
+| The same, with the copy pointing at the old body | The store must count references | The next step for busy objects |
+
+The list of unarchived changes is only a cache of the heads. When memory is short it is cut off, and a scan finds the rest, so only the copies have a bound that makes a gap.
+
+Moves and handovers are not in the feed: a retirement would have sent every object to the archive again. The stamp travels instead, and names the cluster and time of the change before it.
+That gives order across clusters with no state for each object. A reader holds a change back until it has read its former cluster past that time.
+
+## What it costs
+
+The goal was 10% of the main job, and **it is missed**. Three hosts on six cores, under a load average of 60 to 120 from other work; one run of 15 s each, so differences under a fifth are noise.
+
+| Hosts' CPU for each write, µs | Without | With | Copied |
+|---|---|---|---|
+| Standard workload, a file each second | 306, 263 | 326 | 56% |
+| The same, a file each 200 ms | | 295 | 41%. The archiver's own cost rose from 28 to 78 µs |
+| Cycles; answers of 2 MiB, and 15% of a busy thread | 78 | 117 | 86% |
+| Answers of 16 MiB, and 25% | 58 | 118, then 95 | 33%, then 100% |
+| Pulling while a file is stored, and 40% | 54 | 103, then 74 | 21%, then 10% |
+
+The first figure of each pair includes compiling. The cycles rewrite an object every 5 s, so none should have been copied. But a feed that falls behind has every change copied, which keeps it behind.
+Larger answers alone did not help. A host gives background work a share of each moment, and most moments went unused while the archiver wrote its file.
+
+What is left is the archiver as a fourth reader of each change. In a profile of the second row of cycles, as shares of a host's Java samples without history, reading changes back took 18%, copying them 15%, and the check before each save 7%.
+Handing the feed the bytes that the save had in hand would remove most of the first and last.
+
+## Parquet without DuckDB
+
+DuckDB is 80 MB, and reads S3 only through an extension that it downloads. Apache's Parquet library reads any range that it is given, and `parquet-floor` stands in for Hadoop.
+Every file is sorted by id, so merging files and building a moment are one merge of sorted streams. DuckDB read 1.7 million rows of such an archive unaided.
+
+An archiver has no lease. It creates file N+1 only if that is absent, and whoever loses stands by. It opens no port either: a host holds the console's question until an archiver collects it.
+
+## A moment
+
+Hybrid clocks on every step of a transfer would make any time a consistent cut, but one clock that is a year ahead would spread to the whole group. So the cut is mended offline, in `Causes`.
+`CausesTest` cuts real feeds at 3,000 random places. More than a tenth split a transfer as they are, and none once mended.
+
+## What went wrong
+
+| Bug | Found by |
+|---|---|
+| A new primary's scan missed a change that was under way as it began, or was replaced during it. No gap was named | The seeds' `FEED_IS_WHOLE`, in one of the first ten with history |
+| A dark cluster that returned gave a write that its heir had gone on without, as an ordinary one. It is now `unconfirmed` | Comparing 11,462 acknowledged writes with the feed, on real hosts |
