@@ -47,4 +47,14 @@ Only the second pair had the machine's processors to itself. In the first row be
 
 The large run's first 8 s had up to 73 ms at the heir, since cold code ran at the full rate. So the rate now starts at a fifth, which these runs did not have.
 
-**Cost.** A handover of middle size takes up to 50 s where it took 15 to 40. So does copying a class that is newly protected, or one that has lost a standby.
+## Under overload
+
+On 60 machines whose hosts refused 8% of their claims, an earlier build's handovers dragged on for minutes. Two things were changed for that, and neither has been timed there.
+
+- A host that refused claims gave handover 4% of its thread. It now keeps up to 12%, since unfinished lists make claims dearer.
+- 1 to 6% of the shipped names were undecided, and took 880,000 ballots. An import told its decisions once four keepers of five had voted. The fifth still had those keys locked, and left them.
+  Each keeper is now told after its own vote, and again if it leaves any. `ImportTest` shows that cause; that it was the only one is not shown.
+
+## Cost
+
+A handover of middle size takes up to 50 s where it took 15 to 40. So does copying a class that is newly protected, or one that has lost a standby.

@@ -19,6 +19,8 @@ import java.util.Set;
  * with, and may lose it by itself; only the messages and commits are shared.
  */
 public final class FastBallots {
+  private static final int TELLINGS = 3;
+
   private final ConfigView configView;
   private final ClusterRpc rpc;
 
@@ -64,10 +66,27 @@ public final class FastBallots {
               List<String> won = names.stream().filter(name -> !lost.contains(name)).toList();
               if (!won.isEmpty()) {
                 var decision = DirectoryEntry.newBuilder().setFirstHome(home).setDecided(true);
-                slot.sendAll(members, Step.LEARN, parcel(won, decision.build()), Priority.IMPORT);
+                Parcel decisions = parcel(won, decision.build());
+                // A keeper that is still committing its votes has their keys locked.
+                for (int at = 0; at < members.size(); at++) {
+                  int member = members.get(at);
+                  receipts.get(at).always(() -> tell(slot, member, decisions, TELLINGS));
+                }
               }
               return lost;
             });
+  }
+
+  /** A keeper that missed them would need a ballot for each name before it could ship it. */
+  private static void tell(Slot slot, int member, Parcel decisions, int tries) {
+    Async<Set<String>> left =
+        slot.sendAll(List.of(member), Step.LEARN, decisions, Priority.IMPORT).getFirst();
+    left.always(
+        () -> {
+          if (tries > 1 && !(left.succeeded() && left.now().isEmpty())) {
+            tell(slot, member, decisions, tries - 1);
+          }
+        });
   }
 
   private static Parcel parcel(List<String> names, DirectoryEntry entry) {

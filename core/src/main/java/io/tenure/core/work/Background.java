@@ -53,6 +53,9 @@ final class Background {
    */
   private static final double MOST_GROWTH = 6.25;
 
+  /** Until a handover ends, claims cost more and data has fewer copies. So it keeps about 12%. */
+  private static final double MOST_GROWTH_IN_OVERLOAD = 3;
+
   /**
    * A host stays gentle for so long after the last claim. A retired cluster's clients leave at
    * once, and at full speed its parcels would queue in the heir's heap and lengthen its
@@ -163,7 +166,8 @@ final class Background {
     boolean pressed = clients.isPressed(now);
     double growth =
         kind == Work.HANDOVER && timetable.isKeptAtEitherEnd() ? MOST_GROWTH : lane.growth();
-    double floor = kind.floor * (isGentle(lane) && !pressed ? growth : 1);
+    double most = !pressed ? MOST_GROWTH : kind == Work.HANDOVER ? MOST_GROWTH_IN_OVERLOAD : 1;
+    double floor = kind.floor * (isGentle(lane) ? Math.min(growth, most) : 1);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
     rest(lane, nanos, now);
   }

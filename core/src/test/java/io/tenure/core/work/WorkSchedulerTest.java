@@ -115,7 +115,7 @@ class WorkSchedulerTest {
     assertThat(share(Work.HANDOVER)).as("on a busy thread too").isBetween(0.15, 0.25);
 
     thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
-    assertThat(shareAfter(1, Work.HANDOVER)).as("but not in overload").isBetween(0.025, 0.045);
+    assertThat(shareAfter(1, Work.HANDOVER)).as("half of it in overload").isBetween(0.08, 0.12);
   }
 
   @Test

@@ -3,10 +3,14 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +47,23 @@ class ImportTest {
     assertThat(alone).isEmpty();
     assertThat(stage.get("b", "inventory", ids.getLast())).endsWith("from a");
     assertThat(stage.world.probe("directory_classic_ballot")).isZero();
+  }
+
+  @Test
+  void aKeeperThatVotesLateStillLearnsTheDecisions() {
+    stage.group.hosts("e").forEach(host -> host.disk().latency(Duration.ofMillis(60)));
+    stage.await(load("a"));
+    stage.run(3);
+
+    var entries = new ArrayList<DirectoryEntry>();
+    for (int index = 0; index < 2; index++) {
+      var shard = new Forgetting(stage).primary("e", new ShardId(ShardId.DIRECTORY, index));
+      shard.scan().fronts(1_000).stream()
+          .map(Scanned::of)
+          .filter(record -> record.key().kind() == Key.Kind.DIRECTORY)
+          .forEach(record -> entries.add(record.head(DirectoryEntry.getDefaultInstance())));
+    }
+    assertThat(entries).hasSameSizeAs(ids).allMatch(DirectoryEntry::getDecided);
   }
 
   @Test

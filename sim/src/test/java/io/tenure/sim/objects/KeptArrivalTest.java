@@ -46,12 +46,38 @@ class KeptArrivalTest {
     stage.drop(ClusterRequest.KindCase.RECEIVED, (from, to) -> to.equals("b"));
     ids.forEach(id -> stage.get("a", "inventory", id));
     ids.forEach(id -> stage.put("c", "inventory", id, "shield"));
-    rebuildAndKeepOlder(() -> {});
+    rebuildAndKeepOlder(survivor(), () -> {});
 
     assertThat(backup().objects().values())
         .map(saved -> saved.getState().toStringUtf8())
         .hasSameSizeAs(ids)
         .containsOnly("shield");
+  }
+
+  @Test
+  void norACopyThatMissedItsObjectsLeavingAndReturn() {
+    ids.forEach(id -> stage.put("a", "inventory", id, "stick"));
+    Machine<Node> away = survivor();
+    stage.run(2);
+    away.kill();
+    stage.run(20);
+    ids.forEach(id -> stage.put("b", "inventory", id, "sword"));
+    ids.forEach(id -> stage.get("a", "inventory", id));
+    stage.run(2);
+
+    rebuildAndKeepOlder(
+        away,
+        () -> {
+          away.start();
+          stage.run(3);
+        });
+
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("LOST");
+  }
+
+  private Machine<Node> survivor() {
+    return stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
   }
 
   private Keeper.Backup backup() {
@@ -69,13 +95,11 @@ class KeptArrivalTest {
         stage.world.network().cutOneWay(stage.group.hosts("b"), stage.group.hosts("a"));
     ids.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL));
     stage.run(2);
-    rebuildAndKeepOlder(unheard::heal);
+    rebuildAndKeepOlder(survivor(), unheard::heal);
   }
 
-  private void rebuildAndKeepOlder(Runnable heal) {
+  private void rebuildAndKeepOlder(Machine<Node> survivor, Runnable heal) {
     stage.killClient("a");
-    Machine<Node> survivor =
-        stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
     var lost = stage.group.hosts("a").stream().filter(host -> !host.equals(survivor)).toList();
     lost.forEach(Machine::powerOff);
     lost.forEach(host -> host.disk().wipe());
