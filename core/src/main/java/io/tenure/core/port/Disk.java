@@ -81,6 +81,11 @@ public interface Disk {
     /** Fills the buffer, or as much of it as the file has. Sees every write that has synced. */
     void read(long offset, ByteBuffer into);
 
+    /** Whether these bytes are known to need no {@link #fetch}. */
+    default boolean isCached(long offset, int bytes) {
+      return false;
+    }
+
     /**
      * Calls back, later, once a {@link #read} of these bytes is unlikely to wait for the device.
      */

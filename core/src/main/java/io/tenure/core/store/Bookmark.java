@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Bookmark {
   private static final int ROWS = 1024;
 
+  private static final int ROWS_AHEAD = 64;
+
   /** Frees the rows of a copy that was given up. */
   private static final long LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -28,6 +30,8 @@ final class Bookmark {
   // Every row with a position in this range is among the rows.
   private long after;
   private long through;
+
+  private long aheadThrough;
 
   Bookmark(ReplicaState state, Scheduler scheduler) {
     this.state = state;
@@ -52,12 +56,21 @@ final class Bookmark {
     return null;
   }
 
+  /** Those of the next few rows that this has not given before. They may be out of date. */
+  List<Row> ahead() {
+    List<Row> next =
+        rows.stream().limit(ROWS_AHEAD).filter(row -> row.position() > aheadThrough).toList();
+    aheadThrough = next.isEmpty() ? aheadThrough : next.getLast().position();
+    return next;
+  }
+
   void forget() {
     if (expiry != null) {
       expiry.cancel();
       expiry = null;
       rows = new ArrayDeque<>(0);
       through = 0;
+      aheadThrough = 0;
     }
   }
 

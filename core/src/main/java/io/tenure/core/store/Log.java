@@ -219,7 +219,9 @@ final class Log {
   /** Completes once a {@link #read} of these bytes is unlikely to wait for the device. */
   Async<Done> fetch(long address, int bytes) {
     Segment segment = segments.at(address);
-    if (segment == null || address >= syncedEnd) {
+    if (segment == null
+        || address >= syncedEnd
+        || segment.file.isCached(Segment.offsetOf(address), bytes)) {
       return Async.DONE;
     }
     var fetched = new Async<Done>();

@@ -35,6 +35,10 @@ final class Records {
     if (row == null || row.isTombstone() || state.recentHeads().get(hash, row.headAt()) != null) {
       return Async.DONE;
     }
+    return fetch(row);
+  }
+
+  private Async<Done> fetch(Row row) {
     Async<Done> body = log.fetch(row.bodyAt(), row.bodyBytes());
     Async<Done> head = row.isOneFrame() ? Async.DONE : log.fetch(row.headAt(), row.headBytes());
     return body.then(_ -> head);
@@ -196,6 +200,9 @@ final class Records {
     for (; row != null; row = bookmark.next(row.position(), limit)) {
       ShardEntry entry = page.isEmpty() || budget.isLeft() ? whole(row) : null;
       if (entry == null) {
+        if (log.readsAreCold()) {
+          bookmark.ahead().forEach(this::fetch);
+        }
         return new Store.Page(page, row.position() - 1);
       }
       page.add(entry);

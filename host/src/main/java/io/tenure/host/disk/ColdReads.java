@@ -4,11 +4,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Notices when reads miss the page cache, and has other threads make them first. Java cannot ask
- * whether a page is cached, so it goes by how long the latest reads took. Handing a read over costs
- * many times what a cached one does, so that is done only while misses are common.
+ * Notices when reads miss the page cache, by how long they took, and has other threads make them
+ * first. Handing a read over costs many times what a cached one does. So it asks the {@link
+ * PageCache} about each; or where it cannot, hands over all of them, but only while misses are
+ * common.
  */
 final class ColdReads implements AutoCloseable {
   /** An SSD serves about this many reads at once. */
@@ -19,6 +22,9 @@ final class ColdReads implements AutoCloseable {
 
   /** Of the last 64 reads. Fewer slow ones may be only a thread that lost its processor. */
   private static final int COMMON = 8;
+
+  /** A miss holds the core's thread for as long as asking about this many reads does. */
+  private static final int ASKS_PER_MISS = 256;
 
   private final Executor core;
   private final ThreadPoolExecutor threads =
@@ -33,6 +39,10 @@ final class ColdReads implements AutoCloseable {
   /** A bit for each of the latest reads, set if it was slow. */
   private long latest;
 
+  private int asksEarned;
+  private @Nullable PageCache pageCache;
+  private boolean askingWorks;
+
   ColdReads(Executor core) {
     this.core = core;
     threads.allowCoreThreadTimeOut(true);
@@ -40,6 +50,27 @@ final class ColdReads implements AutoCloseable {
 
   boolean areCommon() {
     return Long.bitCount(latest) >= COMMON;
+  }
+
+  boolean areWorthFetching() {
+    return areCommon() || (askingWorks && asksEarned > COMMON / 2 * ASKS_PER_MISS);
+  }
+
+  /** Whether it should be asked about bytes that were just read, to learn if asking works. */
+  boolean wantsTrial(long nanos, int bytes) {
+    return !askingWorks && asksEarned > 2 * ASKS_PER_MISS && isMiss(nanos, bytes);
+  }
+
+  boolean isCached(IntSupplier descriptor, long offset, int bytes) {
+    if (pageCache == null && PageCache.canBeAsked()) {
+      pageCache = new PageCache();
+    }
+    if (pageCache == null || !pageCache.has(descriptor.getAsInt(), offset, bytes)) {
+      return false;
+    }
+    askingWorks = true;
+    note(0, bytes);
+    return true;
   }
 
   /** A read on the core's thread. While reads are fetched first, a quick one shows nothing. */
@@ -70,6 +101,13 @@ final class ColdReads implements AutoCloseable {
   }
 
   private void note(long nanos, int bytes) {
-    latest = (latest << 1) | (nanos > MISS_NANOS + bytes ? 1 : 0);
+    latest = (latest << 1) | (isMiss(nanos, bytes) ? 1 : 0);
+    asksEarned =
+        Math.clamp(
+            asksEarned + (isMiss(nanos, bytes) ? ASKS_PER_MISS : -1), 0, COMMON * ASKS_PER_MISS);
+  }
+
+  private static boolean isMiss(long nanos, int bytes) {
+    return nanos > MISS_NANOS + bytes;
   }
 }

@@ -202,7 +202,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public boolean readsAreCold() {
-    return coldReads.areCommon();
+    return coldReads.areWorthFetching();
   }
 
   /**

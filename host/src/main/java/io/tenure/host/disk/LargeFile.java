@@ -118,7 +118,16 @@ final class LargeFile implements Disk.File {
     } catch (IOException failed) {
       throw new UncheckedIOException("Cannot read " + path, failed);
     }
-    coldReads.took(System.nanoTime() - began, bytes);
+    long nanos = System.nanoTime() - began;
+    coldReads.took(nanos, bytes);
+    if (coldReads.wantsTrial(nanos, bytes)) {
+      var _ = isCached(offset, 1);
+    }
+  }
+
+  @Override
+  public boolean isCached(long offset, int bytes) {
+    return channel != null && coldReads.isCached(() -> writeBack().descriptor(), offset, bytes);
   }
 
   /** The bytes are thrown away, so it does not matter if the file is changed or deleted first. */
@@ -264,7 +273,7 @@ final class LargeFile implements Disk.File {
     lanes.reply(() -> writes.forEach(write -> write.synced().run()));
   }
 
-  private WriteBack writeBack() {
+  private synchronized WriteBack writeBack() {
     WriteBack opened = writeBack;
     if (opened == null) {
       opened = new WriteBack(path);

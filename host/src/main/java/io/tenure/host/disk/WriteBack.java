@@ -56,6 +56,10 @@ final class WriteBack implements AutoCloseable {
     return System.getProperty("os.name").equals("Linux") && fileSystem.type().equals("ext4");
   }
 
+  int descriptor() {
+    return descriptor;
+  }
+
   void start() {
     var _ = call(START);
   }

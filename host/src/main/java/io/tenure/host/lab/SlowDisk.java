@@ -84,6 +84,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     }
 
     @Override
+    public boolean isCached(long offset, int bytes) {
+      return real.isCached(offset, bytes);
+    }
+
+    @Override
     public void fetch(long offset, int bytes, Runnable fetched) {
       real.fetch(offset, bytes, fetched);
     }

@@ -1,13 +1,18 @@
 package io.tenure.host.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ColdReadsTest {
@@ -35,6 +40,26 @@ class ColdReadsTest {
     while (reads.areCommon()) {
       reads.elsewhere(() -> {}, 1000, () -> {});
       core.take().run();
+    }
+  }
+
+  @Test
+  void rareMissesAreWorthFetchingWhereTheCacheCanBeAsked(@TempDir Path folder) throws IOException {
+    assumeTrue(WriteBack.worksOn(Files.getFileStore(folder)) && PageCache.canBeAsked());
+    try (var file = new WriteBack(Files.write(folder.resolve("log"), new byte[1000]))) {
+      for (int read = 0; read < 1000; read++) {
+        reads.took(read % 50 == 0 ? SLOW_NANOS : QUICK_NANOS, 1000);
+      }
+      assertThat(reads.isCached(file::descriptor, 500, 1000)).isFalse();
+      assertThat(reads.areWorthFetching()).isFalse();
+
+      assertThat(reads.isCached(file::descriptor, 0, 1000)).isTrue();
+      assertThat(reads.areWorthFetching()).isTrue();
+
+      for (int read = 0; read < 2000; read++) {
+        assertThat(reads.isCached(file::descriptor, 0, 1000)).isTrue();
+      }
+      assertThat(reads.areWorthFetching()).isFalse();
     }
   }
 
