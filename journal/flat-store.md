@@ -64,9 +64,11 @@ The store alone took 16 µs a cycle of its thread, and a replay 1.1 s of CPU. Th
 | Problem | Change | Gain | Cost |
 |---|---|---|---|
 | A compaction read cold records on the core's thread | Other threads fetch the next 32 | With the cache dropped twice a second, time in tasks of over 1 ms fell from 163 to 348 ms a lap to 14 to 49 | |
-| On virtual machines, logs grew from 4.7 GB to as much as 13, past the page cache. The first touch of fresh pages alone was 5% of all CPU | Twice the garbage only while the log fits in the heap's size | 373 files for 485, at 400,000 records | 5.5 KB written a cycle for 4.4, and 13 µs for 11 |
+| On 60 virtual machines, `pread` was a tenth of the shards' thread, and some of it waited for the device. Fetching began only once an eighth of the reads missed | A read that may not wait (`PageCache`) tells which to fetch, so that pays from one miss in 256. Copies fetch 64 records ahead | Not measured on those machines | Up to two system calls a record, while misses last |
 
-The second loses on a machine with memory to spare. A larger heap gives the old policy back.
+**A wrong guess.** There, logs grew from 4.7 GB to as much as 13, and the first touch of fresh pages was 5% of all CPU. We blamed the rule that lets a roomy disk keep twice the garbage, and ended it for logs larger than the heap.
+At 400,000 records that gave 373 files for 485, but 5.5 KB written a cycle for 4.4, and 13 µs for 11. And those disks were never roomy, so the rule had not applied. It is back.
+How much of their growth was records that they inherited, and how much garbage and spare files, is not known.
 
 ## What lost
 

@@ -200,12 +200,10 @@ final class Compactor {
     // As much garbage as data, unless the disk is short. A small store may have what it writes
     // between checkpoints, since freeing that sooner would only add passes over the index.
     long ample = Math.max(live, REPLAY_SEGMENTS * segmentBytes);
-    // Twice as much, where it will not be missed, leaves under half as much to move. But not in a
-    // log that
-    // outgrows memory, where garbage takes the records' place in the page cache.
+    // Twice as much, where it will not be missed, leaves under half as much to move.
     long stride = Math.max(REPLAY_SEGMENTS * segmentBytes, REPLAY_CHECKPOINTS * lasting);
     long spareRoom = usable / SPARE_ROOM_PARTS;
-    long generous = Math.min(Math.min(2 * live, spareRoom), ports.heapBytes() - live - stride);
+    long generous = Math.min(2 * live, spareRoom);
     long unreserved = Math.min(usable, room - reserveBytes());
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
     usefulSpareBytes = allowed + slack;
