@@ -52,7 +52,7 @@ their 2 GiB, and each marking paused them for 12 to 33 ms to look for classes to
 | **Room for 4 s of garbage, and no shrinking while busy** | `HeapSizer` sets G1's ratios as the host runs. A light load hardly grows the heap |
 
 Flat out both reach the bound of 1 GiB. Collections then came 5 s apart, and the collector's threads took 0.3 to 0.5 µs a cycle in six runs, against 1.9 in one run before.
-That was on a busy machine, so the effect on the p99 is not measured.
+That was on a busy machine, so the effect on the p99 is not measured. In a smaller lab a host went from 165 to 390 MiB under load, and was at 250 after 105 idle seconds.
 
 ## The compilers' tenth
 

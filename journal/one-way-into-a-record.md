@@ -80,3 +80,9 @@ No method between the socket and a commit takes over 1.4 µs of the 100. Reading
 So reading frames in place (`Framed`) and writing answers flat (`FlatAnswers`) can each gain under 1 µs, which no run here could show.
 Flat requests, flat heads and reused calls were not built. They would take most of these layers' 12 KB of a cycle's 20 KB of garbage, but collecting all of it now costs 0.4 µs.
 On nine hosts the cost is in events: six times the packets, and four times the flushes.
+
+## Where `survive: cluster` goes
+
+On 60 virtual machines the shards' thread was the limit. In three hosts' profiles the copies had no hot spot of their own. Reading the log took 12% of that thread, and sending 7%.
+The standby's two checks of its seal took 4%, watching forwarded calls 2%, and starting confirmations 1%. So the cost is in the design: a second save on three replicas,
+a hop through the contact, and a third commit. Routing copies straight to their primary, and leaving confirmations to the next change, are still to be raced.
