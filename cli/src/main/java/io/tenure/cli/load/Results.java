@@ -20,7 +20,12 @@ record Results(int format, SortedMap<String, Tally> clusters) {
   static Results read(Path file) {
     try {
       Results results = Json.bind(Json.STRICT, Files.readAllBytes(file), Results.class);
-      if (results.format() != FORMAT) {
+      if (results.format() == 1) {
+        results
+            .clusters()
+            .values()
+            .forEach(tally -> tally.seconds().values().forEach(Tally.Second::convertFromFormat1));
+      } else if (results.format() != FORMAT) {
         throw CommandFailure.badInput(
             file + " has format " + results.format() + ", and this version reads " + FORMAT);
       }

@@ -1,5 +1,6 @@
 package io.tenure.cli.load;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
@@ -73,7 +74,10 @@ record Tally(
   /** The calls that were due in one second. A long run saves many, so they are kept small. */
   static final class Second {
     public Waits local = new Waits();
+
+    @JsonAlias("free")
     public Waits otherFree = new Waits();
+
     public Waits write = Waits.coarse();
     public Waits lag = Waits.coarse();
     public long granted;
@@ -84,6 +88,12 @@ record Tally(
 
     /** Objects whose owners learned in this second that they had lost them. */
     public long lost;
+
+    /** Format 1 had the local waits among the free ones too, and did not say when grants came. */
+    void convertFromFormat1() {
+      otherFree.micros().subtract(local.micros());
+      served = granted;
+    }
 
     void add(Second other) {
       local.add(other.local);

@@ -6,11 +6,35 @@ import static org.assertj.core.api.Assertions.within;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReportTest {
+  @Test
+  void aFileOfFormat1CountsEachWaitOnce(@TempDir Path place) throws IOException {
+    Tally tally = Tally.empty();
+    tally.second(5).local.record(1_000_000);
+    tally.second(5).otherFree.record(1_000_000);
+    tally.second(5).otherFree.record(90_000_000);
+    Results results = Results.empty();
+    results.add("use", tally);
+    Path file = place.resolve("saved.json");
+    results.write(file);
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("otherFree", "free")
+            .replaceFirst("\"format\"\\W+2", "\"format\":1"));
+
+    Tally read = Tally.empty();
+    Results.read(file).clusters().values().forEach(read::add);
+    assertThat(read.second(5).local.count()).isOne();
+    assertThat(read.second(5).otherFree.count()).isOne();
+    assertThat(read.second(5).otherFree.percentileMs(1)).isBetween(89.0, 91.0);
+  }
+
   @Test
   void savedResultsAddUpAndShowTheWorstFiveSeconds(@TempDir Path folder) throws IOException {
     Results sum = Results.empty();
