@@ -6,6 +6,6 @@
 
 **Cause.** A heap is filled by records, whatever their size. Making room turns objects into tombstones, and a name's tombstone and directory entry are never removed.
 
-**Why it stays.** Those keep epochs rising, so dropping them is no small change, and was not tried. The way out is a larger heap or more hosts, and then the same command.
+**Why it stays.** Those keep epochs rising, so dropping them is no small change, and was not tried. To refuse a group with full heaps before closing it would also refuse a backup that only replaces records, which needs no room. The way out is a larger heap or more hosts, and then the same command.
 
 **Test.** `FullMemoryTest.heapsNeedNotHoldABackupBesideWhatItReplaces`, which is expected to fail.

@@ -1,5 +1,7 @@
 # Changes that are hardly felt, and that end
 
+A retirement now keeps [a timetable](handover-timetable.md), and the growing floor here serves only where it has none.
+
 ## The problem
 
 Once an added cluster took its share of the directory, an add raised the worst 5 s of local p99 to 2.2 to 2.4 times steady. In release 0.2.0,
