@@ -35,6 +35,9 @@ The goal was 10% of the main job, and **it is missed**. Three hosts on six cores
 The first figure of each pair includes compiling. The cycles rewrite an object every 5 s, so none should have been copied. But a feed that falls behind has every change copied, which keeps it behind.
 Larger answers alone did not help. A host gives background work a share of each moment, and most moments went unused while the archiver wrote its file.
 
+One later run of `bench/run --quick --only history`, as overloaded, was much worse: 10,100 cycles a second against 26,300, and on the standard workload a p99 of 467 ms against 72, with the archiver taking a whole core.
+The run with a file each 200 ms had a p99 of 471 ms too. Neither is traced. The archive shared the hosts' disk, so its syncs are one suspect, and the feed's 40% of the thread another. No run was on a quiet machine.
+
 What is left is the archiver as a fourth reader of each change. In a profile of the second row of cycles, as shares of a host's Java samples without history, reading changes back took 13%, copying them 10%, and the check before each save 5%.
 Handing the feed the bytes that the save had in hand would remove most of the first and last.
 
