@@ -52,6 +52,22 @@ The steps, on the first seed with both:
 The first guess was that a timer would do. But a tenth of all grants meet the slow backup, so the p99 became the timer plus a commit: worse than replacing the host.
 The first two rows also had a bug that kept the planner from following up.
 
+## On real hosts
+
+One run each, on a 32-core machine from which other tenants took two to six cores.
+
+| Run | Result |
+|---|---|
+| A rack of 15 hosts goes silent | p99 of the worst 5 s: 249 ms before, 91 after, with 177 grants lodged. Longest call: 395 and 537. The later build had other changes too |
+| 20 noisy hosts | 0.3% of shards short, and none with one copy. **p99 34 ms against 8.1 in calm**, and 99 at worst. Release 0.3.1 had 8.0, 3.1 and 122 on a quieter machine |
+| 15 and 214 hosts on that one machine | Local p99 6 and 403 ms. With 214 no core was idle, and about 200 threads waited for the one disk |
+
+So the noisy hosts miss the goal of twice calm, which the simulator meets, and the cause is not known. 34 ms is about what demotion gives without lodging.
+The controller's commit may be too slow while its code is cold, or calm traffic may spend the budget. Racing the four designs on real hosts would tell. If lodging alone wins there, a host should be set aside sooner.
+
+On 60 machines, hosts that an import had got demoted still served half their share two minutes later. The planner evened out primaries only once no replica was moving, and 64 always were.
+It now gives a host that leads a quarter fewer than another its primaries at once. That was checked only in the simulator.
+
 ## Hosts that are only busy
 
 On machines near their capacity the judge set a quarter of a small cluster aside, for ever longer after each relapse, and the rest then turned calls away.

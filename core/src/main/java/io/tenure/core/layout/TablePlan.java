@@ -244,6 +244,22 @@ final class TablePlan {
     }
   }
 
+  /**
+   * Gives primaries to hosts that lead far fewer than others, as after a demotion. That cannot wait
+   * for the replicas to be even, which under load takes minutes.
+   */
+  void restoreLeads() {
+    for (ShardState shard : shards) {
+      if (isIdle(shard)) {
+        List<String> evened = primaries.evened(placed(shard));
+        if (4 * primaries.count(evened.getFirst())
+            < 3 * primaries.count(placed(shard).getFirst())) {
+          improve(shard, evened);
+        }
+      }
+    }
+  }
+
   /** Nearly every shard, nearly always, so it is kept cheap. */
   private boolean content(ShardState shard) {
     ShardPlacement now = shard.getPlacement();

@@ -72,6 +72,9 @@ record Turn(
     if (stoppedAt == 0 && !conforming) {
       plan.balance();
     }
+    if (stoppedAt == 0) {
+      plan.restoreLeads();
+    }
     return new Outcome(
         part.table(), moves(plan), conforming, budget.exceeded(), plan.mendingWaits(), stoppedAt);
   }

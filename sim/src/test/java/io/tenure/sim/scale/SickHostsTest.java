@@ -163,6 +163,23 @@ class SickHostsTest {
   }
 
   @Test
+  void aDemotedHostLeadsAgainThoughReplicasCannotYetBeEvenedOut() {
+    start(12, 4);
+    Machine<Node> away = group.hosts().get(5);
+    world.await(away.get().shards().handOver());
+    away.kill();
+    Machine<Node> brief = group.hosts().get(6);
+    long share = shardsLedBy(brief);
+    Runnable cure = Sickness.LATE.afflict(brief);
+    playUntil(() -> shardsLedBy(brief) == 0);
+    cure.run();
+
+    world.runFor(Duration.ofSeconds(12));
+
+    assertThat(shardsLedBy(brief)).isGreaterThan(share / 2);
+  }
+
+  @Test
   void aHiccupMovesNothing() {
     start(12, 4);
     for (Machine<Node> host : group.hosts()) {
