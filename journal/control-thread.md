@@ -36,17 +36,17 @@ It cannot see a plain field that both read. `ArchitectureTest` keeps the loop's 
 
 ## A login storm
 
-Game servers crash, and 60,000 players log in again with `TAKE`. Five hosts and the game servers share three cores of a busy machine. One run each:
+Game servers crash, and 60,000 players log in again with `TAKE`. Five hosts and the game servers share three cores of a busy machine. Two runs each:
 
 | | One thread | Two |
 |---|---|---|
-| Host leases lost | 7 | **0** |
-| Claims refused as `UNAVAILABLE` | 2,721 | 0 |
-| A bystander's longest save, s | 9.1 | 4.9 |
-| The last login, s | 32 | 27 |
+| Host leases lost | 7; 9 | **0; 0** |
+| Claims refused as `UNAVAILABLE` | 2,721; 6,597 | 0; 0 |
+| A bystander's longest save, s | 9.1; 12.1 | 4.9; 11.0 |
+| The last login, s | 32; 52 | 27; 30 |
 
-There was no election, and no host was marked down. Each host's one thread ran for 0.3 to 0.5 s of every 5, and waited for a processor for 3.8 to 4.6. So it never caught up, and a lease of 5 s needs a turn of
-the host's, the leader's, two voters', the leader's and the host's again. Apart, control needs only 0.1 to 0.3 s of every 5, and gets it. So the guess that revocations swamp the controller was wrong: it was waiting behind claims.
+In the first pair there was no election, and no host was marked down. On the three hosts sampled, the one thread ran for 0.3 to 0.5 s of every 5, and waited for a processor for 3.8 to 4.6. So it never caught up, and a lease of 5 s needs a turn of
+the host's, the leader's, two voters', the leader's and the host's again. Apart, control needs only 0.1 to 0.3 s of every 5, and gets it. Revocations had been the suspect, but control's own work fits: it was waiting behind claims.
 
 ## What it costs
 

@@ -20,7 +20,7 @@ A shard's loop is its index modulo its host's K, which the roster has. Each loop
 
 ## Tests
 
-With one to four loops on each host, and pauses that stall a single loop, 230 seeds passed on an earlier base. Six real hosts of two loops kept every promise in one run of 49,000 calls, with two kills, a stop and six backups.
+With one to four loops on each host, and pauses that stall a single loop, 230 seeds passed on an earlier base, and 100 with up to three loops on this one. It has not been timed. Six real hosts of two loops kept every promise in one run of 49,000 calls, with two kills, a stop and six backups.
 The scripted fault tests, the audit and an upgrade have not run with it.
 
 ## Figures
