@@ -38,6 +38,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [reading-a-list](reading-a-list.md) | An heir reads the old holder alone, or else all its standbys |
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [unfelt-changes](unfelt-changes.md) | Beside clients, handover keeps to a floor that grows with time; keepers help a leaver only when it shows no headway |
+| [handover-timetable](handover-timetable.md) | A handover is spread evenly over the owners' minute |
 | [waiting-for-the-silent](waiting-for-the-silent.md) | Time that a cluster has been dark counts toward the wait for its owners |
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
 | [parcels](parcels.md) | Hundreds of records or names go in one request and one commit; the hard cases still go alone |
@@ -45,18 +46,20 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 | [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
+| [history](history.md) | A record is its own entry in the feed, until an archiver has stored it |
 
 ## Inside a cluster
 
 | Entry | Decision |
 |---|---|
-| [raft-on-the-ports](raft-on-the-ports.md) | MicroRaft runs on the host's one thread, and in the simulator |
+| [raft-on-the-ports](raft-on-the-ports.md) | MicroRaft runs on the host's ports, and in the simulator |
 | [following-the-controller](following-the-controller.md) | The leader pushes its log to every host |
 | [a-thousand-hosts](a-thousand-hosts.md) | A large cluster's hosts rest between beats, and its leader learns from false verdicts |
 | [relays](relays.md) | Countersignatures, renewals and the controller's log go through relays |
 | [crowds-of-game-servers](crowds-of-game-servers.md) | Routes go as changes, and a crowd of clients keeps to a few hosts each |
 | [one-view](one-view.md) | Code that serves shards reads one immutable view of its cluster |
 | [commit-machine](commit-machine.md) | The commit rule is one pure machine, and backups are sent the log's own frames |
+| [pulse](pulse.md) | What no claim waits for leaves at common moments, and a save keeps its three rounds |
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |
@@ -68,6 +71,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [failover](failover.md) | One plan and one commit replace a lost host, and the new terms open without a second |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [hiding-slow-hosts](hiding-slow-hosts.md) | Remedies for slow hosts, raced; shards are made whole at once |
+| [lodged-grants](lodged-grants.md) | A grant whose member is late is lodged with the controller |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
 | [values-by-meaning](values-by-meaning.md) | Rules and tags compare a canonical form, and keep the text that was written |
@@ -90,12 +94,14 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [shard-loops](shard-loops.md) | Six shard loops gave 3.1 to 3.6 times one; they are not yet in the product |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
+| [control-thread](control-thread.md) | Control has its own thread, so leases outlast a login storm |
 | [one-way-into-a-record](one-way-into-a-record.md) | A call passes named stages, and the type of its access picks the checks |
-| [resting-a-loop](resting-a-loop.md) | Turns are 0.6 ms apart while callers have company; io_uring gains nothing |
+| [resting-a-loop](resting-a-loop.md) | Rests between turns save a tenth of the CPU but delay activations, so there are none; io_uring gains nothing |
 | [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |
 | [one-scheduler](one-scheduler.md) | Background work gets one short slice a turn, claims an even rate under overload, and the heap one account |
 | [names](names.md) | A name is looked up afresh, whatever the JVM's cache keeps |
 | [speed-overload](speed-overload.md) | Calls queue in the core, activations are shed first, and a write is refused before it could go unanswered |
+| [standing-queues](standing-queues.md) | A stall begins no quota on claims, and only a standing queue lowers it |
 | [speed-tail](speed-tail.md) | Where the slowest requests lose their time |
 | [speed-unsynced-grants](speed-unsynced-grants.md) | Grants and releases still wait for a sync |
 | [baseline](baseline.md) | The first whole version, measured against a later one |
@@ -106,6 +112,9 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [busy-or-slow](busy-or-slow.md) | Widespread lateness is load, and replaces no host |
 | [growing-the-group](growing-the-group.md) | What broke on the way to 3,000 hosts |
 | [trouble-on-real-machines](trouble-on-real-machines.md) | Sick hosts, cost and changes on 40 and 240 hosts, and how far those machines can be believed |
+| [region-and-dense-target](region-and-dense-target.md) | Which questions need many machines, and why the largest runs wait |
+| [dense-runs](dense-runs.md) | What gave way on 10 and 60 dense hosts |
+| [loading-ninety-million](loading-ninety-million.md) | An import's order and window, and a start-up cache in the release |
 | [scale-of-0.2](scale-of-0.2.md) | The runs on many machines before release 0.3.0 |
 | [carrying-the-load](carrying-the-load.md) | What capped 90 million objects at 250,000 activations a second |
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
@@ -119,6 +128,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [client](client.md) | One state machine; an owner keeps its object through an unknown write; hosts remember ended activations |
 | [write-and-release](write-and-release.md) | A hold's last write releases it, and a lease says when every host knows that |
 | [native-client](native-client.md) | One C++ library behind a C interface, polled from the game's loop |
+| [cpp-layer](cpp-layer.md) | C++ is a layer of headers over that library |
 | [csharp-and-openapi](csharp-and-openapi.md) | C# is a layer over that library; the API's description is made from its routes |
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
