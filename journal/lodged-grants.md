@@ -63,7 +63,8 @@ One run each, on a 32-core machine from which other tenants took two to six core
 | 15 and 214 hosts on that one machine | Local p99 6 and 403 ms. With 214 no core was idle, and about 200 threads waited for the one disk |
 
 So the noisy hosts miss the goal of twice calm, which the simulator meets, and the cause is not known. 34 ms is about what demotion gives without lodging.
-The controller's commit may be too slow while its code is cold, or calm traffic may spend the budget. Racing the four designs on real hosts would tell. If lodging alone wins there, a host should be set aside sooner.
+In one run of `sick-late` on a crowded machine, 211 grants were lodged where about 200 met the slow backup, yet those two seconds had a p99 of 61 and 75 ms, against 13.
+So the budget was not the limit there. Cold code is the likelier cause, in the controller's commit or in the two changes of terms. Racing the four designs on real hosts would tell. If lodging alone wins there, a host should be set aside sooner.
 
 On 60 machines, hosts that an import had got demoted still served half their share two minutes later. The planner evened out primaries only once no replica was moving, and 64 always were.
 It now gives a host that leads a quarter fewer than another its primaries at once. That was checked only in the simulator.

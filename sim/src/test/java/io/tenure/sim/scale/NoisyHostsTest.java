@@ -42,6 +42,7 @@ class NoisyHostsTest {
     play(ofSeconds(Integer.getInteger("noisy.seconds", 60)));
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
     assertThat(terms()).isEqualTo(terms);
   }
 
@@ -86,6 +87,7 @@ class NoisyHostsTest {
       }
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   /** The store writes a large state and then its mark, so each delay of the disk shows twice. */
@@ -106,6 +108,7 @@ class NoisyHostsTest {
       }
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   /**

@@ -188,6 +188,7 @@ class SickHostsTest {
       play(1);
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   @Test
@@ -199,6 +200,7 @@ class SickHostsTest {
       play(1);
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
 
     Machine<Node> leader = leader();
     leader.sendLate(Duration.ofMillis(9));
@@ -311,6 +313,7 @@ class SickHostsTest {
     play(5);
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   @Test
