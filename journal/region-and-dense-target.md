@@ -9,5 +9,6 @@ One machine of 32 cores cannot answer these. Its hosts share one disk and one sc
 | Sizing | What does an activation cost a load generator and a dense host behind a tunnel, and how fast do those disks take an import? That sets how many machines the large runs need, and for how long | 10 hosts and 2 generators, of four cores |
 | Quarter | The sizing run collapsed in its dense shape. Was that its clusters of three or four hosts, two to a machine, or the product? | 60 hosts in eight clusters, and 12 generators |
 | Races | Does the [pulse](pulse.md) cost activations anything when each host has its own disk? Does a [second shard loop](shard-loops.md) raise what a host of four cores carries, when its tunnel takes one of them? | 18 hosts and 4 generators |
+| Quarter again | It gave way too. Does it hold with even primaries, cold reads off the shards' thread, and no quota after a stall? | The same 72 machines |
 | Region | Among 214 machines some are always slow. Does the region now come to rest, and what are its p99 and its repair, in turn with release 0.3.1? | 214 hosts of three cores, and their generators |
 | Dense | Do 280 hosts carry 90 million objects and 400,000 activations a second through adds, retirements, lost racks and a launch? What gives way first? | 280 hosts of four cores, and their generators |

@@ -39,6 +39,21 @@ finished. One loop had 4,000 cycles in flight, three had 6,000, and six 12,000. 
 That is 3.1 to 3.6 times in each pair of runs, so **the goal is missed**, and a cycle costs half as much again. Six loops used only half of the cores.
 Neither that nor their p99 was traced. The first guess is that the first loop, which also runs control, falls behind while the others wait for it; then control needs a thread of its own.
 
+## A second loop on four cores loses
+
+After [sixty dense hosts](dense-runs.md) refused calls with their shards' thread 0.8 busy, a second loop seemed the cure. That guess was wrong.
+Eighteen virtual machines of four cores ran the patch on `730e6368`, once with two loops and then once with one. They had 30,000 objects a host, all `survive: rack`, and each rate lasted 15 s.
+
+| Activations a second, a host | Local p99 of the median 5 s, ms: one loop | Two | Machines' CPU for an activation, ms: one | Two |
+|---|---|---|---|---|
+| 1,000 | 57 | 109 | 2.35 | 2.64 |
+| 1,670 | 82 | 77 | 1.46 | 1.47 |
+| 2,330 | 54 | 147 | 0.94 | 1.11 |
+| 3,000 | 64 | 124 | 0.72 | 0.87 |
+
+Both refused under 0.02% at every rate, and kept every promise in 250,000 sampled calls. Two loops halve each batch, and sent 11 to 28% more packets, which is what such machines pay for.
+One loop carried twice the dense target's rate while 0.58 busy. So what limits a dense host is not the count of calls. It has ten times the data, standbys in other clusters, and had uneven primaries.
+
 ## What it lacks
 
 | Part | Needed |
