@@ -21,7 +21,8 @@ The next primary must learn of every grant that was answered, and one member is 
 
 Only the last was built. It costs a command that every host applies, so it is used only for late grants, within a budget. [Shards](../docs/shards.md#lodged-grants) has the rules.
 
-With backups out of a grant's way, a slow host need only stop leading. It is **demoted** first, and set aside if it is still slow 1.5 s later. That replaced the judge's budget of short shards.
+With backups out of a grant's way, a slow host need only stop leading. It can be **demoted** first, and set aside if it is still slow 1.5 s later.
+The figures below are from builds that always did so. The product does so only once the judge's budget of short shards is spent; that mixture has not been measured.
 
 ## What each gains
 
@@ -33,10 +34,10 @@ In the simulator: 20 hosts, 1,000 activations a second, 75 s of `WanderingHostsT
 | Neither | 52; 27; 52 | 2.6 to 2.7 | 0.79; 0.32; 0.97 | 0.6; 0.2; 0.7 | 8.1; 5.6; 12.2 | 106 |
 | Demotion | 52; 27; 52 | 27 | 3.4; 2.8; 5.2 | 3.2; 2.7; 5.1 | 2.7; 1.6; 1.9 | 106 |
 | Lodging | 52; 6; 27 | 2.6 to 2.7 | 0.61; 0.16; 0.32 | 0.7; 0.3; 0.6 | 8.2; 5.5; 12.8 | 7.4 |
-| **Both** | 52; 14; 23 | 2.8 to 3.7 | 0.43; 0.20; 0.45 | 3.3; 2.7; 5.2 | 2.7; 1.6; 2.0 | 7.4 |
+| Both | 52; 14; 23 | 2.8 to 3.7 | 0.43; 0.20; 0.45 | 3.3; 2.7; 5.2 | 2.7; 1.6; 2.0 | 7.4 |
 
-Lodging is all of the gain in waits. Demotion is a trade: three to six times less copying, for five to ten times as many slow writes. It was taken because copying is free only in the simulator.
-On real machines each verdict left hundreds of shards short and loaded the hosts that were left, and no player waits for a routine save.
+Lodging is all of the gain in waits. Demotion is a trade: three to six times less copying, for five to ten times as many slow writes. It also keeps a sick host past the 350 ms that `SickHostsTest` allows,
+and did badly on real hosts. So it is kept for when copies cannot be afforded, and a busy half second can still earn a verdict.
 
 What spoils the worst 5 s now is a slow leader, through which lodged grants pass, and several slow primaries in one window.
 
@@ -64,7 +65,7 @@ One run each, on a 32-core machine from which other tenants took two to six core
 
 So the noisy hosts miss the goal of twice calm, which the simulator meets, and the cause is not known. 34 ms is about what demotion gives without lodging.
 In one run of `sick-late` on a crowded machine, 211 grants were lodged where about 200 met the slow backup, yet those two seconds had a p99 of 61 and 75 ms, against 13.
-So the budget was not the limit there. Cold code is the likelier cause, in the controller's commit or in the two changes of terms. Racing the four designs on real hosts would tell. If lodging alone wins there, a host should be set aside sooner.
+So the budget was not the limit there. Cold code is the likelier cause, in the controller's commit or in the two changes of terms. Racing the four designs on real hosts would tell.
 
 On 60 machines, hosts that an import had got demoted still served half their share two minutes later. The planner evened out primaries only once no replica was moving, and 64 always were.
 It now gives a host that leads a quarter fewer than another its primaries at once. That was checked only in the simulator.

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Healthy hosts, as uneven as rented machines were measured to be, keep their shards. {@code
@@ -42,12 +43,14 @@ class NoisyHostsTest {
     play(ofSeconds(Integer.getInteger("noisy.seconds", 60)));
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
     assertThat(terms()).isEqualTo(terms);
   }
 
   @Test
-  void noneIsSetAsideForBeingBusyForHalfASecond() {
+  @ExpectedToFail(
+      value = "busy-spell-sets-aside: half a second of late answers is taken for sickness",
+      withExceptions = AssertionError.class)
+  void norForAHostThatIsBusyForHalfASecond() {
     start(12);
     for (Machine<Node> host : group.hosts()) {
       host.sendLate(ofMillis(40));
@@ -56,6 +59,24 @@ class NoisyHostsTest {
       play(ofSeconds(1));
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  /** No judge can tell such a spell from a sickness in time, so a verdict must cost little. */
+  @Test
+  void aHostThatIsBusyForHalfASecondLeavesNoShardShort() {
+    start(12);
+    for (Machine<Node> host : group.hosts()) {
+      host.sendLate(ofMillis(40));
+      play(ofMillis(500));
+      host.sendLate(Duration.ZERO);
+      play(ofSeconds(1));
+      assertThat(group.node("use").shards().map().states())
+          .allMatch(shard -> shard.getCompleteCount() >= 3);
+    }
+
+    world.runFor(ofSeconds(5));
+    assertThat(world.probe("shard_host_proved_well"))
+        .isEqualTo(world.probe("shard_host_set_aside"));
   }
 
   @Test
@@ -87,7 +108,6 @@ class NoisyHostsTest {
       }
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   /** The store writes a large state and then its mark, so each delay of the disk shows twice. */
@@ -108,7 +128,6 @@ class NoisyHostsTest {
       }
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   /**

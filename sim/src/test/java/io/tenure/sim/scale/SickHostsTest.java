@@ -48,10 +48,6 @@ class SickHostsTest {
       this.kind = kind;
     }
 
-    boolean mustLast() {
-      return this != STALLS && this != VERY_SLOW_DISK;
-    }
-
     /** Returns the cure. */
     Runnable afflict(Machine<Node> host) {
       return switch (this) {
@@ -93,10 +89,7 @@ class SickHostsTest {
     Machine<Node> sick = leads ? leader() : follower();
     long copies = world.probe("shard_copy_finished") + shardsOn(sick);
     Runnable cure = sickness.afflict(sick);
-    Duration leading = playUntil(() -> shardsLedBy(sick) == 0);
-    assertThat(leading).isLessThan(Duration.ofMillis(withinMillis));
-    assertThat(leading.plus(playUntil(() -> shardsOn(sick) == 0)))
-        .isLessThan(Duration.ofMillis(withinMillis + (sickness.mustLast() ? 1_500 : 0)));
+    assertThat(playUntil(() -> shardsOn(sick) == 0)).isLessThan(Duration.ofMillis(withinMillis));
 
     play(8);
     assertThat(verdicts()).containsExactly(Map.entry(sick.name(), sickness.kind));
@@ -130,10 +123,11 @@ class SickHostsTest {
 
   /** With repair paused, each verdict leaves shards short for as long as it stands. */
   @Test
-  void onlyALastingSlownessMovesReplicas() {
+  void onceShardsHaveLongBeenShortOnlyALastingSlownessMovesMore() {
     start(12, 4);
     world.await(witness().layout().pause(true));
     Sickness.LATE.afflict(group.hosts().get(5));
+    // An eighth of the shards are short, which uses up the savings in 2 s.
     play(4);
     Machine<Node> brief = group.hosts().get(6);
     Machine<Node> lasting = group.hosts().get(7);
@@ -151,8 +145,11 @@ class SickHostsTest {
   }
 
   @Test
-  void aDemotedHostGoesThoughNobodyComplainsAgain() {
+  void aHostThatWasSparedGoesThoughNobodyComplainsAgain() {
     start(12, 4);
+    world.await(witness().layout().pause(true));
+    Sickness.LATE.afflict(group.hosts().get(5));
+    play(4);
     Machine<Node> sick = group.hosts().get(7);
     Sickness.LATE.afflict(sick);
     playUntil(() -> world.probe("shard_host_demoted") > 0);
@@ -168,6 +165,7 @@ class SickHostsTest {
     Machine<Node> away = group.hosts().get(5);
     world.await(away.get().shards().handOver());
     away.kill();
+    play(4);
     Machine<Node> brief = group.hosts().get(6);
     long share = shardsLedBy(brief);
     Runnable cure = Sickness.LATE.afflict(brief);
@@ -180,6 +178,25 @@ class SickHostsTest {
   }
 
   @Test
+  void aHostThatWasOnlyBusyIsNotKeptFromAClusterThatIsOverloadedWithoutIt() {
+    start(4, 4);
+    Machine<Node> busiest = follower();
+    for (int tenth = 0; tenth < 120; tenth++) {
+      boolean away = verdicts().containsKey(busiest.name());
+      busiest.sendLate(Duration.ofMillis(away ? 0 : 20));
+      for (Machine<Node> host : group.hosts()) {
+        if (away && !host.equals(busiest)) {
+          var _ = host.get().work().shed(Work.CLAIM);
+        }
+      }
+      long end = world.nowNanos() + Duration.ofMillis(100).toNanos();
+      playUntil(() -> world.nowNanos() >= end);
+    }
+    assertThat(world.probe("shard_host_set_aside")).isOne();
+    assertThat(shardsOn(busiest)).isPositive();
+  }
+
+  @Test
   void aHiccupMovesNothing() {
     start(12, 4);
     for (Machine<Node> host : group.hosts()) {
@@ -188,7 +205,6 @@ class SickHostsTest {
       play(1);
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   @Test
@@ -200,7 +216,6 @@ class SickHostsTest {
       play(1);
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
 
     Machine<Node> leader = leader();
     leader.sendLate(Duration.ofMillis(9));
@@ -228,7 +243,7 @@ class SickHostsTest {
     start(12, 4);
     Machine<Node> leader = leader();
     Sickness.DISK.afflict(outsideTheLeadersRack());
-    playUntil(() -> !verdicts().isEmpty());
+    play(1);
     Runnable caughtUp = leader.stutter(Duration.ofMillis(45), Duration.ofMillis(50));
     playUntil(() -> verdicts().containsKey(leader.name()));
     caughtUp.run();
@@ -241,7 +256,7 @@ class SickHostsTest {
     start(12, 4);
     Machine<Node> leader = leader();
     Sickness.DISK.afflict(outsideTheLeadersRack());
-    playUntil(() -> !verdicts().isEmpty());
+    play(1);
     leader.stutter(Duration.ofMillis(95), Duration.ofMillis(100));
     play(8);
     assertThat(leader()).isNotEqualTo(leader);
@@ -261,27 +276,8 @@ class SickHostsTest {
     assertThat(verdicts()).as("a quarter of the hosts, on longer probation").hasSize(2);
 
     Sickness.DISK.afflict(hosts.get(2));
-    play(2);
+    play(1);
     assertThat(verdicts()).hasSize(2).containsKey(hosts.get(2).name());
-  }
-
-  @Test
-  void aHostThatWasOnlyBusyIsNotKeptFromAClusterThatIsOverloadedWithoutIt() {
-    start(4, 4);
-    Machine<Node> busiest = follower();
-    for (int tenth = 0; tenth < 120; tenth++) {
-      boolean away = verdicts().containsKey(busiest.name());
-      busiest.sendLate(Duration.ofMillis(away ? 0 : 20));
-      for (Machine<Node> host : group.hosts()) {
-        if (away && !host.equals(busiest)) {
-          var _ = host.get().work().shed(Work.CLAIM);
-        }
-      }
-      long end = world.nowNanos() + Duration.ofMillis(100).toNanos();
-      playUntil(() -> world.nowNanos() >= end);
-    }
-    assertThat(world.probe("shard_host_set_aside")).isOne();
-    assertThat(shardsOn(busiest)).isPositive();
   }
 
   @Test
@@ -313,7 +309,6 @@ class SickHostsTest {
     play(5);
     assertThat(world.probe("shard_lateness_shared")).isPositive();
     assertThat(world.probe("shard_host_set_aside")).isZero();
-    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   @Test

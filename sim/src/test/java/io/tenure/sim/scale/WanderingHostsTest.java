@@ -74,7 +74,7 @@ class WanderingHostsTest {
 
     double shortShare = shortShares.stream().mapToDouble(share -> share).average().orElseThrow();
     print(shortShare, world.network().sent() - packets);
-    assertThat(world.probe("shard_host_demoted")).isGreaterThan(5);
+    assertThat(world.probe("shard_host_set_aside")).isGreaterThan(5);
     assertThat(shortShare).isLessThan(0.01);
     assertThat(mostAtOneCopy).isZero();
     assertThat(refused).isZero();

@@ -45,6 +45,7 @@ final class SlowHosts {
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
   private final Map<String, Long> sentencedForNanos = new HashMap<>();
+  private final CopyBudget budget;
   private final Retrial retrial;
   private long countedNanos;
   private long busyUntilNanos;
@@ -60,6 +61,7 @@ final class SlowHosts {
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
+    budget = new CopyBudget(ports.scheduler(), map);
     countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
     busyUntilNanos = countedNanos;
     quarantine.onChange(this::noteHosts);
@@ -107,14 +109,17 @@ final class SlowHosts {
   }
 
   /**
-   * Grants do not wait for a slow backup, so at first the host only stops leading. Writes do wait,
-   * so it is set aside if it stays slow, or is as slow as one that stands still. So is a leader
-   * that is too busy to hand its office over, since lodged grants wait for it.
+   * Writes wait for a slow backup, so it is set aside while the copies can be afforded. Otherwise
+   * it at first only stops leading, unless it is as slow as one that stands still, or is a leader
+   * that is too busy to hand its office over.
    */
   private void sentence(Peer process, PeerComplaint charge) {
     long demotedNanos = quarantine.demotions.ageNanos(process.name());
     Runnable setAside = () -> quarantine.setAside(process, finding(process, charge));
-    if (demotedNanos >= LASTING_NANOS || isBusyLeader(process) || isGross(charge)) {
+    if (!budget.isSpent()
+        || demotedNanos >= LASTING_NANOS
+        || isBusyLeader(process)
+        || isGross(charge)) {
       setAside.run();
     } else if (demotedNanos < 0) {
       quarantine.demote(process, finding(process, charge));
