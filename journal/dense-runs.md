@@ -1,7 +1,7 @@
 # Dense runs
 
 The question: can 280 hosts of four cores carry the whole target? Each would have 320,000 objects and 1,430 activations a second, ten times the design's share.
-So many machines are dear, so `bench/scale` was run at that density on ten and then on sixty. [Scale](../docs/scale.md#a-fifth-of-the-target-on-60-hosts) has the second run's table.
+So many machines are dear, so `bench/scale` was run at that density on ten and then twice on sixty. [Scale](../docs/scale.md#a-fifth-of-the-target-on-60-hosts) has the last run's table.
 
 ## One cluster promised too much
 
@@ -24,6 +24,9 @@ That heir's growth was also taken for the only one. The next run showed the medi
 
 ## Sixty machines: what gave way
 
+`ed9f8273` imported 19.3 million objects in 192 s. When steady it served 75,000 of 82,000 activations a second, at 1.65 ms of the machines' CPU each, and no shard was short. In the launch it served 68,000.
+No retirement or repair ended. Every promise held in 166,809 sampled calls, and afterwards every object was read back in 147 s, with the retired clusters still on.
+
 | | |
 |---|---|
 | Uneven primaries | The largest cluster had nine tenths of the steady refusals. The judge had moved primaries off 8 of its 17 hosts during the import, and two minutes later its hosts served from 1,100 to 13,400 calls a second. Ten of the next cluster's eleven served 8,100 each, and shed next to nothing. `settle` now waits for them to come back |
@@ -32,6 +35,31 @@ That heir's growth was also taken for the only one. The next run showed the medi
 | Disk | The median host's files grew from 9.6 to 18 GB in five minutes, past its 16 GiB of memory. Reading files already took a tenth of the serving thread at the start |
 
 One of the twelve load machines could not activate its last long-held objects once the others had begun, and missed the run. So the spare and the live retired cluster had no players.
+
+## Sixty again: more served, and fewer copies
+
+`1ccb8d39` had four remedies, which were not run apart: [no quota after a stall](standing-queues.md), primaries that come back while replicas move, cold reads on other threads, and 12% of a busy thread for handover.
+It also [sets a slow host aside at once](lodged-grants.md) again, where the first build only demoted it. The machines were others, and one lost over half of its time to its hypervisor.
+
+| | First run | Second |
+|---|---|---|
+| Steady: served a second; refused | 75,000; 8.2% | 85,500; 0.25%, at a p99 of 7 s |
+| The live retirement is safe | Not in 355 s | 102 s |
+| Served in the launch | 68,300 | 84,800 |
+| Hosts set aside before the run began | 10 times | 44 times |
+| Shards short when steady | None | 4.6% |
+| Shards with one complete copy, at worst | 1,997 | **6,675** |
+| Least free disk, against a bound of 2,048 MiB | 2,242 | **1,304** |
+
+So the rate improved and the margin of safety got worse. The judge set hosts aside 62 more times in 430 s, each verdict left shards to be copied, and copying gets 4% of a thread that sheds calls, or 25% for a lone copy.
+That feeds itself. After the launch the p99 of writes reached the client's timeout. `settle` let the run begin with 2,200 shards short.
+
+The next things to try, in this order:
+
+1. No verdict of slowness while a cluster imports, sheds or has a backlog of copies. Most verdicts in the first run were "stopped answering", which no budget limits; why those hosts stood still is not traced.
+2. Repair before new claims, once shards are down to one copy.
+3. Less garbage on disk, so that a host's files fit in its memory.
+4. Cheaper standby copies. One cluster with a tenth of the data and no standbys [carried twice this rate](shard-loops.md#a-second-loop-on-four-cores-loses).
 
 ## Views that stay mixed
 

@@ -12,3 +12,17 @@ One machine of 32 cores cannot answer these. Its hosts share one disk and one sc
 | Quarter again | It gave way too. Does it hold with even primaries, cold reads off the shards' thread, and no quota after a stall? | The same 72 machines |
 | Region | Among 214 machines some are always slow. Does the region now come to rest, and what are its p99 and its repair, in turn with release 0.3.1? | 214 hosts of three cores, and their generators |
 | Dense | Do 280 hosts carry 90 million objects and 400,000 activations a second through adds, retirements, lost racks and a launch? What gives way first? | 280 hosts of four cores, and their generators |
+
+## What was run
+
+[Dense runs](dense-runs.md) has the sizing and both quarters. The races kept the [pulse](pulse.md#on-separate-machines), and [ruled out a second loop](shard-loops.md#a-second-loop-on-four-cores-loses) for hosts of four cores.
+Together they took 190 core-hours. The two large runs, at about 300 and 550, were not made.
+
+**The region waits** until one machine has no more to teach. Both of its benchmarks still failed on `730e6368`, in one run each on a contended machine:
+
+| | Measured | What is still ours to mend |
+|---|---|---|
+| Twenty hosts, of which some are always slow | 0.3% of shards short, but a p99 of 34 ms against 8.1 in calm | The cause is not known |
+| 214 hosts against 15 | A p99 of 403 ms against 6.1, with the cores and the one disk full | 145 packets for an activation, against 59 |
+
+**The dense target waits** until a fifth of it holds. Its hosts would have the same load and data, and the quarter's largest clusters fared worst, so more machines would only repeat the failure.
