@@ -10,6 +10,7 @@ import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A game server stands still for longer than its lease, and another takes its object. */
 class FrozenClocksTest {
@@ -25,6 +26,18 @@ class FrozenClocksTest {
     Holding second = pauseAndTakeOver();
 
     frozen.resume();
+
+    assertThat(List.of(first, second)).filteredOn(Holding::isOwned).containsExactly(second);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "frozen-clocks: a machine whose clocks all stood still cannot tell",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseClocksStoodStill() {
+    Holding second = pauseAndTakeOver();
+
+    frozen.resumeUnaware(PAUSE);
 
     assertThat(List.of(first, second)).filteredOn(Holding::isOwned).containsExactly(second);
   }

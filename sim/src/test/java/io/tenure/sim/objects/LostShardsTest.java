@@ -40,6 +40,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
 class LostShardsTest {
@@ -283,6 +284,18 @@ class LostShardsTest {
 
   @Test
   void hostsThatAreCutFromTheirControllerStopGranting() {
+    assertCutOffHostsStopGranting(_ -> world.runFor(Duration.ofSeconds(20)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "frozen-clocks: a grant rests on the host's lease, and is not countersigned",
+      withExceptions = AssertionError.class)
+  void andSoDoThoseWhoseClocksStoodStill() {
+    assertCutOffHostsStopGranting(this::freeze);
+  }
+
+  private void assertCutOffHostsStopGranting(Consumer<List<Machine<Node>>> meanwhile) {
     found(INVENTORY, "a");
     String id = idIn(victim, "p");
     put("a", "inventory", id, "sword");
@@ -295,7 +308,7 @@ class LostShardsTest {
     List<Machine<Node>> cutOff = side(true);
     world.network().cut(cutOff, side(false));
 
-    world.runFor(Duration.ofSeconds(20));
+    meanwhile.accept(cutOff);
 
     Response answer =
         world.await(client("a").raw(cutOff.getFirst(), Request.newBuilder().setActivate(claim)));
