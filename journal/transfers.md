@@ -39,7 +39,19 @@ One thing had to be added: a part that is dropped pins its shard's configuration
 So while a retired cluster's object is owned, steps go to that cluster, with an owner's checks (`last-save-waits-for-the-heir`).
 
 **A repeated post after a delete.** The model left this open. A time of creation on every object would close it, but costs objects that take no posts, and rests on two clocks. Instead the tombstone keeps the latest `issuedAt`
-that the object took, which needs no clock. A lost object has no tombstone to trust, so there the host's clock is used.
+that the object took, which needs no clock.
+
+**A repeated post after a loss.** A lost object has no tombstone to trust. It first refused what was issued before it was begun anew, by its host's clock, and then also by the clock of the host that decided the loss.
+With both an hour behind, a post arrived twice. No number of clocks closes that: a cluster that is cut off can take posts and then be lost, and a repeat looks just like a new post unless somebody knows better.
+
+| Who could know | Why not, or at what price |
+|---|---|
+| The group, by a bound on `issuedAt` that it agrees on ahead of time | A change of configuration every few minutes, and no posts in a cluster that is cut off |
+| The directory, by such a bound for each object | A wide-area round for most posts. Minted ids have no entry, and entries can be lost too |
+| **The poster** | Chosen. The new object draws a number, and takes only keys that begin with it, which cannot be from before. The refusal names it |
+
+The price is that a name which was once lost refuses plain keys for good, so a shop needs a way to post again. It needed one anyway, since the clocks' rule refused new posts for up to ten minutes.
+The number shares the 64 bits of the latest `issuedAt`, so moves, tombstones, backups and the archive carry it unchanged. An object that is lost twice draws the same number once in two million times.
 
 **The inbox is not in the grant.** Released clients hang up on a frame past 4 MiB + 64 KiB, so a grant has only a count. For the same reason `transact` is a new call and not new fields of `write`: an older host
 drops unknown fields, and would have saved the state without its letter.

@@ -212,7 +212,8 @@ public final class Tenure implements AutoCloseable {
 
   /**
    * Puts a letter in the inbox of an object that this client need not own. It is safe to repeat
-   * with the same key and time, from any process.
+   * with the same key and time, from any process. An object that was lost and begun anew answers
+   * {@code TOO_OLD} unless the key begins with the last word of that refusal's message.
    *
    * @param issuedAt when the key was made, such as the time of an order
    * @return false if it had been delivered before

@@ -32,8 +32,5 @@ public final class Limits {
   /** What an object may keep beside its state: both boxes, the keys of posts, and open tickets. */
   public static final int ENVELOPE_BYTES = 448 << 10;
 
-  /** How far a post's time of issue may be ahead of a host's clock. */
-  public static final long CLOCK_SLACK_MS = 5 * 60_000;
-
   private Limits() {}
 }

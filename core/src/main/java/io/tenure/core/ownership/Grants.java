@@ -2,12 +2,12 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Release;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -21,16 +21,16 @@ import io.tenure.core.wire.HeadOrBuilder;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
 public final class Grants {
-  private final Scheduler clock;
+  private final RandomGenerator random;
   private final ConfigView configView;
   private final ClosableSessions sessions;
   private final SeatRecords records;
@@ -38,13 +38,13 @@ public final class Grants {
   private final EndedActivations endedActivations;
 
   public Grants(
-      Scheduler clock,
+      RandomGenerator random,
       ConfigView configView,
       ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
       EndedActivations endedActivations) {
-    this.clock = clock;
+    this.random = random;
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -191,18 +191,9 @@ public final class Grants {
     Head.Builder fresh = fresh(tombstone);
     if (isLost(tombstone, claim) && configView.groupRuns(Release.V0_4)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
-      fresh.setPostsAfterMs(Math.max(fresh.getPostsAfterMs(), latestIssueOfALostPost()));
+      fresh.setPostsAfterMs(PostFence.afterALoss(random).stored());
     }
     return install(record, fresh.build(), ByteString.EMPTY, claim);
-  }
-
-  /**
-   * Every loss is decided by a configuration, so none is later than the present one. A post may
-   * have been ahead of the host that took it, and that host ahead of the one that dated this.
-   */
-  private long latestIssueOfALostPost() {
-    long decidedMs = configView.group().configuration().getTimestampMs();
-    return Math.max(clock.wallMillis(), decidedMs + 2 * Limits.CLOCK_SLACK_MS);
   }
 
   /** The head of a new object, where there was this tombstone or blank. */

@@ -2,6 +2,7 @@ package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
@@ -18,6 +19,7 @@ import java.util.List;
 
 /** Refuses a call that is malformed or past a limit, before it touches anything. */
 final class CallLimits {
+  private static final long CLOCK_SLACK_MS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_RETURN_MS = Duration.ofDays(365).toMillis();
 
   private CallLimits() {}
@@ -74,7 +76,8 @@ final class CallLimits {
         ErrorCode.TOO_LARGE,
         "a key is at most 256 bytes of UTF-8");
     require(
-        post.getIssuedAtMs() > 0 && post.getIssuedAtMs() <= nowMs + Limits.CLOCK_SLACK_MS,
+        post.getIssuedAtMs() > 0
+            && post.getIssuedAtMs() <= Math.min(nowMs + CLOCK_SLACK_MS, PostFence.LAST_MS),
         ErrorCode.INVALID,
         "issuedAt is in milliseconds since 1970, and at most five minutes ahead of this host's clock");
   }

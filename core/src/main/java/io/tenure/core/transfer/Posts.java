@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import io.tenure.core.record.PostFence;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.PostKey;
@@ -31,32 +32,41 @@ final class Posts {
       draft.noteMail();
       return Posted.newBuilder().setRepeat(true).build();
     }
-    if (post.getIssuedAtMs() <= forgottenThrough(draft)) {
+    PostFence fence = fence(draft);
+    if (!post.getKey().startsWith(fence.prefix())) {
+      throw new Refusal(
+          ErrorCode.TOO_OLD,
+          "the receiver was lost with its keys and begun anew, so this post may have been delivered;"
+              + " if you know that it was not, post it with a key that begins with "
+              + fence.prefix());
+    }
+    if (post.getIssuedAtMs() <= fence.throughMs()) {
       throw new Refusal(
           ErrorCode.TOO_OLD,
           "the receiver has forgotten the keys of that time, so this post may have been delivered;"
               + " if you know that it was not, post it with an issuedAt after "
-              + forgottenThrough(draft));
+              + fence.throughMs());
     }
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
     envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));
     draft.noteMail();
-    remember(envelope, PostKey.newBuilder().setHash(hash).setIssuedAtMs(post.getIssuedAtMs()));
+    remember(draft, PostKey.newBuilder().setHash(hash).setIssuedAtMs(post.getIssuedAtMs()));
     return Posted.getDefaultInstance();
   }
 
   /** What the object's tombstone hands on to the next object of its name. */
-  static long latestIssue(Draft draft) {
+  static PostFence finalFence(Draft draft) {
     int keys = draft.envelope.getKeysCount();
-    return Math.max(
-        forgottenThrough(draft), keys == 0 ? 0 : draft.envelope.getKeys(keys - 1).getIssuedAtMs());
+    return fence(draft).through(keys == 0 ? 0 : draft.envelope.getKeys(keys - 1).getIssuedAtMs());
   }
 
-  private static long forgottenThrough(Draft draft) {
-    return Math.max(draft.envelope.getPostsAfterMs(), draft.record.head().getPostsAfterMs());
+  private static PostFence fence(Draft draft) {
+    return PostFence.of(
+        Math.max(draft.envelope.getPostsAfterMs(), draft.record.head().getPostsAfterMs()));
   }
 
-  private static void remember(Envelope.Builder envelope, PostKey.Builder key) {
+  private static void remember(Draft draft, PostKey.Builder key) {
+    Envelope.Builder envelope = draft.envelope;
     int at = envelope.getKeysCount();
     while (at > 0 && envelope.getKeys(at - 1).getIssuedAtMs() > key.getIssuedAtMs()) {
       at--;
@@ -66,7 +76,8 @@ final class Posts {
     while (envelope.getKeysCount() > MOST_KEYS_KEPT
         || (envelope.getKeysCount() > KEYS_KEPT
             && envelope.getKeys(0).getIssuedAtMs() < latest - KEPT_MS)) {
-      envelope.setPostsAfterMs(envelope.getKeys(0).getIssuedAtMs()).removeKeys(0);
+      PostFence raised = fence(draft).through(envelope.getKeys(0).getIssuedAtMs());
+      envelope.setPostsAfterMs(raised.stored()).removeKeys(0);
     }
   }
 }

@@ -117,7 +117,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
           Refusal bar = draft.record.head().getOwned() ? barToDeleting(draft, hold) : null;
           return bar != null
               ? served.refuse(bar)
-              : ownerCalls.bury(draft.record, hold, Posts.latestIssue(draft));
+              : ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored());
         });
   }
 

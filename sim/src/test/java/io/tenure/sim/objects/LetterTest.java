@@ -273,18 +273,73 @@ class LetterTest {
   }
 
   @Test
-  void norIfThePostWasAheadAndTheHostThatStartsItAgainIsBehind() {
+  void norWhateverTheClocksOfTheHostsSay() {
     long ahead = stage.world.wallMillis() + Duration.ofMinutes(4).toMillis();
     assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("new");
-    stage.darken("b");
-    stage.retire("a", "b", "c");
-    stage.abandon("a", "b");
-    stage.group.hosts("c").forEach(host -> host.stepWallClock(Duration.ofHours(-1)));
-    stage.await(stage.client("c").activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
+    stepWallClocks(Duration.ofHours(-1));
+    loseAndBeginAnew("b", "c");
+    stepWallClocks(Duration.ofHours(1));
     assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("TOO_OLD");
-    stage.group.hosts("a").forEach(host -> host.stepWallClock(Duration.ofMinutes(10)));
-    long later = stage.world.wallMillis() + Duration.ofMinutes(10).toMillis();
-    assertThat(story.post("a", RACK, "bob", "gems", later)).isEqualTo("new");
+    String key = prefixAskedFor() + "gems";
+    assertThat(story.post("a", RACK, "bob", key, ahead)).isEqualTo("new");
+    assertThat(story.post("c", RACK, "bob", key, ahead)).isEqualTo("repeat");
+  }
+
+  @Test
+  void norIfItIsLostASecondTime() {
+    loseAndBeginAnew("b", "c");
+    long now = stage.world.wallMillis();
+    String key = prefixAskedFor() + "coins";
+    assertThat(story.post("a", RACK, "bob", key, now)).isEqualTo("new");
+    loseAndBeginAnew("c", "a");
+    assertThat(story.post("a", RACK, "bob", key, now)).isEqualTo("TOO_OLD");
+    assertThat(story.post("a", RACK, "bob", prefixAskedFor() + "gems", now)).isEqualTo("new");
+  }
+
+  @Test
+  void norOnceThatObjectHasForgottenKeysMovedAndBeenDeletedAndRestored() {
+    long now = stage.world.wallMillis();
+    long yesterday = now - Duration.ofDays(1).toMillis();
+    story.post("a", RACK, "bob", "coins", now + 1);
+    loseAndBeginAnew("b", "c");
+    String prefix = prefixAskedFor();
+    story.post("c", RACK, "bob", prefix + "old", yesterday);
+    IntStream.range(0, 64).forEach(i -> story.post("c", RACK, "bob", prefix + i, now));
+    assertThat(story.post("a", RACK, "bob", prefix + "old", yesterday)).isEqualTo("TOO_OLD");
+    stage.await(stage.client("a").deleteWithLetters(stage.hold("a", RACK, "bob")));
+    Keeper keeper = keeper(stage);
+    keeper.restore(keeper.backup());
+    stage.put("c", RACK, "bob", "new");
+    keeper.restore(keeper.backup());
+    assertThat(story.post("a", RACK, "bob", "coins", now + 1)).isEqualTo("TOO_OLD");
+    assertThat(story.post("a", RACK, "bob", prefix + 0, now)).isEqualTo("TOO_OLD");
+    assertThat(story.post("a", RACK, "bob", prefix + "gems", now + 1)).isEqualTo("new");
+  }
+
+  private void stepWallClocks(Duration by) {
+    Stream.of("a", "c").forEach(c -> stage.group.hosts(c).forEach(host -> host.stepWallClock(by)));
+  }
+
+  private void loseAndBeginAnew(String home, String heir) {
+    stage.darken(home);
+    stage.retire("a", home, heir);
+    stage.abandon("a", home);
+    Holding anew =
+        stage.await(stage.client(heir).activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
+    stage.await(stage.client(heir).writeAndRelease(anew, ByteString.EMPTY));
+  }
+
+  /** The last word of the refusal. */
+  private String prefixAskedFor() {
+    String message =
+        stage.await(
+            stage
+                .client("a")
+                .post(RACK, "bob", "probe", stage.world.wallMillis(), ByteString.EMPTY)
+                .map(_ -> "delivered")
+                .recover(refusal -> Async.of(refusal.failure().getMessage())));
+    assertThat(message).matches(".* anew-\\d+:");
+    return message.substring(message.lastIndexOf(' ') + 1);
   }
 
   @Test

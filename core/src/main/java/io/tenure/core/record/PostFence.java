@@ -1,0 +1,41 @@
+package io.tenure.core.record;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Which posts an object refuses, because it or an earlier object of its name may have taken them.
+ * It is stored as one number, wherever a schema has {@code posts_after_ms}.
+ *
+ * @param life zero unless the name was once lost. Nothing then bounds when the posts that it took
+ *     were issued, so only a key that names the new life is known to be new (journal/transfers.md)
+ * @param throughMs the keys of this life's posts that were issued no later may be forgotten
+ */
+public record PostFence(long life, long throughMs) {
+  private static final int TIME_BITS = 42;
+  private static final long LIVES = Long.MAX_VALUE >>> TIME_BITS;
+
+  /** In the year 2109. */
+  public static final long LAST_MS = (1L << TIME_BITS) - 1;
+
+  public static PostFence of(long stored) {
+    return new PostFence(stored >>> TIME_BITS, stored & LAST_MS);
+  }
+
+  /** Drawn, not counted, since the number of the last life was lost with it. */
+  public static PostFence afterALoss(RandomGenerator random) {
+    return new PostFence(1 + random.nextLong(LIVES), 0);
+  }
+
+  public long stored() {
+    return life << TIME_BITS | throughMs;
+  }
+
+  public PostFence through(long issuedAtMs) {
+    return new PostFence(life, Math.max(throughMs, issuedAtMs));
+  }
+
+  /** What the key of every post must begin with. */
+  public String prefix() {
+    return life == 0 ? "" : "anew-" + life + ":";
+  }
+}
