@@ -32,6 +32,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "profile": profile.flat_out,
     "profile-nine": profile.nine_hosts,
     "profile-light": profile.light,
+    "profile-dense": profile.dense,
     "light-load": spread.light,
     "capacity": spread.capacity,
     "cluster-size": spread.cluster_size,

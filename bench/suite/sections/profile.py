@@ -3,9 +3,9 @@
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from suite import profiler, usage
+from suite import profiler, usage, world
 from suite.bench import Bench, Json
-from suite.lab import Lab, three_servers
+from suite.lab import Lab, group, three_servers
 from suite.load import Load, offering
 from suite.sections import cycles, spread
 
@@ -32,6 +32,16 @@ def light(bench: Bench) -> Json:
         return _profile(
             lab, spread.standard(spread.LIGHT_RATE), "generator-lag", bench.seconds(25, 45)
         )
+
+
+def dense(bench: Bench) -> Json:
+    """The same in two regions of five hosts, each with 1,430 activations a second on 32 cores."""
+    regions = world.REGIONS[:2]
+    topology = {"clusters": {name: {"hosts": 5, "racks": 5} for name in regions}, "rtt": "azure"}
+    options = f"-XX:ActiveProcessorCount=4 {profiler.JAVA_OPTIONS}"
+    with group(bench, topology, options) as lab:
+        workload = world.workload(regions, bench.machine.scaled(14_300))
+        return _profile(lab, workload, "generator-lag", bench.seconds(40, 60))
 
 
 def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
