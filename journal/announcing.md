@@ -64,7 +64,7 @@ Two things were left as they are, since neither shows in the p99:
 ## Trades and logins
 
 Eighteen real hosts in six regions, both classes `survive: cluster`, by `bench/run --only recipes`. Medians of nine, in ms, for use and deu;
-uks and jpn; kor and usc. Release 0.2.0 ran on a busy machine, and e4fdb43f on a quiet one. [Trades](../docs/trades.md#round-trips) counts the trips.
+uks and jpn; kor and usc. Release 0.2.0 ran on a busy machine, and e4fdb43f on a quiet one. [Trades](../examples/README.md#round-trips) counts the trips.
 
 | | Release 0.2.0 | Now | Its trips | Over them |
 |---|---|---|---|---|

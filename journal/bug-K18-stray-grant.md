@@ -1,6 +1,6 @@
 # A change of primary can leave a grant that nobody was told of
 
-**[Fixed since](bug-stray-grant.md),** by dating claims, so that the two runs below differ. Found by the core tester, a model, nine times in storms. The grant does not make two owners: it is [cleared](../docs/ownership.md#late-copies) as soon as anybody wants the object.
+**[Fixed since](bug-stray-grant.md),** by dating claims, so that the two runs below differ. Found by the core tester, a model, nine times in storms. The grant does not make two owners: it is [cleared](../docs/wire.md#late-copies) as soon as anybody wants the object.
 
 **Cause.** A record names only its last activation. Withdrawals, and the activations before that one, are in the memory of the primary's host. So take two runs: in one a claim is withdrawn, the primary changes and a late copy arrives; in the other the claim is only slow. The new primary has the same disk and gets the same bytes in both, and must grant in the second.
 

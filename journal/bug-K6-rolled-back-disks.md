@@ -48,7 +48,7 @@ just before. All disks are the same in both. So it goes unnoticed if no other cl
 
 | Option, reasoned about and not built | Why not |
 |---|---|
-| An operator's word after every cold start | It ends all of that, but every power cut would wait for a person. It is asked for only [in a group of two with the other dark](bug-K7-restored-disk-reverts.md). Whoever puts disks back knows it, and has [a runbook](../docs/runbooks.md#putting-disks-back) |
+| An operator's word after every cold start | It ends all of that, but every power cut would wait for a person. It is asked for only [in a group of two with the other dark](bug-K7-restored-disk-reverts.md). Whoever puts disks back knows it, and has [a runbook](../docs/recovery.md#putting-disks-back) |
 | A record of each commit outside the cluster, before the answer | A round trip between regions for each save, which is what `survive: rack` is chosen to avoid |
 | For `survive: cluster`, asking the standby | Each first grant after a restart would pay that round trip |
 | Receipts in the controller's log | Every shard's progress would go to every host |

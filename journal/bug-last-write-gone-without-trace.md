@@ -6,7 +6,7 @@ Found by the model that fixed [a bug beside it](bug-K2-last-write-past-parity.md
 
 **Cause.** With no mark, zeros after the last frame were taken for a clean end.
 
-**Wrong guesses.** With only the members restarted it did not show, as [the voters remember](../docs/rebuilding.md#disks-that-were-put-back) a later commit.
+**Wrong guesses.** With only the members restarted it did not show, as [the voters remember](../docs/recovery.md#putting-disks-back) a later commit.
 And it was thought that nothing else on the disk says that the log was longer. But each write overwrites the parity of the one before, so a log that really ends there still has that parity.
 
 **Fix.** A log with no mark left must prove its end by that parity. If it cannot, that is a gap, and its replicas are dropped. Two more ways to the same answer were closed with it:

@@ -11,7 +11,7 @@ that write's mark. The rebuild granted the state before the save, and refused no
 dropping nor keeping is right in both.
 
 **Fix.** A host that starts with an unreadable mark, and a log that does not prove its own end, notes that on each replica that has an unvouched record. Until its next term such a replica drops nothing.
-A rebuild from it takes those classes for ones that [may be older](../docs/rebuilding.md#what-may-be-older). A `survive: cluster` class then comes from its standbys, and `--keep-older` serves any other with the record.
+A rebuild from it takes those classes for ones that [may be older](../docs/recovery.md#what-may-be-older). A `survive: cluster` class then comes from its standbys, and `--keep-older` serves any other with the record.
 
 | Not taken | Why |
 |---|---|

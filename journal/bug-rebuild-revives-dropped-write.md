@@ -31,7 +31,7 @@ A rebuild's primary cuts its tail at the first whole record that nobody vouched 
 sure to be running, and so cleared sick hosts: it is no evidence now. And a slow disk's line is stood in twice, so a host sheds calls at half the wait.
 
 **Cost.** A write, creation, arrival, delete or standby's copy in a class of three or more replicas waits for one more sync on its backups, and one more round trip. In a row that is two
-syncs and three round trips. The primary's second sync runs beside its [second mark](../docs/storage.md#the-last-write). A grant that is behind such a record in its shard waits with it.
+syncs and three round trips. The primary's second sync runs beside its [second mark](../core/src/main/java/io/tenure/core/store/package-info.java). A grant that is behind such a record in its shard waits with it.
 Records from before every host of the cluster ran 0.3.1 are kept as they were.
 
 **Tests.** `RebuildTest.aWriteOrDeleteThatAGrantShowedAsNotMadeStaysSo`.

@@ -12,7 +12,7 @@ the last term that it knew of, so it passed for current.
 **No survivor can tell.** Cut one rack off. In one run the others die at once, and in another they work for a minute first. That
 rack's disks and memory are the same in both. So every rebuild must assume the second.
 
-**Fix.** [After a rebuild](../docs/rebuilding.md) has the whole of it.
+**Fix.** `layout.Aftermath` and `move.Verification` have the whole of it.
 
 - Every whole record, tombstones and standbys' copies included, needs the full number of replicas. What is left to forget is
   grants, releases and departures, and other seats can tell of a departure.

@@ -37,7 +37,7 @@ No single queue was the cause. Every wait was fixed, and whatever outlasted its 
 |---|---|
 | A renewal was given up after 1 s by its host and 2 s by the client, though its lease had 7.5 s left. Once every trip took over 1 s, none counted | Calls wait longer under strain. The client asks again but takes either answer |
 | Beats and Raft queued behind megabytes on one socket, and one turn encrypted all that waited | A second connection; 512 KiB of TLS for each connection and turn |
-| Hosts that were only late were marked down or replaced, and leaders deposed | Each host measures its own lag, and those waits [grow with it](../docs/controller.md#hosts-short-of-cpu) |
+| Hosts that were only late were marked down or replaced, and leaders deposed | Each host measures its own lag, and those waits [grow with it](../docs/hosts.md#overload) |
 | A queued 1 MiB batch was sent again every 0.8 s | An empty batch goes first, and the large one only if that overtakes it |
 | Errands from other clusters bypassed the intake. On 68 hosts a flood of them cost hosts their leases | They take their turn with clients' calls. Not measured again by itself |
 | Writes queued for the client's retry budget behind activations, until their 15 s were up | Owners' calls go first |

@@ -66,7 +66,7 @@ A term had to be recorded as open before it committed, so that a member which it
 |---|---|
 | Keep the second commit, and make it cheaper | Its cost is the leader's push, when the leader is busiest |
 | Shrink the open term to the members that the next one shares | Simplest. But if those die before the term opens, the shard is lost though the member that was left out has everything |
-| **Remember the early term beside the open one, and choose a successor that is right for both** | About 50 lines of rules. One case is still worse than before; [Shards](../docs/shards.md#limits) has it |
+| **Remember the early term beside the open one, and choose a successor that is right for both** | About 50 lines of rules. One case is still worse than before; [the shards' package](../core/src/main/java/io/tenure/core/shard/package-info.java) has today's rule |
 
 The first draft had a hole. A substitute's answer that it had not joined was kept, though it could join afterwards. Answers are now void whenever a member restarts or is declared lost.
 `EarlyTermTest` has that story and six others, and each rule has a planted bug.

@@ -1,6 +1,6 @@
 # Hiding slow hosts without spending copies
 
-**Problem.** On 214 machines with no fault dealt, the [judge](../docs/health.md) gave 86 verdicts in 100 s, and a fifth to a quarter of all shards lacked a complete copy.
+**Problem.** On 214 machines with no fault dealt, the [judge](../docs/hosts.md#sick-hosts) gave 86 verdicts in 100 s, and a fifth to a quarter of all shards lacked a complete copy.
 Some had one. A lost rack waited 60 s for a copy that took 8, and the repair never ended. `bench/run --only noisy-hosts` shows the same on 20 hosts: 32% short, and up to 127 shards with one copy.
 
 **Where the copies went.** Not in the verdict, which takes 0.2 s, but after it. A substitute waited a minute before it copied, so the shard was short until the host came back:

@@ -19,7 +19,7 @@ The next primary must learn of every grant that was answered, and one member is 
 | Most voters keep it in memory | Quick, but a power cut forgets it. On their disks, with changes of voters, it is Raft again |
 | **The controller's log** | No term is issued without it, so nothing is tolerated less |
 
-Only the last was built. It costs a command that every host applies, so it is used only for late grants, within a budget. [Shards](../docs/shards.md#lodged-grants) has the rules.
+Only the last was built. It costs a command that every host applies, so it is used only for late grants, within a budget. `Lodgings` and `LateGrants` have the rules.
 
 With backups out of a grant's way, a slow host need only stop leading. It can be **demoted** first, and set aside if it is still slow 1.5 s later.
 The figures below are from builds that always did so. The product does so only once the judge's budget of short shards is spent; that mixture has not been measured.

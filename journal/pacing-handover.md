@@ -47,7 +47,7 @@ One more came only with clients. Every retry of a claim on a dark cluster's obje
 
 ## The design
 
-[Between clusters](../docs/between-clusters.md#background-work) has the rules.
+`record.Bundles` and `record.Pace` have the rules.
 
 - **Carrying a name needs no prepare**, since its value is already chosen. Storing it as decided would have been
   simpler, but a host of the first release takes one decided copy to mean that a majority has it. So a bit of the

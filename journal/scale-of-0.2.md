@@ -83,7 +83,7 @@ The steady p99 was 17 ms. The worst was 379 ms, before any event.
 
 In the cluster of 420, the controller lost its leader 1.7 s after the rack, though that host lived. The next
 leader marked 59 healthy hosts down as well. Some shards were unavailable for 25 s, the slowest sampled write took
-15 s, and owners lost 105 objects. [Later changes](../docs/controller.md#large-clusters) are untried at this size
+15 s, and owners lost 105 objects. Later changes are untried at this size
 on many machines.
 
 Spread times count from the first host, by clocks that agree within tens of milliseconds. Idle costs were

@@ -1,6 +1,6 @@
 # A mark shares its log's flush, and stays in its own file
 
-**Problem.** No write is answered before a [commit mark](../docs/storage.md#the-last-write) has synced too. Each file had its own thread and `fdatasync`, so a small write cost two flushes and four wake-ups on a backup, and more on a primary.
+**Problem.** No write is answered before a [commit mark](../core/src/main/java/io/tenure/core/store/package-info.java) has synced too. Each file had its own thread and `fdatasync`, so a small write cost two flushes and four wake-ups on a backup, and more on a primary.
 At a light load marks were 23% of all CPU, and an activation made 18 flushes.
 
 **The plan that was dropped** put two marks inside the segment's file. That needs a new format, and such marks are lost with that file. Today a newest segment that is deleted, zeroed or put back costs only the replicas that changed in it, since the mark names them.

@@ -1,7 +1,7 @@
 # Stand-ins
 
 **Problem.** A change waits for all three members, so one late host holds up three times the shards that it
-leads. The [judge](../docs/health.md) moves a sick host aside, but that takes some tenths of a second, and does
+leads. The [judge](../docs/hosts.md#sick-hosts) moves a sick host aside, but that takes some tenths of a second, and does
 nothing for a stall that is over by then.
 
 **What was built.** Each member gets a stand-in from its own rack, named in the term. Once a member is 4 ms late,

@@ -7,7 +7,7 @@ A shop could deliver to a player in a match only by throwing them out of it. A s
 
 ## The design
 
-One mechanism: a change is set aside under a ticket, and one commit of another object decides it. [The manual](../docs/transfers.md#how-it-works) has the steps.
+One mechanism: a change is set aside under a ticket, and one commit of another object decides it. [The package](../core/src/main/java/io/tenure/core/transfer/package-info.java) has the steps.
 It was first checked in a model, where it held for a million seeds, and each simpler variant broke. Those variants are now [planted bugs](../experiments/planted-bugs/bugs.toml), and a test catches each.
 
 | Simpler variant | In the model, of 40,000 seeds | Planted as |
@@ -58,7 +58,7 @@ drops unknown fields, and would have saved the state without its letter.
 
 ## What it costs, and the roofline
 
-Each call is within 1.3 times [its round trips](../docs/transfers.md#speed), but for a party of `rack` objects at 1.4. A face-to-face trade went from 14 calls to one of two commits.
+Each call is within 1.3 times [its round trips](#first-timings), but for a party of `rack` objects at 1.4. A face-to-face trade went from 14 calls to one of two commits.
 
 One busy object takes as many letters a second as its inbox has places, over the time that each holds one: from booking until a write has consumed it. With a standby 95 ms away and senders in three regions that is 1.7 to 2 s, as the
 object's steps, its owner's writes and its inbox's reads take turns at one commit each. Without steps that share a commit, the bound would be a third of ten commits a second.
@@ -77,3 +77,21 @@ Next would be to let the owner's write share the steps' commit. What an object w
 - The first test of a new primary passed with the sweep's hook removed: the receiver's check of its booking woke the sender's courier. Only a letter that is not yet booked depends on the sweep.
 - The housekeeper dropped a sweep that was refused, as it is after a cold start until other clusters answer. That had cost only space. Now it left letters waiting for an hour; a reading of the code found it, and 350 seeds had not.
 - In the first seeded runs every market failed, with no fault in the hosts. The client took the new answers for ones that did not fit their requests, and hung up.
+
+## First timings
+
+`bench/run --only transfers`: nine hosts in `use`, `deu` and `jpn`, on 8 cores of an AMD EPYC that other work kept busy. Medians of nine calls in ms, from one run, with the round trips that each must make in brackets.
+"Away" is from `deu` to `use`, 95 ms, which is also each one's trip to its standby.
+
+| | `survive: rack` | `survive: cluster` |
+|---|---|---|
+| A plain write | 4.9 | 108 (95) |
+| A write that sends a letter; a post | 6.5; 6.5 | 109; 111 (95) |
+| An atomic write of two | 14 | 221 (190) |
+| A look at home, and away | 2.2; 103 (95) | 2.3; 104 (95) |
+| A post away | 105 (95) | 205 (190) |
+| A letter away, from the start of its write until it is read | 181 (143) | 682 (618) |
+| A party of 40 away | 137 (95) | 333 (285) |
+| Letters a second that one object consumes, from 600 senders in three regions | 2,958 | 1,016 |
+
+That rate is bound by the inbox's places, so letters of more than about 50 bytes reach less. Every step rewrites the whole record, so keep a busy object's state small.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Raft assumes that a disk remembers. A restored virtual machine does not, and cannot tell. If it just waits for a leader, it may follow a deposed one, and there are two controllers. So a restarted voter first asks the others, as [the manual](../docs/controller.md#a-restarted-voter) describes. This entry is about what that rule left open.
+Raft assumes that a disk remembers. A restored virtual machine does not, and cannot tell. If it just waits for a leader, it may follow a deposed one, and there are two controllers. So a restarted voter first asks the others, as [`Rejoining`](../core/src/main/java/io/tenure/core/controller/raft/Rejoining.java) describes. This entry is about what that rule left open.
 
 Each part of the rule was taken out in turn, to see that the tests notice:
 

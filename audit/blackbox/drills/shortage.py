@@ -11,7 +11,7 @@ from ..record import now
 from ..stage import Stage
 
 STARVED, OTHERS = "use", ("deu", "swe")
-PATIENCE, RENEWAL = 7.5, 2.5  # How late an answer may be, and how often to ask: docs/controller.md.
+PATIENCE, RENEWAL = 7.5, 2.5  # How late an answer may be, and how often to ask: docs/wire.md.
 SPELL = 15  # Seconds: longer than a session's lease.
 
 

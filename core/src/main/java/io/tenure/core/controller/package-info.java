@@ -12,5 +12,10 @@
  * RosterMachine} and times their {@code Silences}; {@code VoterKeeper} keeps the voters. With no
  * leader to ask, {@code Formation} and {@code ClusterRecovery} take a {@code Census}, and have the
  * {@code Founder} begin an era.
+ *
+ * <p>Only voters keep the log on disk, so a rebuild after all are lost needs a host that has run
+ * since. One disk at a time may forget: with three voters, a restart while another is down stops
+ * the controller until that one returns, and with five, so does one while two are down and not yet
+ * replaced. If no voter has what a damaged log lost, the cluster waits for a rebuild.
  */
 package io.tenure.core.controller;

@@ -1,5 +1,5 @@
 /**
  * Game servers' sessions. Opening, ending and revoking are committed at the controller; renewals
- * live only in its leader's memory. Rests on the controller and the configuration.
+ * live only in the voters' memory. Rests on the controller and the configuration.
  */
 package io.tenure.core.session;

@@ -7,5 +7,16 @@
  * <p>{@code Transfers} takes clients' calls. {@code Mail} and {@code Tickets} are the rules, as
  * changes to a {@code Draft}. {@code Steps} commits those, {@code Finder} takes them to other
  * objects, and the {@code Courier} repeats them until nothing is open.
+ *
+ * <ul>
+ *   <li>An atomic write: all objects but the first store the new state beside the old; the first
+ *       one's write lists them, and is answered; each takes its new state; the first drops its
+ *       list. Of three or more, all are told that it is sure before any applies it.
+ *   <li>A letter: the sender's write puts it in its outbox, and is answered; the receiver books
+ *       room; the sender notes that ticket; the letter takes the booking's place; the sender drops
+ *       it.
+ * </ul>
+ *
+ * <p>A prepared object is settled before any grant, read, write or look.
  */
 package io.tenure.core.transfer;
