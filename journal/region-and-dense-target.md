@@ -13,16 +13,31 @@ One machine of 32 cores cannot answer these. Its hosts share one disk and one sc
 | Region | Among 214 machines some are always slow. Does the region now come to rest, and what are its p99 and its repair, in turn with release 0.3.1? | 214 hosts of three cores, and their generators |
 | Dense | Do 280 hosts carry 90 million objects and 400,000 activations a second through adds, retirements, lost racks and a launch? What gives way first? | 280 hosts of four cores, and their generators |
 
-## What was run
+## The first four runs
 
 [Dense runs](dense-runs.md) has the sizing and both quarters. The races kept the [pulse](pulse.md#on-separate-machines), and [ruled out a second loop](shard-loops.md#a-second-loop-on-four-cores-loses) for hosts of four cores.
-Together they took 190 core-hours. The two large runs, at about 300 and 550, were not made.
+Together they took 190 core-hours. The two large runs were put off.
 
-**The region waits** until one machine has no more to teach. Both of its benchmarks still failed on `730e6368`, in one run each on a contended machine:
+**The region waited** until one machine had no more to teach. Both of its benchmarks still failed on `730e6368`, in one run each on a contended machine:
 
-| | Measured | What is still ours to mend |
+| | Measured | What was still ours to mend |
 |---|---|---|
 | Twenty hosts, of which some are always slow | 0.3% of shards short, but a p99 of 34 ms against 8.1 in calm | The cause is not known |
 | 214 hosts against 15 | A p99 of 403 ms against 6.1, with the cores and the one disk full | 145 packets for an activation, against 59 |
 
-**The dense target waits** until a fifth of it holds. Its hosts would have the same load and data, and the quarter's largest clusters fared worst, so more machines would only repeat the failure.
+**The dense target waited** for remedies to what broke a fifth of it. Its hosts would have the same load and data, and the quarter's largest clusters fared worst, so more machines would only repeat the failure.
+
+## The questions for the last four
+
+| Run | Question | Why nothing smaller answers it |
+|---|---|---|
+| A fifth, for the third time: 60 hosts | Do hosts keep their copies and their disk bounds under overload now? What share of the load holds? Do retirements end, so that every object can be read with those clusters off? | It gave way at this size and not on one machine. It also tries the script, at a fifth of the price |
+| Dense: 280 hosts | Are 90 million objects and 400,000 activations a second carried together? Does a host cost more in a cluster of 42 than of 17? How long does retiring 6.5 million live objects take? | These are the target's own numbers |
+| Wide: 3,003 hosts, 11 to a machine | How soon does a change reach every host under load? How much load do the same cores carry when few calls share a packet or a flush? Do clusters of 450 ride out a rack's loss? | One machine holds 1,000 idle hosts, and carries no load on them |
+| Region: 214 hosts | Does it come to rest, and what are its p99 and its repair, in turn with 0.3.1? | The trouble is that some of 214 separate machines are always slow |
+
+Starting 336 machines takes about 100 core-hours, so the last three use one set, and each gives back those that the next does not need.
+
+- **A ramp chooses the rate.** Both earlier fifths played every event on hosts that were already overloaded, so no event could be judged by itself. Now the events come at the greatest rate that held in a ramp, and both are reported.
+- **No machine waits for a command.** The generators tell each other through objects when they are ready. The first then waits until no shard is short, and names the start.
+- **Leaving slow machines out helps only a little.** In the second fifth, the worst machine lost 58% of its time in the first minute and 8% in the last, while another went from 8% to 39%. So a check drops only those that are worst at the start.

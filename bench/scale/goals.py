@@ -54,11 +54,7 @@ def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> N
     row("local p99 of the median 5 s, ms", _median(each(P99)), p99)
     row("  of the worst 5 s", _most(each(P99)), 25 if alone else None)
     row("p99 of all free activations in the median 5 s", _median(each("freeP99Next5sMs")))
-    row(
-        "refused, %",
-        100 * sum(each("refused")) / max(1, sum(each("granted") + each("refused"))),
-        0.01,
-    )
+    row("refused, %", _refused(results, phase), 0.01)
     shards = results.shards(phase.span, phase.stayed)
     for key, name in (("short", "short of a complete copy"), ("astray", "that do not conform")):
         shares = [100 * told[key] / told["shards"] for told in shards]
@@ -93,6 +89,8 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     first = min(had.values(), default=math.nan)
     reached = [at for host, at in had.items() if host.partition("/")[0] not in apart]
     row(f"from the first host to all {len(reached)} in reach, s", _most(reached) - first, 0.5)
+    row("  to half of them", _median(reached) - first)
+    row("  to 99%", sorted(reached or [math.nan])[len(reached) * 99 // 100] - first)
     mixed = "cut" in faults.values()
     if mixed:
         row("views were mixed for, s", _most(list(had.values())) - first, least=MIXED_SECONDS)
@@ -100,6 +98,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     worst = _most(results.values(P99, phase.span, phase.stayed))
     row("worst 5 s of the clusters that stayed, ms", worst)
     row("  over the steady p99", worst / usual, None if mixed else 1.5)
+    row("refused there, %", _refused(results, phase))
     repeats = _calls(results, phase) / _calls(results, steady)
     row("calls for an activation, over steady", repeats, None if mixed else 1.2)
     done = (second for second, left in seen.get("unfinished", []) if left == 0)
@@ -107,6 +106,13 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     for off in results.run["events"]:
         if event.kind == "retire" and (off["kind"], off["what"]) == ("off", event.what):
             row("safe to switch off, s", off["safeSAfterRetiring"] or math.inf)
+
+
+def _refused(results: Results, phase: Phase) -> float:
+    granted, refused = (
+        sum(results.values(key, phase.span, phase.stayed)) for key in ("granted", "refused")
+    )
+    return 100 * refused / max(1, granted + refused)
 
 
 def _usual(results: Results, steady: Phase, phase: Phase) -> float:

@@ -1,28 +1,30 @@
 """One machine's part of each step. It touches only its own processes and files."""
 
-import base64
 import json
 import lzma
 import os
 import re
 import signal
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs, faults, logs, trace
+from scale import copies, costs, faults, logs, plan, start, trace
 from scale.changes import Operator, ask, sleep_until
-from scale.plan import RULED_OUT, TENURE, Play, heir
+from scale.plan import TENURE, Play, heir
+from scale.results import merge
 
 LOG_ENDS = 4000
+HANDOVER_SECONDS = 120
 
 
 class Machine:
     def __init__(self, name: str, lab: Path, out: Path) -> None:
         self.name, self.lab, self.out = name, lab, out
-        self.plan = json.loads((out / "plan.json").read_text())
+        self.plan = plan.read(out)
         self.serves = name in json.loads((out / "lab.json").read_text())["machines"]
         self.drives = name in self.plan["drivers"]
         self.operates = name == next(iter(self.plan["drivers"]))
@@ -44,23 +46,6 @@ class Machine:
         self._save("logs", [logs.read(host) for host in self._hosts()])
         return self._lab("down")
 
-    def settle(self) -> int:
-        """Loading may have moved work off some hosts. One that stays idle is no reason to stop."""
-        deadline = time.time() + 60
-        for host in self._hosts() if self.serves else []:
-            peers = sum(each["cluster"] == host["cluster"] for each in self.plan["hosts"])
-            while True:
-                classes = ask(f"{host['http']}/v1/repair").get("classes", [])
-                share = sum(each["shards"] for each in classes) // peers
-                led = trace.read(host)["sizes"].get("primaries", 0)
-                if led >= 0.75 * share or costs.host_id(host) == RULED_OUT:
-                    break
-                if time.time() > deadline:
-                    print(f"{costs.host_id(host)} leads {led} of {share}")
-                    break
-                time.sleep(3)
-        return 0
-
     def idle(self) -> int:
         if self.serves:
             self._save("idle.costs", costs.measure(self._hosts(), 20))
@@ -81,28 +66,44 @@ class Machine:
     def read_back(self, without: list[str], added: list[str]) -> int:
         """The objects of a cluster that is off or new are asked for in the next, where they lie."""
         clusters = self.plan["workload"]["clusters"]
-        asked = {name: clusters[heir(name, list(clusters), without + added)] for name in clusters}
-        self._switch_off(set(without) & set(clusters))
+        asked = {
+            name: clusters[heir(name, list(clusters), without + (added if name in added else []))]
+            for name in clusters
+        }
+        retired = set(without) & set(clusters)
+        if self.serves:
+            self._switch_off(retired)
         if not self.drives:
             return 0
-        return self._load("read-back", {"clusters": asked}, ["--read-back"], history=True)
+        on = self._await_off(retired)
+        status = self._load("read-back", {"clusters": asked}, ["--read-back"], history=True)
+        if on:
+            print(f"FAILED: {', '.join(on)} could not be switched off; the load exited {status}")
+        return status or int(bool(on))
 
-    def agree(self, play: str, seconds: int) -> int:
-        """When to start. The first driver says, in an object that the others look up."""
-        host, name = f"http://{self.plan['http']['use']['r1']}", f"start-of-{play}"
-        state = base64.b64encode(b"%d" % (time.time() + seconds)).decode()
-        deadline = time.time() + 60
-        while time.time() < deadline:
-            if self.operates:
-                ask(f"{host}/v1/catalog/inventory", {"objects": [{"id": name, "state": state}]})
-            answer = ask(f"{host}/v1/objects/inventory/{name}?state")
-            if answer.get("state"):
-                start = int(base64.b64decode(answer["state"]))
-                if start < time.time() - 45:
-                    raise SystemExit(f"{play} has been played; give this one another name")
-                return start
-            time.sleep(2)
-        raise SystemExit(f"the first driver has named no start: {answer}")
+    def held(self, ramp: str, p99_ms: float) -> int | None:
+        """The greatest rate at which an earlier play served this driver promptly."""
+        packed = self.out / f"{ramp}.waits.xz"
+        if not packed.exists():
+            return None
+        with tempfile.TemporaryDirectory() as scratch:
+            waits = Path(scratch, "waits")
+            waits.write_bytes(lzma.decompress(packed.read_bytes()))
+            series = merge([waits], ())["series"]
+        workload = json.loads((self.out / f"{ramp}.workload.json").read_text())
+        return start.held(workload, series, p99_ms)
+
+    def agree(self, play: Play, settle: int, start_in: int) -> Play:
+        agreeing = start.Start(self.plan, play.name)
+        if self.drives:
+            agreeing.ready(self.name, play.rate)
+        if self.operates:
+            agreeing.decide(settle, start_in)
+        decided = agreeing.wait()
+        if self.operates:
+            self._save(f"{play.name}.start", decided)
+            print(play.name, json.dumps(decided), flush=True)
+        return play.starting(decided["at"], decided["rate"])
 
     def play(self, play: Play) -> int:
         with ThreadPoolExecutor(8) as pool:
@@ -118,19 +119,29 @@ class Machine:
 
     def _switch_off(self, retired: set[str]) -> None:
         """Any that the play ended too soon for."""
-        url, deadline = (
-            f"http://{self.plan['http']['use']['r1']}/v1/config/status",
-            time.time() + 60,
-        )
-        hosts = [h for h in self._hosts() if h["cluster"] in retired] if self.serves else []
-        if not (self.drives or any(map(costs.running, hosts))):
-            return
-        while needed := retired - set(ask(url).get("safeToSwitchOff", [])):
-            if time.time() > deadline:
-                raise SystemExit(f"FAILED: {sorted(needed)} cannot be switched off yet")
+        url = f"http://{self.plan['http']['use']['r1']}/v1/config/status"
+        deadline = time.time() + HANDOVER_SECONDS
+        hosts = [host for host in self._hosts() if host["cluster"] in retired]
+        while (hosts := list(filter(costs.running, hosts))) and time.time() < deadline:
+            safe = ask(url).get("safeToSwitchOff", [])
+            for host in hosts:
+                if host["cluster"] in safe:
+                    os.kill(host["pid"], signal.SIGKILL)
             time.sleep(2)
-        for host in filter(costs.running, hosts):
-            os.kill(host["pid"], signal.SIGKILL)
+
+    def _await_off(self, retired: set[str]) -> list[str]:
+        """Gives those in which some rack still answers."""
+        deadline = time.time() + HANDOVER_SECONDS
+        off: dict[str, float | None] = dict.fromkeys(sorted(retired))
+        while (on := [name for name, at in off.items() if not at]) and time.time() < deadline:
+            for name in on:
+                racks = self.plan["http"][name].values()
+                if all("error" in ask(f"http://{host}/v1/http-address") for host in racks):
+                    off[name] = time.time()
+            # A rack's other machines look as often.
+            time.sleep(2)
+        self._save("read-back.off", off)
+        return on
 
     def _await_group(self) -> int:
         deadline = time.time() + 200

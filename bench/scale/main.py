@@ -23,7 +23,6 @@ def main() -> int:
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
     step("down", "keep the end of each host's log, and end the hosts")
-    step("settle", "wait a minute at most until each host leads its share of the shards")
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="by recorded calls, not by import")
@@ -32,12 +31,21 @@ def main() -> int:
     read.add_argument(
         "--without", default="", metavar="CLUSTER,...", help="those that are switched off"
     )
-    play = step("play", "offer load while the events happen")
+    play = step("play", "once the drivers are ready and no shard is short, offer load and faults")
     play.add_argument("name", help="names the results")
     play.add_argument(
         "--start-in", type=int, default=30, help="seconds to get ready for the warm-up; default 30"
     )
     play.add_argument("--rate", type=int, required=True, help="activations a second")
+    play.add_argument(
+        "--held-in", metavar="PLAY", help="offer no more than the greatest rate that held in that"
+    )
+    play.add_argument(
+        "--held-p99", type=float, default=500, metavar="MS", help="what holding means; default 500"
+    )
+    play.add_argument(
+        "--settle", type=int, default=90, help="seconds to wait for short shards; default 90"
+    )
     play.add_argument("--seconds", type=int, required=True)
     play.add_argument("--workload", type=json.loads, default={}, help="more keys, as JSON")
     play.add_argument("--warmup", type=int, default=30, help="seconds; default 30")
@@ -46,8 +54,9 @@ def main() -> int:
         action="append",
         default=[],
         metavar="SECOND:EVENT",
-        help="rate=N, add=CLUSTER, retire=CLUSTER, off=CLUSTER (kills it once it is safe to "
-        "switch off), mark=NAME (only starts a phase), profile=WHO (for 8 s, with the library in "
+        help="rate=N (or a multiple, as in 2.5x), add=CLUSTER, retire=CLUSTER, "
+        "off=CLUSTER (kills it once it is safe to switch off), "
+        "mark=NAME (only starts a phase), profile=WHO (for 8 s, with the library in "
         "$ASYNC_PROFILER), cut=CLUSTER (from the other clusters), or a fault: "
         "freeze, kill, stop (SIGTERM), start, stall (0.2 s in each second), starve (of CPU), "
         "sicken (by turns a late link, a slow disk and stalls), heal or fill (its disk), as "
@@ -79,7 +88,9 @@ def main() -> int:
             args.name, 0, args.rate, args.warmup, args.seconds, events, args.workload
         )
         script.check(machine.plan["hosts"])
-        return machine.play(script._replace(start_at=machine.agree(args.name, args.start_in)))
+        if held := args.held_in and machine.held(args.held_in, args.held_p99):
+            script = script._replace(rate=min(held, args.rate))
+        return machine.play(machine.agree(script, args.settle, args.start_in))
     if args.step == "read-back":
         return machine.read_back(args.without.split(","), args.added.split(","))
     if args.step == "preload":

@@ -66,7 +66,7 @@ def _hosts(results: Results, phase: Phase) -> None:
         "pause ms": spread([ms for _, ms, _ in pauses]),
         "heapMiB": spread([heap for _, _, heap in pauses]),
     }
-    for key in ("residentMiB", "diskMiB", "primaries"):
+    for key in ("residentMiB", "diskMiB", "primaries", "descriptors"):
         memory[key] = spread([each[key] for each in sizes if key in each])
     _line("memory", {**memory})
     counts = sum(results.growth(phase, "counts").values(), Counter[str]())

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import lzma
 import math
 import os
 import re
@@ -47,7 +48,8 @@ class Event(NamedTuple):
     def parse(text: str) -> "Event":
         second, _, rest = text.partition(":")
         kind, _, what = rest.partition("=")
-        if not (second.isdigit() and what and kind in KINDS):
+        form = r"\d+|\d+(\.\d+)?x" if kind == "rate" else ".+"
+        if not (second.isdigit() and kind in KINDS and re.fullmatch(form, what)):
             raise SystemExit(f"--at {text} is not SECOND:EVENT; see --help")
         return Event(int(second), kind, what)
 
@@ -76,6 +78,16 @@ class Play(NamedTuple):
     seconds: int
     events: list[Event]
     workload: dict[str, Any]
+
+    def starting(self, at: int, rate: int) -> "Play":
+        """Puts rates for multiples such as 2.5x."""
+        events = [
+            each._replace(what=str(round(rate * float(each.what[:-1]))))
+            if each.kind == "rate" and each.what.endswith("x")
+            else each
+            for each in self.events
+        ]
+        return self._replace(start_at=at, rate=rate, events=events)
 
     def time_of(self, second: int) -> int:
         return self.start_at + self.warmup + second
@@ -195,5 +207,9 @@ def write(args: argparse.Namespace) -> int:
         "sample": args.sample,
         "http": {name: {host["rack"]: host["http"] for host in seeds[name]} for name in sized},
     }
-    (args.out / "plan.json").write_text(json.dumps(plan))
+    (args.out / "plan.xz").write_bytes(lzma.compress(json.dumps(plan).encode()))
     return 0
+
+
+def read(out: Path) -> Any:
+    return json.loads(lzma.decompress((out / "plan.xz").read_bytes()))

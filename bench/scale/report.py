@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import re
 import statistics
 import subprocess
@@ -24,6 +25,11 @@ def show(args: argparse.Namespace) -> int:
     for step in ("up", "preload", args.name, "read-back"):
         _step(args.out, step)
     _idle(args.out)
+    for start in gather(args.out, f"{args.name}.start").values():
+        print(
+            f"{start['rate']} a second, after {start['settledS']} s of waiting for short shards;",
+            f"still short: {start['stillShort'] or 'none'}",
+        )
     with tempfile.TemporaryDirectory() as scratch:
         results = Results(args.out, args.name, Path(scratch), args.without)
         _stragglers(results)
@@ -126,6 +132,14 @@ def _profiles(results: Results) -> None:
             print(f"Profile of {len(hosts)} hosts at {event.second} s, % {kind}: {listed}")
 
 
+def _switched_off(results: Results) -> None:
+    seen = gather(results.out, "read-back.off").values()
+    for event in (each for each in results.events if each.kind == "retire"):
+        if times := [each[event.what] or math.inf for each in seen if event.what in each]:
+            since = results.run["from"] + event.second
+            goals.row(f"  with {event.what} off; s since it was retired", max(times) - since)
+
+
 def _check(results: Results) -> int:
     """Every play's histories, since a later one reads what an earlier one wrote."""
     stayed, wrong = results.phases[-1].stayed, results.everyone["wrongAnswers"]
@@ -142,6 +156,7 @@ def _check(results: Results) -> int:
     if read:
         whole = sum(each["objects"] for each in read if not each["status"])
         goals.row("objects read back", whole, least=results.plan["workload"]["objects"])
+        _switched_off(results)
     print(*wrong, sep="\n", flush=True)
     files = [file for _, file in results.unpack("*.jsonl")]
     command = [TENURE, "check", "--steady", ",".join(stayed), *map(str, files)]

@@ -10,6 +10,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from scale import plan
 from scale.plan import TENURE, Event
 
 
@@ -38,7 +39,7 @@ class Results:
         if not runs:
             raise SystemExit(f"no {out}/*/{name}.events.xz, which the first driver writes")
         [(operator, self.run)] = runs.items()
-        self.plan = json.loads((out / operator / "plan.json").read_text())
+        self.plan = plan.read(out / operator)
         self.traces = gather(out, f"{name}.trace")
         self.logs = [log for trace in self.traces.values() for log in trace["logs"]]
         self.waits = {m: f for m, f in self.unpack(f"{name}.waits") if m not in without}

@@ -93,6 +93,7 @@ def read(host: Any) -> dict[str, Any]:
                 threads[name] += costs.cpu_ticks(task)
         pages = int((process / "statm").read_text().split()[1])
         sizes["residentMiB"] = pages * os.sysconf("SC_PAGESIZE") >> 20
+        sizes["descriptors"] = len(os.listdir(process / "fd"))
         with urllib.request.urlopen(f"{host['http']}/metrics", timeout=8) as page:
             text = page.read().decode()
         for event, other, value in COUNTER.findall(text):
