@@ -16,11 +16,15 @@ final class ArchiveOption {
           "The folder or s3://BUCKET/PREFIX that `tenure archive` fills. Default: TENURE_ARCHIVE.")
   @Nullable String place;
 
-  Archive open() throws IOException {
+  String named() {
     if (place == null) {
       throw CommandFailure.badInput("name the archive with --archive or TENURE_ARCHIVE");
     }
-    return Archive.open(place);
+    return place;
+  }
+
+  Archive open() throws IOException {
+    return Archive.open(named());
   }
 
   Archive openWith(String className) throws IOException {

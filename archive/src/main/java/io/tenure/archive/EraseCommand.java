@@ -1,5 +1,7 @@
 package io.tenure.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.CommandFailure;
@@ -7,8 +9,10 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.data.ObjectName;
+import io.tenure.cli.data.Pending;
 import io.tenure.cli.data.Ticker;
 import io.tenure.cli.data.Visit;
+import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -17,7 +21,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +57,7 @@ final class EraseCommand implements Callable<Integer> {
       description = "How long to wait for the hosts. Default: 1h.")
   Duration timeout;
 
-  private record Report(int erased, int hosts, boolean archive) {}
+  private record Report(int erased, int hosts) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -71,36 +74,44 @@ final class EraseCommand implements Callable<Integer> {
       throw CommandFailure.badInput("the group's classes are " + classes.keySet());
     }
     String group = named.get("/v1/status", Status.class).group();
+    // Without history there may be no archive yet, but restores need its list all the same.
     Archive archive =
-        place.place == null && Collections.disjoint(ids.keySet(), Archiver.withHistory(classes))
-            ? null
+        Archiver.withHistory(classes).isEmpty()
+            ? Archive.openOrMake(place.named(), requireNonNull(group))
             : place.open();
-    if (archive != null) {
-      archive.requireGroup(group);
-    }
+    archive.requireGroup(group);
+    int era = era(named);
+    var list = new PurgeRoutes.ErasureList(archive.id(), place.named());
+    Pending.begin(out::progress, () -> named.post("/v1/archive/erasures", list, Map.class));
     var erased = new ArrayList<PurgeRoutes.Erased>();
     for (ObjectName object : objects) {
       try (var visit = new Visit(named, object)) {
-        erased.add(new PurgeRoutes.Erased(object.className(), object.id(), visit.erase()));
-      }
-      if (archive != null) {
-        archive.noteErased(object.className(), object.id(), erased.getLast().generation());
+        Visit.Reach reach = visit.erase();
+        archive.noteErased(object.className(), object.id(), reach);
+        erased.add(new PurgeRoutes.Erased(object.className(), object.id(), reach.generation()));
       }
     }
     out.progress("Deleted. Waiting for every host to rewrite its log");
     // Hosts keep a change until it is archived, so after this none is on its way there.
     int hosts = purge(named, new PurgeRoutes.Wish(new SecureRandom().nextLong(1L << 53), erased));
-    if (archive != null) {
-      for (var each : ids.entrySet()) {
-        new Upkeep(archive).scrub(each.getKey(), each.getValue());
-      }
+    for (var each : ids.entrySet()) {
+      new Upkeep(archive).scrub(each.getKey(), each.getValue());
+    }
+    if (era(named) != era) {
+      throw CommandFailure.refused(
+          "a restore or a loss may have brought objects back meanwhile; run this again");
     }
     out.print(
-        new Report(objects.size(), hosts, archive != null),
+        new Report(objects.size(), hosts),
         () ->
-            "%d objects are erased from %d hosts%s. Backups and exports that you keep still have them"
-                .formatted(objects.size(), hosts, archive == null ? "" : " and the archive"));
+            "%d objects are erased from %d hosts and the archive. Backups and exports that you keep still have them, so give every restore this --archive"
+                .formatted(objects.size(), hosts));
     return 0;
+  }
+
+  private int era(HostClient named) {
+    return Pending.begin(out::progress, () -> named.get("/v1/restore", BackupRoutes.Standing.class))
+        .era();
   }
 
   private int purge(HostClient named, PurgeRoutes.Wish wish) throws InterruptedException {

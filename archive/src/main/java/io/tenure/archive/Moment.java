@@ -175,7 +175,8 @@ final class Moment {
               parts,
               new BackupFolder.Losses(out.finishAbsent(), lostIds),
               null,
-              partial);
+              partial,
+              saved.origin());
       folder.seal(manifest);
       return manifest;
     }

@@ -96,7 +96,8 @@ class ArchiveTest {
             List.of(),
             new BackupFolder.Losses(0, List.of()),
             null,
-            false);
+            false,
+            null);
     new Bases(archive).seal(new Base(5, manifest, Map.of(), 1, Map.of(CLASS, 0)));
     store("a", 3000, ann(1, 1000, 0), ann(2, 2000, 1000));
     assertThatThrownBy(() -> moment(1500)).hasMessageContaining("changes in b may be missing");

@@ -153,7 +153,7 @@ class HistoryTest {
   }
 
   private void restore() {
-    run(0, "restore " + folder.resolve("moment") + " --overwrite" + host);
+    run(0, "restore " + folder.resolve("moment") + " --overwrite" + host + archive);
   }
 
   private List<Path> hostsFilesWith(String text) throws IOException {
@@ -178,7 +178,7 @@ class HistoryTest {
     }
   }
 
-  private static String run(int status, String command) {
+  static String run(int status, String command) {
     String[] args = command.split(" ", -1);
     var text = new StringWriter();
     var out = new PrintWriter(text, true);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.archive.bucket.Bucket;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.data.Visit;
 import io.tenure.cli.data.Workers;
 import io.tenure.host.json.Json;
 import java.io.IOException;
@@ -206,11 +207,11 @@ public final class Archive {
   }
 
   public Erasures erasures() throws IOException {
-    return new Erasures(bucket, id());
+    return new Erasures(bucket, id(), group());
   }
 
-  public void noteErased(String className, String objectId, long generation) throws IOException {
-    Erasures.add(bucket, id(), className, objectId, generation);
+  public void noteErased(String className, String objectId, Visit.Reach reach) throws IOException {
+    Erasures.add(bucket, id(), className, objectId, reach);
   }
 
   static <T> T json(String file, byte[] bytes, Class<T> type) throws IOException {

@@ -2,45 +2,94 @@ package io.tenure.archive.files;
 
 import io.tenure.archive.bucket.Bucket;
 import io.tenure.cli.data.BackupFolder;
+import io.tenure.cli.data.Erased;
+import io.tenure.cli.data.Visit;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The objects that have been erased, each an empty file that is named by a keyed hash. */
-public final class Erasures {
+public final class Erasures implements Erased {
   private static final String FOLDER = "erased/";
   private static final Pattern FILE =
-      Pattern.compile(FOLDER + "([0-9a-f]+)-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile(FOLDER + "([0-9a-f]+)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+
+  /** A name loses its mark with its tombstone, so a backup that is this much later is believed. */
+  private static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
+
+  /** For {@code tenure restore}. */
+  public static final class Provider implements Reader {
+    @Override
+    public Erased at(String place) throws IOException {
+      return Archive.open(place).erasures();
+    }
+  }
 
   /** Its changes up to a generation are erased, and it is in the bases that began by a time. */
-  private record Erasure(long generation, long timeMs) {}
+  private record Erasure(long generation, long timeMs, long mark) {
+    Erasure and(Erasure other) {
+      return new Erasure(
+          Math.max(generation, other.generation),
+          Math.max(timeMs, other.timeMs),
+          Math.max(mark, other.mark));
+    }
+  }
 
   private final long archive;
+  private final String group;
   private final Map<String, Erasure> byHash = new HashMap<>();
 
-  Erasures(Bucket bucket, long archive) throws IOException {
+  Erasures(Bucket bucket, long archive, String group) throws IOException {
+    this.group = group;
     this.archive = archive;
     for (Bucket.Item item : bucket.list(FOLDER)) {
       Matcher at = FILE.matcher(item.name());
       if (at.matches()) {
         byHash.merge(
             at.group(1),
-            new Erasure(Long.parseLong(at.group(2)), Long.parseLong(at.group(3))),
-            BinaryOperator.maxBy(Comparator.comparingLong(Erasure::generation)));
+            new Erasure(
+                Long.parseLong(at.group(2)),
+                Long.parseLong(at.group(3)),
+                Long.parseLong(at.group(4))),
+            Erasure::and);
       }
     }
   }
 
-  static void add(Bucket bucket, long archive, String className, String id, long generation)
+  static void add(Bucket bucket, long archive, String className, String id, Visit.Reach reach)
       throws IOException {
     bucket.create(
-        FOLDER + hash(archive, className, id) + "-" + generation + "-" + System.currentTimeMillis(),
+        FOLDER
+            + hash(archive, className, id)
+            + "-"
+            + reach.generation()
+            + "-"
+            + System.currentTimeMillis()
+            + "-"
+            + reach.mark(),
         new byte[0]);
+  }
+
+  @Override
+  public long archive() {
+    return archive;
+  }
+
+  @Override
+  public String group() {
+    return group;
+  }
+
+  @Override
+  public boolean covers(String className, String id, long mark, long savedMs) {
+    Erasure erasure = byHash.isEmpty() ? null : byHash.get(hash(archive, className, id));
+    return erasure != null
+        && mark <= erasure.mark()
+        && savedMs <= erasure.timeMs() + CLOCK_ERROR_MS;
   }
 
   /** Whether the object was erased at that time or later. */

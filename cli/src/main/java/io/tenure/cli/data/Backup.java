@@ -79,7 +79,8 @@ public record Backup(
               parts,
               lostIds == null ? null : new BackupFolder.Losses(absentIds, lostIds),
               folder.feeds(),
-              false);
+              false,
+              cut.origin());
       folder.seal(manifest);
       return manifest;
     }
@@ -97,6 +98,7 @@ public record Backup(
         wanted,
         cut.sources(),
         cut.holders(),
-        cut.lostIds());
+        cut.lostIds(),
+        cut.origin());
   }
 }

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -66,6 +67,7 @@ public final class BackupFolder {
   private final Map<String, String> sums = new TreeMap<>();
   private final Map<Long, Long> feeds = new ConcurrentSkipListMap<>();
   private volatile boolean hasEnvelopes;
+  private volatile BiPredicate<String, BackupRoutes.Line> leftOut = (_, _) -> false;
 
   /**
    * What a backup has.
@@ -86,7 +88,8 @@ public final class BackupFolder {
       List<ClassSize> parts,
       @Nullable Losses losses,
       @Nullable Map<Long, Long> feeds,
-      boolean partial) {
+      boolean partial,
+      BackupRoutes.@Nullable Origin origin) {
     public long objects() {
       return parts.stream().mapToLong(ClassSize::objects).sum();
     }
@@ -271,9 +274,22 @@ public final class BackupFolder {
     return sum(sums.toString().getBytes(StandardCharsets.UTF_8)).substring(0, 16);
   }
 
+  /** From now on it reads as if it lacked these objects, which are given with their class. */
+  void leaveOut(BiPredicate<String, BackupRoutes.Line> objects) {
+    leftOut = objects;
+  }
+
   /** Hands out a part's objects, and fails at the end unless they were the ones that were saved. */
   public void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
-    read(name(part.className(), part.cluster()), part.objects(), BackupRoutes.Line.class, each);
+    read(
+        name(part.className(), part.cluster()),
+        part.objects(),
+        BackupRoutes.Line.class,
+        line -> {
+          if (!leftOut.test(part.className(), line)) {
+            each.accept(line);
+          }
+        });
   }
 
   /** The same for the ids that had no object. Some come more than once. */

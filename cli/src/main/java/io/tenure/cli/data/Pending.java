@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * Repeats a step of a backup or restore while the group says what it is waiting for, or fails over.
  */
-final class Pending {
+public final class Pending {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(500);
 
@@ -20,7 +20,7 @@ final class Pending {
   private Pending() {}
 
   /** For a first step. Nothing is lost by giving up, so a silent cluster is soon named. */
-  static <T> T begin(Consumer<String> progress, Supplier<T> step) {
+  public static <T> T begin(Consumer<String> progress, Supplier<T> step) {
     return await(progress, SILENCE, step);
   }
 

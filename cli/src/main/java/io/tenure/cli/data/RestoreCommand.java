@@ -37,10 +37,13 @@ public final class RestoreCommand implements Subcommand, Runnable {
       "Restoring only part of a backup can duplicate or lose the items that its objects have traded with others since";
   private static final String LOSSES_WARNING =
       "This backup is from before release 0.3.1, and does not say what was LOST. An object that was lost then may be restored as deleted";
+  private static final String ERASURES_WARNING =
+      "The backup is of another group. If that has erased objects since, they come back unless --archive names its archive";
   private static final int NAMES_SHOWN = 5;
 
   @Mixin HostOption host;
   @Mixin Output out;
+  @Mixin ErasureOptions erasures;
 
   @Parameters(paramLabel = "DIR", description = "A folder that `tenure backup` made.")
   Path dir;
@@ -117,13 +120,20 @@ public final class RestoreCommand implements Subcommand, Runnable {
       throw CommandFailure.refused(
           LOSSES_WARNING + ". Use a later backup, or --force if you have none");
     }
-    long objects = checkAndCount();
+    long selected = checkAndCount();
     OldHost.refuse(named);
 
     BackupRoutes.Standing standing = standing();
     if (manifest.format() >= BackupFolder.FORMAT_WITH_ENVELOPES && !standing.envelopes()) {
       throw CommandFailure.refused(
           "the backup has letters, which need release 0.4.0 on every host of the group; upgrade them first");
+    }
+    folder.leaveOut(erasures.erasedSince(manifest, standing.origin()));
+    long objects = erasures.nameAny() ? checkAndCount() : selected;
+    if (erasures.nameAny()) {
+      out.progress((selected - objects) + " objects have been erased since, and are left out");
+    } else if (ErasureOptions.isElsewhere(manifest, standing.origin())) {
+      out.progress(ERASURES_WARNING);
     }
     Map<String, String> homes = homes(standing.homes());
     // A minted id must not be put in two homes under one name.
@@ -228,6 +238,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
           plan = steps.plan(name);
         }
         if (!plan.loaded()) {
+          // Objects could be erased until the group was closed.
+          folder.leaveOut(erasures.erasedSince(manifest, standing().origin()));
           steps.rewrite(plan, objects);
         }
       }

@@ -2,9 +2,10 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.record.Epochs;
-import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -19,11 +20,10 @@ public final class Visit implements AutoCloseable {
   private final HostClient host;
   private final ObjectName object;
   private final String session;
-  private final int apiLevel;
   private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
   private Granted grant = new Granted("0", 0);
 
-  private record Opened(String session, int ttlMs, int apiLevel) {}
+  private record Opened(String session, int ttlMs) {}
 
   private record Granted(String epoch, long version) {}
 
@@ -33,7 +33,6 @@ public final class Visit implements AutoCloseable {
     var label = Map.of("label", "operator " + System.getProperty("user.name"));
     Opened opened = Backoff.retrying(() -> host.post("/v1/sessions", label, Opened.class));
     session = opened.session();
-    apiLevel = opened.apiLevel();
     long everyMs = Math.max(100, opened.ttlMs() / 5);
     var _ = renewer.scheduleAtFixedRate(this::renew, everyMs, everyMs, TimeUnit.MILLISECONDS);
   }
@@ -66,21 +65,26 @@ public final class Visit implements AutoCloseable {
     call("delete", withLetters ? Map.of("discard", true) : Map.of());
   }
 
-  /** Gives a generation that no earlier object of the name has passed. */
-  public long erase() {
-    if (apiLevel < Requests.TRANSFERS_LEVEL) {
-      throw CommandFailure.refused("erasing needs release 0.4.0 on every host; upgrade them first");
-    }
+  /** A generation and a {@linkplain Erased#markIn mark} that no object of a name has passed. */
+  public record Reach(long generation, long mark) {}
+
+  public Reach erase() {
     try {
       take(true);
     } catch (CommandFailure failure) {
       if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
       }
-      return Epochs.generationOf(Long.MAX_VALUE); // A minted id, which is never made again.
+      // A minted id, which is never made again.
+      return new Reach(Epochs.generationOf(Long.MAX_VALUE), 0);
     }
+    String envelope =
+        Backoff.retrying(() -> host.get(object.path() + "?state=true", ObjectInfo.class))
+            .envelope();
     call("delete", Map.of("discard", true, "erase", true));
-    return Epochs.generationOf(Long.parseLong(grant.epoch()));
+    return new Reach(
+        Epochs.generationOf(Long.parseLong(grant.epoch())),
+        Erased.markIn(envelope == null ? null : Base64.getDecoder().decode(envelope)));
   }
 
   @Override

@@ -27,6 +27,7 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,19 @@ public final class BackupRoutes implements RouteSet {
       Map<String, ClassEntry> classes,
       List<Source> sources,
       Map<String, List<Holder>> holders,
-      @Nullable List<LostIds> lostIds) {}
+      @Nullable List<LostIds> lostIds,
+      @Nullable Origin origin) {}
+
+  /** A group, and the archives that list what it has erased so far. From release 0.4.0. */
+  public record Origin(String group, List<PurgeRoutes.ErasureList> erasures) {
+    static Origin of(Configuration configuration) {
+      return new Origin(
+          Ids.groupTag(configuration.getGroup()),
+          configuration.getErasuresList().stream()
+              .map(each -> new PurgeRoutes.ErasureList(each.getId(), each.getPlace()))
+              .toList());
+    }
+  }
 
   /** Names a cut. */
   public record CutRef(long cut, List<Source> sources) {}
@@ -100,7 +113,11 @@ public final class BackupRoutes implements RouteSet {
    * @param envelopes whether every host knows letters and open tickets
    */
   public record Standing(
-      @Nullable String backup, Map<String, String> homes, int era, boolean envelopes) {}
+      @Nullable String backup,
+      Map<String, String> homes,
+      int era,
+      boolean envelopes,
+      @Nullable Origin origin) {}
 
   /** The era that a restore has begun. */
   public record Begun(int era) {}
@@ -256,14 +273,19 @@ public final class BackupRoutes implements RouteSet {
         ClassRoutes.listing(under).classes(),
         cut.sources(),
         cut.holders(),
-        cut.lostIds());
+        cut.lostIds(),
+        Origin.of(under));
   }
 
   private static Standing standing(Configuration held, Restores restores, boolean envelopes) {
     var homes = new TreeMap<String, String>();
     restores.homes().forEach((cluster, seat) -> homes.put(cluster, seat.getCluster()));
     return new Standing(
-        held.hasRestore() ? held.getRestore().getBackup() : null, homes, held.getEra(), envelopes);
+        held.hasRestore() ? held.getRestore().getBackup() : null,
+        homes,
+        held.getEra(),
+        envelopes,
+        Origin.of(held));
   }
 
   private static @Nullable Integer era(@Nullable String text) {

@@ -1,16 +1,22 @@
 package io.tenure.host.api;
 
 import io.tenure.core.Node;
+import io.tenure.core.config.GroupView;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.history.Remains;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ArchivePlace;
+import io.tenure.core.wire.Configuration;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 /** A host's part of {@code tenure history erase}, which asks until it is done. */
 public final class PurgeRoutes implements RouteSet {
   private static final int MOST_REMEMBERED = 64;
+  private static final int LONGEST_PLACE = 4096;
 
   private final LinkedHashMap<Long, Async<Done>> purges = new LinkedHashMap<>();
 
   /** An object whose states up to a generation must go. */
   public record Erased(String className, String id, long generation) {}
+
+  /** An archive that lists erased objects. */
+  public record ErasureList(long archive, String place) {}
 
   /** The same number means the same wish. */
   public record Wish(long number, List<Erased> objects) {}
@@ -37,6 +47,11 @@ public final class PurgeRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
+    router.post(
+        "/v1/archive/erasures",
+        Role.OPERATOR,
+        ErasureList.class,
+        (call, list) -> note(node, list, call.principal()));
     router.post(
         "/v1/archive/purge",
         Role.OPERATOR_STEP,
@@ -54,6 +69,27 @@ public final class PurgeRoutes implements RouteSet {
           }
           return Async.of(new Progress(purge.isDone() ? null : "it is going through its log"));
         });
+  }
+
+  /** A tombstone can be forgotten or lost, so it is the configuration that tells a restore. */
+  private static Async<Done> note(Node node, ErasureList list, String author) {
+    GroupView group = node.loop().views().current().group();
+    if (list.archive() == 0 || list.place().length() > LONGEST_PLACE) {
+      throw new Refusal(ErrorCode.INVALID, "that is not as `tenure history erase` sends it");
+    }
+    if (!group.runs(Release.V0_4)) {
+      throw new Refusal(
+          ErrorCode.CONFLICT, "erasing needs release 0.4.0 on every host; upgrade them first");
+    }
+    Configuration held = group.configuration();
+    if (held.getErasuresList().stream().anyMatch(each -> each.getId() == list.archive())) {
+      return Async.DONE;
+    }
+    var archive = ArchivePlace.newBuilder().setId(list.archive()).setPlace(list.place()).build();
+    return node.loop()
+        .control()
+        .change(new ConfigChange.NoteErasures(archive), held.getVersion(), author)
+        .map(_ -> Done.DONE);
   }
 
   private static Async<Done> begin(Node node, Wish wish) {

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.ArchivePlace;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Restore;
 import io.tenure.core.wire.RuinedRecords;
@@ -109,6 +110,9 @@ public sealed interface ConfigChange {
 
   /** Made twice: the first ends the rewriting of objects, and the second opens the group. */
   record EndRestore() implements ConfigChange {}
+
+  /** Has every later restore read that archive's list of erased objects. */
+  record NoteErasures(ArchivePlace archive) implements ConfigChange {}
 
   /** Gives up what a retired cluster never handed over. */
   record Abandon(String cluster) implements ConfigChange {

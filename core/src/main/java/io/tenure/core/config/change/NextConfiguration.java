@@ -147,6 +147,7 @@ public final class NextConfiguration {
       case ConfigChange.KeepOlder kept -> Rebuilding.keepOlder(next, kept);
       case ConfigChange.BeginRestore restore -> Restoring.begin(next, restore);
       case ConfigChange.EndRestore _ -> Restoring.end(next);
+      case ConfigChange.NoteErasures(var archive) -> Restoring.noteErasures(next, archive);
       case ConfigChange.Abandon(var cluster) -> {
         Abandonment.apply(next, cluster, world);
         yield "abandon " + cluster;

@@ -1,8 +1,11 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ArchivePlace;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.LossRule;
 import io.tenure.core.wire.Restore;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,5 +50,13 @@ final class Restoring {
             .toList();
     next.clearLossRules().addAllLossRules(rules);
     return "backup " + backup + " is restored";
+  }
+
+  static String noteErasures(Configuration.Builder next, ArchivePlace archive) {
+    if (next.hasRestore()) {
+      throw new Refusal(ErrorCode.CONFLICT, "a restore is unfinished; finish it, and then erase");
+    }
+    next.addErasures(archive);
+    return "list erased objects in " + archive.getPlace();
   }
 }

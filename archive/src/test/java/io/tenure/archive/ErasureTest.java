@@ -1,0 +1,83 @@
+package io.tenure.archive;
+
+import static io.tenure.archive.HistoryTest.run;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cli.lab.Lab;
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups that are kept outside the archive, on real hosts of two groups. */
+class ErasureTest {
+  private static final String TOPOLOGY =
+      """
+      clusters: {use: {hosts: 1}}
+      joined: [use]
+      shards: 2
+      settings: {session-ttl: 4s}
+      java-options: [-XX:TieredStopAtLevel=1]
+      classes:
+        inventory: {replicas: 1, survive: rack}
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void noRestoreBringsBackAMintedIdOrANameInAnyGroup() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    try (Lab first = Lab.temporary(topology, folder.resolve("first"), _ -> {});
+        Lab second = Lab.temporary(topology, folder.resolve("second"), _ -> {})) {
+      String here = " --host " + first.host("use/h1").http();
+      String there = " --host " + second.host("use/h1").http();
+      String archive = " --archive " + folder.resolve("archive");
+      String minted = create(first, "ann", "bob");
+      run(0, "backup " + folder.resolve("plain") + here);
+      history(true, here);
+      run(0, "backup " + folder.resolve("with-history") + here);
+      history(false, here);
+      run(0, "history erase inventory/bob inventory/" + minted + here + archive);
+      create(first, "bob");
+      run(0, "backup " + folder.resolve("later") + here);
+
+      assertThat(restore(1, "plain", here)).contains("has erased objects", "--archive");
+      assertThat(restore(1, "later", there)).contains("has erased objects");
+      assertThat(restore(1, "with-history", there)).contains("another group", "--revive-erased");
+      restore(0, "with-history", there + " --dry-run --revive-erased");
+      assertThat(restore(0, "later", there + archive + " --dry-run"))
+          .contains("0 objects have been erased");
+      for (String group : new String[] {here, there}) {
+        assertThat(restore(0, "with-history", group + archive)).contains("1 objects restored");
+        run(0, "object show inventory/ann" + group);
+        assertThat(run(1, "object show inventory/bob" + group)).contains("NOT_FOUND");
+        assertThat(run(1, "object show inventory/" + minted + group)).contains("NOT_FOUND");
+      }
+    }
+  }
+
+  private void history(boolean on, String host) throws IOException {
+    String classes = "classes: {inventory: {replicas: 1, survive: rack, history: " + on + "}}";
+    run(0, "class apply " + Files.writeString(folder.resolve("classes.yaml"), classes) + host);
+  }
+
+  private String restore(int status, String backup, String options) {
+    return run(status, "restore " + folder.resolve(backup) + " --overwrite" + options);
+  }
+
+  /** Also mints an object, and gives its id. */
+  private static String create(Lab lab, String... names) {
+    try (var tenure = Tenure.connect(lab.host("use/h1").address());
+        Owned minted = tenure.mint("inventory", "secret".getBytes(UTF_8))) {
+      for (String name : names) {
+        tenure.activate("inventory", name, Claim.WAIT.orCreate()).close();
+      }
+      return minted.id();
+    }
+  }
+}

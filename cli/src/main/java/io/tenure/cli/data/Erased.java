@@ -1,0 +1,30 @@
+package io.tenure.cli.data;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.record.Wrapped;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** An archive's list of erased objects, as a restore needs it. */
+public interface Erased {
+  /** The archive's module provides this, since only it has the libraries. */
+  interface Reader {
+    Erased at(String place) throws IOException;
+  }
+
+  /** When the object's name had last been erased before it was made; zero if never. */
+  static long markIn(byte @Nullable [] envelope) {
+    return envelope == null
+        ? 0
+        : Wrapped.imported(ByteString.copyFrom(envelope), ByteString.EMPTY)
+            .envelope()
+            .getErasedMs();
+  }
+
+  long archive();
+
+  String group();
+
+  /** Whether the object that had this {@linkplain #markIn mark} at that time was erased since. */
+  boolean covers(String className, String id, long mark, long savedMs);
+}

@@ -1,0 +1,104 @@
+package io.tenure.cli.data;
+
+import io.tenure.cli.CommandFailure;
+import io.tenure.host.api.BackupRoutes.Line;
+import io.tenure.host.api.BackupRoutes.Origin;
+import io.tenure.host.api.PurgeRoutes.ErasureList;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin by which a restore learns what has been erased since its backup. */
+final class ErasureOptions {
+  @Option(
+      names = "--archive",
+      paramLabel = "PLACE",
+      defaultValue = "${env:TENURE_ARCHIVE}",
+      description =
+          "Leave out the objects that this archive lists as erased. Repeatable. Default: TENURE_ARCHIVE.")
+  @Nullable List<String> places;
+
+  @Option(
+      names = "--revive-erased",
+      description = "Go on without an archive that is needed, though erased objects may come back.")
+  boolean revive;
+
+  boolean nameAny() {
+    return places != null;
+  }
+
+  /** Refuses unless every list that either group is known or likely to have is named. */
+  BiPredicate<String, Line> erasedSince(BackupFolder.Manifest backup, @Nullable Origin target) {
+    List<Erased> lists =
+        places == null ? List.of() : places.stream().map(ErasureOptions::read).toList();
+    if (!revive) {
+      requireAll(target, lists);
+      requireAll(backup.origin(), lists);
+      requireOwn(backup, target, lists);
+    }
+    if (lists.isEmpty()) {
+      return (_, _) -> false;
+    }
+    long savedMs = Instant.parse(backup.taken()).toEpochMilli();
+    return (className, line) -> {
+      long mark = Erased.markIn(line.envelope());
+      return lists.stream().anyMatch(list -> list.covers(className, line.id(), mark, savedMs));
+    };
+  }
+
+  private static void requireAll(@Nullable Origin group, List<Erased> lists) {
+    if (group == null) {
+      return;
+    }
+    for (ErasureList needed : group.erasures()) {
+      if (lists.stream().noneMatch(list -> list.archive() == needed.archive())) {
+        throw lacking(
+            "group %s has erased objects, which the archive at %s lists"
+                .formatted(group.group(), needed.place()));
+      }
+    }
+  }
+
+  /** Only its archive can say what the backup's group went on to erase. */
+  private static void requireOwn(
+      BackupFolder.Manifest backup, @Nullable Origin target, List<Erased> lists) {
+    Origin origin = backup.origin();
+    if (origin != null
+        && isElsewhere(backup, target)
+        && backup.classes().entrySet().stream()
+            .anyMatch(each -> each.getValue().named(each.getKey()).history())
+        && lists.stream().noneMatch(list -> list.group().equals(origin.group()))) {
+      throw lacking(
+          "the backup is of another group, %s, and only that one's archive lists what it has erased since"
+              .formatted(origin.group()));
+    }
+  }
+
+  static boolean isElsewhere(BackupFolder.Manifest backup, @Nullable Origin target) {
+    Origin origin = backup.origin();
+    return origin != null && (target == null || !target.group().equals(origin.group()));
+  }
+
+  private static CommandFailure lacking(String why) {
+    return CommandFailure.refused(
+        why
+            + ". Name it with --archive. If it is gone, give --revive-erased, and erase them again");
+  }
+
+  private static Erased read(String place) {
+    try {
+      return ServiceLoader.load(Erased.Reader.class)
+          .findFirst()
+          .orElseThrow(() -> CommandFailure.refused("--archive needs archive.jar; use bin/tenure"))
+          .at(place);
+    } catch (IOException unread) {
+      throw CommandFailure.refused(
+          "cannot read what %s lists as erased; mend that, and run this again: %s"
+              .formatted(place, unread));
+    }
+  }
+}
