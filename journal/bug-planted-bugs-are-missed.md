@@ -1,6 +1,6 @@
 # Sixteen planted bugs were no longer caught
 
-The lead, a model, ran all 235 [planted bugs](../experiments/planted-bugs/README.md) before release 0.3.1. The whole list had last been run on 0.3.0.
+A model ran all 235 [planted bugs](../experiments/planted-bugs/README.md) before release 0.3.1. The whole list had last been run on 0.3.0.
 
 **How it showed.** At 22610c70, 15 of the 225 that named a test were `MISSED`. Seeds caught nine of the other ten (at 0833cb66 and 41eb2cc8), and 400 missed `any-one-disk-reopens-a-shard`.
 

@@ -1,6 +1,6 @@
 # A cancelled Python activation ran on, and kept its object
 
-**Found by** a tester of this round, a model. Over a third of 1,000 that were cancelled in their first 2 ms stayed owned.
+**Found by** a tester, a model. Over a third of 1,000 that were cancelled in their first 2 ms stayed owned.
 
 **Cause.** Every attempt passed through `asyncio.wait_for`, which on Python 3.11 drops a cancellation if its task has just ended.
 

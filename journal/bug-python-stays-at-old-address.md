@@ -1,6 +1,6 @@
 # Python went on writing into a dead connection after its host's name had moved
 
-**Found by** a tester of this round, a model. A quarter of its saves still failed 90 s later.
+**Found by** a tester, a model. A quarter of its saves still failed 90 s later.
 
 **Cause.** Nothing but the other end ever closed a connection.
 

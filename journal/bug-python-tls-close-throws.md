@@ -1,6 +1,6 @@
 # Python over TLS raised `AttributeError` when a host died, and releases hung
 
-**Found by** a tester of this round, a model. Eight kills under load left dozens of objects owned for good.
+**Found by** a tester, a model. Eight kills under load left dozens of objects owned for good.
 
 **Cause.** A call got its connection some turns before it wrote to it. If that had been closed meanwhile, the TLS transport threw.
 

@@ -1,6 +1,6 @@
 # A host's short name stayed at its old address for 30 s
 
-**Found by** a tester of this round, a model. With hosts named like `eu-1`, the Java client found them about 20 s after they were back.
+**Found by** a tester, a model. With hosts named like `eu-1`, the Java client found them about 20 s after they were back.
 
 **Cause.** A look-up gets past the JVM's cache by a new mix of capitals. Two letters give four, which were all used, and cached, within 2 s.
 
