@@ -53,6 +53,10 @@ With both an hour behind, a post arrived twice. No number of clocks closes that:
 The price is that a name which was once lost refuses plain keys for good, so a shop needs a way to post again. It needed one anyway, since the clocks' rule refused new posts for up to ten minutes.
 The number shares the 64 bits of the latest `issuedAt`, so moves, tombstones, backups and the archive carry it unchanged. An object that is lost twice draws the same number once in two million times.
 
+**Finding open tickets after a failover.** At first only the tidying sweep did. It begins within 30 s, and gets half a percent of a busy thread for all of a host's shards in turn.
+Sweeping every shard at once would add a read of each head to the worst seconds of every failover, also for games that send no letters. An index of open tickets would add a commit to each letter.
+So a shard's mark notes its first ticket, and a new primary searches only marked shards, after a second. Nothing waits for that mark, so the very first letter of a shard may still be left to the sweep.
+
 **The inbox is not in the grant.** Released clients hang up on a frame past 4 MiB + 64 KiB, so a grant has only a count. For the same reason `transact` is a new call and not new fields of `write`: an older host
 drops unknown fields, and would have saved the state without its letter.
 

@@ -23,6 +23,7 @@ import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.handover.Recopier;
+import io.tenure.core.handover.TicketSearch;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
@@ -158,6 +159,9 @@ public final class ObjectService {
             shards,
             servedShards,
             chores);
+    var searching = new Pace(ports.scheduler(), work, Work.BULK);
+    shards.onServe(
+        new TicketSearch(ports.scheduler(), searching, servedShards, transfers::note)::searchSoon);
 
     pages = new Pages(ports, configView, servedShards, rpc, arrivals);
     restorer = new Restorer(configView, rpc, records, directory, survey);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServedShard {
 
-  private static final Key SHARD_MARK = seatMark(0);
+  public static final Key SHARD_MARK = seatMark(0);
 
   private final PrimaryHandle primary;
   private final KeyLocks locks;

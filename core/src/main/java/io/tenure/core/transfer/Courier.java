@@ -5,6 +5,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Booking;
@@ -149,6 +150,10 @@ final class Courier {
 
     Round(Place place) {
       this.place = place;
+      // Nothing waits for the hint. If it is refused, the next round tries again.
+      var _ =
+          Async.attempt(
+              () -> place.served().raise(ServedShard.SHARD_MARK, mark -> mark.setHadTickets(true)));
     }
 
     void follow(Envelope envelope, EraFence fence) {

@@ -139,7 +139,7 @@ class LetterTest {
     stage.run(1);
     stage.group.hosts("a").forEach(Machine::restart);
     lost.heal();
-    stage.run(45);
+    stage.run(8);
     assertThat(story.inbox("b", bob)).containsExactly("sword");
   }
 
@@ -148,7 +148,23 @@ class LetterTest {
     SimNetwork.Fault lost = story.drop(step(KindCase.BOOK));
     stage.await(story.give("a", ann, "bob"));
     stage.killClient("a");
+    stage.run(1);
     stage.group.hosts("a").forEach(Machine::powerOff);
+    SimNetwork.Fault unconfirmed = stage.darken("a");
+    stage.group.hosts("a").forEach(Machine::start);
+    lost.heal();
+    stage.run(70);
+    unconfirmed.heal();
+    stage.run(8);
+    assertThat(story.inbox("b", bob)).containsExactly("sword");
+  }
+
+  @Test
+  void aSweepFindsTheFirstLetterOfAShardThatHadNoTimeToNoteIt() {
+    SimNetwork.Fault lost = story.drop(step(KindCase.BOOK));
+    stage.await(story.give("a", ann, "bob"));
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    stage.killClient("a");
     SimNetwork.Fault unconfirmed = stage.darken("a");
     stage.group.hosts("a").forEach(Machine::start);
     lost.heal();
@@ -277,23 +293,26 @@ class LetterTest {
     long ahead = stage.world.wallMillis() + Duration.ofMinutes(4).toMillis();
     assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("new");
     stepWallClocks(Duration.ofHours(-1));
-    loseAndBeginAnew("b", "c");
+    loseAndBeginAnew(stage, "b", "c");
     stepWallClocks(Duration.ofHours(1));
     assertThat(story.post("a", RACK, "bob", "coins", ahead)).isEqualTo("TOO_OLD");
-    String key = prefixAskedFor() + "gems";
+    String key = prefixAskedFor(stage) + "gems";
     assertThat(story.post("a", RACK, "bob", key, ahead)).isEqualTo("new");
     assertThat(story.post("c", RACK, "bob", key, ahead)).isEqualTo("repeat");
   }
 
   @Test
   void norIfItIsLostASecondTime() {
-    loseAndBeginAnew("b", "c");
-    long now = stage.world.wallMillis();
-    String key = prefixAskedFor() + "coins";
-    assertThat(story.post("a", RACK, "bob", key, now)).isEqualTo("new");
-    loseAndBeginAnew("c", "a");
-    assertThat(story.post("a", RACK, "bob", key, now)).isEqualTo("TOO_OLD");
-    assertThat(story.post("a", RACK, "bob", prefixAskedFor() + "gems", now)).isEqualTo("new");
+    Stage four = Stage.of("a", "b", "c", "d");
+    var shop = new Exchanges(four);
+    four.put("b", RACK, "bob", "");
+    loseAndBeginAnew(four, "b", "c");
+    long now = four.world.wallMillis();
+    String key = prefixAskedFor(four) + "coins";
+    assertThat(shop.post("a", RACK, "bob", key, now)).isEqualTo("new");
+    loseAndBeginAnew(four, "c", "a");
+    assertThat(shop.post("a", RACK, "bob", key, now)).isEqualTo("TOO_OLD");
+    assertThat(shop.post("a", RACK, "bob", prefixAskedFor(four) + "gems", now)).isEqualTo("new");
   }
 
   @Test
@@ -301,8 +320,8 @@ class LetterTest {
     long now = stage.world.wallMillis();
     long yesterday = now - Duration.ofDays(1).toMillis();
     story.post("a", RACK, "bob", "coins", now + 1);
-    loseAndBeginAnew("b", "c");
-    String prefix = prefixAskedFor();
+    loseAndBeginAnew(stage, "b", "c");
+    String prefix = prefixAskedFor(stage);
     story.post("c", RACK, "bob", prefix + "old", yesterday);
     IntStream.range(0, 64).forEach(i -> story.post("c", RACK, "bob", prefix + i, now));
     assertThat(story.post("a", RACK, "bob", prefix + "old", yesterday)).isEqualTo("TOO_OLD");
@@ -320,7 +339,7 @@ class LetterTest {
     Stream.of("a", "c").forEach(c -> stage.group.hosts(c).forEach(host -> host.stepWallClock(by)));
   }
 
-  private void loseAndBeginAnew(String home, String heir) {
+  private static void loseAndBeginAnew(Stage stage, String home, String heir) {
     stage.darken(home);
     stage.retire("a", home, heir);
     stage.abandon("a", home);
@@ -330,7 +349,7 @@ class LetterTest {
   }
 
   /** The last word of the refusal. */
-  private String prefixAskedFor() {
+  private static String prefixAskedFor(Stage stage) {
     String message =
         stage.await(
             stage
