@@ -25,7 +25,7 @@ Those were judged by reading. The first two are what the planted bugs `excluded-
 
 **Cost.** A shard whose complete copies are all excluded saves nothing until one has moved. `status` and the refusal say so. `class apply` warns of it, and needs `--force` while repair is paused.
 Applying the rule with `prefer` first avoids the wait. Any other shard has fewer complete members while it is copied, as after a host's death.
-A primary of 0.3.1 still sends states to an excluded member, and a leader of 0.3.1 spares none, so newer primaries refuse until the copy ends.
+A primary of 0.3.1 still sends states to an excluded member, and a leader of 0.3.1 does not spare one of 0.3.1, so newer primaries refuse until the copy ends.
 Nothing in 0.4.0 can stop that primary, so a change that could newly exclude a host is refused until every joined cluster runs 0.4.0 (`RulesInAnUpgradeTest`). It goes by the rule's form, not by the hosts
 that it excludes today, since those of a dark cluster are unknown.
 
@@ -39,6 +39,22 @@ A host of 0.3.1 makes no such check. Newer hosts see its change at three points:
 
 It previews its own cluster itself, and asks one host of each other. If all those run 0.3.1, no newer code sees the change before the vote. So the upgrade's steps say to apply classes at an upgraded host.
 
-**A wrong guess.** A host that restarts with an excluded tag looked like a third way in. Its test passed before the fix, on three seeds.
+**Once such a rule is in,** an upgraded host can still keep states off itself. A leader of 0.3.1 spares a host that says it is short of room for a class. So until its cluster is upgraded, a host says that of each class that excludes it.
+To refuse the states instead would stall the shard, reads included, until the host was judged stuck and lost its shards of every class.
+
+Four real hosts had repair paused, and `host != h3` was applied at one of 0.3.1. Each row is one run of 32 new objects.
+
+| Upgraded | Saved | States on h3 |
+|---|---|---|
+| No host | 32 | 16 |
+| h3 alone, before that change | 32 | 20 |
+| h3 alone | 32 | 0 |
+| All but h3, which led | 20 | 0 |
+
+What is left needs a primary of 0.3.1, and either a leader and an excluded host of 0.3.1 too, or a shard whose every copy is excluded. It is the first row: that release's own bug, which ends with the upgrade.
+No simulated test can show it, as a simulated older host runs today's code.
+
+**Wrong guesses.** That only the vote could close more: the older leader's own mechanism was overlooked. The first script for it upgraded h3 after the rule, and passed without the change, as a restart takes a leaving host out of its shards.
+A host that restarts with an excluded tag looked like a third way in. Its test passed before the fix, on three seeds.
 
 **Tests.** `ExcludedHostsTest`: four of its cases failed before, each on all three seeds. `ExclusionFaultsTest` changes the rule twelve times among pauses and power cuts; 150 seeds passed (`-Dexclusion.seeds=150`).

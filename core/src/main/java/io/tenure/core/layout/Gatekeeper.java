@@ -25,6 +25,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public final class Gatekeeper implements HostPolicy {
   private long expectedBytes;
   private long waryUntilNanos;
   private boolean toldExhausted;
+  private List<Integer> toldToSpare = List.of();
 
   public Gatekeeper(Ports ports, Messenger messenger, Views views, Memory memory, Store store) {
     this.store = store;
@@ -190,6 +192,9 @@ public final class Gatekeeper implements HostPolicy {
     if (waryUntilNanos - ports.scheduler().nowNanos() <= 0 && disk.isNearABound()) {
       notice.request();
     }
+    if (!disk.tablesToBeSpared().equals(toldToSpare)) {
+      notice.request();
+    }
   }
 
   private void checkRoom() {
@@ -259,6 +264,7 @@ public final class Gatekeeper implements HostPolicy {
       waryUntilNanos = now + WARY_NANOS;
     }
     boolean wary = waryUntilNanos - now > 0;
+    toldToSpare = disk.tablesToBeSpared();
     ports.probe().count("layout_disk_notice");
     Address leader = views.current().leader();
     if (leader != null) {
@@ -270,6 +276,7 @@ public final class Gatekeeper implements HostPolicy {
               .setExhausted(exhausted)
               .setWary(wary)
               .addAllShortTables(lender.shortTables())
+              .addAllShortTables(toldToSpare)
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }
@@ -278,7 +285,9 @@ public final class Gatekeeper implements HostPolicy {
     tables
         .all()
         .forEach(table -> toldTightness.put(table.number(), disk.tightness(table.number())));
-    if (wary || toldTightness.values().stream().anyMatch(each -> each > 0)) {
+    if (wary
+        || !toldToSpare.isEmpty()
+        || toldTightness.values().stream().anyMatch(each -> each > 0)) {
       repeat.request();
     }
   }

@@ -14,9 +14,11 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.ClassPreviewReply;
 import io.tenure.core.wire.ClassPreviewRequest;
+import io.tenure.core.wire.DiskNotice;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** One host of the second cluster still runs 0.3.1, which sends states to an excluded member. */
@@ -29,7 +31,7 @@ class RulesInAnUpgradeTest {
     List.of("use", "eu").forEach(cluster -> group.addCluster(cluster, 4, 4));
     group.host("eu/h2").install(Release.V0_3_1);
     group.init(4);
-    group.found(List.of("use", "eu"), Rig.classes(BY_RACK, TWO_OF_THEM));
+    group.found(List.of("use", "eu"), Rig.classes(BY_RACK, TWO_OF_THEM, "disk != hdd"));
   }
 
   @Test
@@ -56,6 +58,35 @@ class RulesInAnUpgradeTest {
   void anOlderHostThatPreviewsItIsToldThatThereIsNoRoom() {
     assertThat(noRoomFor("host != h3")).contains("must wait", "host != h3", "finish the upgrade");
     assertThat(noRoomFor("prefer host != h3")).isEmpty();
+  }
+
+  /** A leader of that release spares no other host, so its primaries would send this one states. */
+  @Test
+  void anUpgradedHostThatIsExcludedSaysItIsShortOfRoomUntilTheUpgradeIsDone() {
+    var shortOfRoom = new TreeSet<String>();
+    group
+        .world()
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof DiskNotice notice
+                  && notice.getShortTablesList().contains(1)) {
+                shortOfRoom.add(flight.from().name());
+              }
+            });
+    group.tags(group.host("eu/h4")).put("disk", "hdd");
+    group.host("eu/h4").restart();
+    group.world().runFor(ofSeconds(10));
+    shortOfRoom.clear();
+    group.world().runFor(ofSeconds(2));
+    assertThat(shortOfRoom).containsExactly("h4");
+
+    group.host("eu/h2").install(Release.CURRENT);
+    group.host("eu/h2").restart();
+    group.world().runFor(ofSeconds(10));
+    shortOfRoom.clear();
+    group.world().runFor(ofSeconds(2));
+    assertThat(shortOfRoom).isEmpty();
   }
 
   private String noRoomFor(String rule) {
