@@ -330,7 +330,7 @@ public final class GroupMember implements Group {
   @Override
   public <R extends Message> Async<R> call(
       Seat seat, Message request, Class<R> reply, long timeoutNanos) {
-    return parts.calls().call(seat.getClusterId(), request, reply, timeoutNanos);
+    return parts.calls().ask(seat.getClusterId(), request, reply, timeoutNanos);
   }
 
   @Override

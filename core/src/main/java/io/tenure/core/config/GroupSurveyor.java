@@ -1,8 +1,5 @@
 package io.tenure.core.config;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Rebuilds;
@@ -30,9 +27,6 @@ import java.util.function.Supplier;
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class GroupSurveyor {
   private static final int NAMED_HOSTS = 20;
-
-  /** In an outage the operator should not wait long for a cluster that is known to be silent. */
-  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Parts parts;
   private final Roster roster;
@@ -171,24 +165,16 @@ final class GroupSurveyor {
 
   private Async<Done> ask(SurveyRequest request, Map<Long, SurveyReply> replies) {
     long cluster = request.getTo();
-    var over = new Async<Done>();
-    if (contacts.seemsDark(cluster)) {
-      long micros = parts.knowledge().cards().roundTripMicros(parts.clusterId(), cluster);
-      parts
-          .scheduler()
-          .after(MICROSECONDS.toNanos(micros) + LAST_CHANCE_NANOS, () -> over.complete(Done.DONE));
-    }
-    parts
+    return parts
         .calls()
-        .call(cluster, request, SurveyReply.class)
-        .whenDone(
+        .ask(cluster, request, SurveyReply.class)
+        .handle(
             reply -> {
               replies.put(cluster, reply);
               parts.gossip().absorb(reply.getNews());
-              over.complete(Done.DONE);
+              return Async.DONE;
             },
-            dark -> over.complete(Done.DONE));
-    return over;
+            dark -> Async.DONE);
   }
 
   private Async<Done> catchUp(Map<Long, SurveyReply> replies) {

@@ -14,8 +14,10 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -34,6 +36,7 @@ public final class ClusterCalls {
   private static final double SLOW_SHARE = 0.13;
 
   private static final int TRIES = 3;
+  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(250);
 
   private final Ports ports;
   private final Messenger messenger;
@@ -41,6 +44,9 @@ public final class ClusterCalls {
   private final Cards cards;
   private final Contacts contacts;
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
+
+  /** When each last left a question unanswered. The leader takes seconds more to call it dark. */
+  private final Map<Long, Long> silentAtNanos = new HashMap<>();
 
   public ClusterCalls(
       Ports ports, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
@@ -65,6 +71,41 @@ public final class ClusterCalls {
     }
     return call(
         cluster, timeoutNanos, door -> messenger.call(door, request, replyType, timeoutNanos));
+  }
+
+  /** For an operator, who should not wait long for a cluster that is known to be silent. */
+  public <R extends Message> Async<R> ask(long cluster, Message request, Class<R> replyType) {
+    return ask(cluster, request, replyType, TIMEOUT_NANOS);
+  }
+
+  public <R extends Message> Async<R> ask(
+      long cluster, Message request, Class<R> replyType, long timeoutNanos) {
+    Scheduler clock = ports.scheduler();
+    long began = clock.nowNanos();
+    silentAtNanos.values().removeIf(then -> began - then > TRIES * TIMEOUT_NANOS);
+    var answer = new Async<R>();
+    if (contacts.seemsDark(cluster) || silentAtNanos.containsKey(cluster)) {
+      clock.after(
+          roundTripNanos(cluster) + LAST_CHANCE_NANOS,
+          () -> answer.refuse(new Refusal(ErrorCode.UNKNOWN, "it does not answer")));
+    }
+    call(cluster, request, replyType, timeoutNanos)
+        .whenDone(
+            reply -> {
+              silentAtNanos.remove(cluster);
+              answer.complete(reply);
+            },
+            why -> {
+              if (why.code() == ErrorCode.UNKNOWN && cluster != controller.clusterId()) {
+                silentAtNanos.put(cluster, clock.nowNanos());
+              }
+              answer.refuse(why);
+            });
+    return answer;
+  }
+
+  private long roundTripNanos(long cluster) {
+    return MICROSECONDS.toNanos(cards.roundTripMicros(controller.clusterId(), cluster));
   }
 
   /** Has this cluster's leader answer a kind of request, once it has made sure that it leads. */
@@ -167,8 +208,7 @@ public final class ClusterCalls {
           cluster == controller.clusterId() ? ownDoor() : doors.get(tried % doors.size());
       tried++;
       awaited.add(door);
-      long roundTrip = MICROSECONDS.toNanos(cards.roundTripMicros(controller.clusterId(), cluster));
-      hedge = ports.scheduler().after(roundTrip + slowNanos, this::tryNext);
+      hedge = ports.scheduler().after(roundTripNanos(cluster) + slowNanos, this::tryNext);
       attempt.apply(door).whenDone(reply -> answered(door, reply), why -> refused(door, why));
     }
 

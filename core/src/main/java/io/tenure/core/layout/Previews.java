@@ -1,6 +1,5 @@
 package io.tenure.core.layout;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.config.Group;
@@ -40,7 +39,6 @@ import java.util.stream.Stream;
 /** Asks each cluster to plan for classes that are not yet applied, and to change nothing. */
 final class Previews {
   private static final long ASK_NANOS = SECONDS.toNanos(4);
-  private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(500);
   // A search for every shard of the largest table, unless its rules are badly tangled.
   private static final long EFFORT_LIMIT = 32_768;
 
@@ -200,10 +198,7 @@ final class Previews {
   }
 
   private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request) {
-    // In an outage the operator should not wait long for a cluster that is known to be silent.
-    long patience =
-        group.seemsDark(seat) ? group.roundTripNanos(seat) + LAST_CHANCE_NANOS : ASK_NANOS;
-    return group.call(seat, request, ClassPreviewReply.class, patience);
+    return group.call(seat, request, ClassPreviewReply.class, ASK_NANOS);
   }
 
   private Async<ClassPreviewReply> here(ClassPreviewRequest request) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.SaveReview;
 import io.tenure.core.rpc.Done;
@@ -15,11 +16,14 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One host of cluster b has just been paused, when an operator in a retires d. */
+/** Hosts of another cluster have just fallen silent, when an operator in a asks for a change. */
 class SilentHostTest {
+  private static final ClassSpec GUILD = new ClassSpec("guild", 3, false, List.of());
+
   @ParameterizedTest
   @ValueSource(strings = {"h1", "h2", "h3"})
   void theChangeWaitsOnlyIfThatClusterMustElectALeader(String name) {
@@ -44,6 +48,27 @@ class SilentHostTest {
 
     Duration took = ofNanos(world.nowNanos() - began);
     assertThat(took).isLessThan(ofMillis(led ? 2_500 : 700));
+  }
+
+  /** A class is applied as a host does it: a dry run, two previews, and then the change. */
+  @Test
+  void aClusterThatHasJustGoneDarkIsWaitedForOnlyOnce() {
+    SimGroup group = SimGroup.serving(1, List.of("a", "b", "c", "d"));
+    World world = group.world();
+    world.runFor(ofSeconds(10));
+    group.hosts("d").forEach(Machine::powerOff);
+
+    Node asked = group.node("a");
+    long began = world.nowNanos();
+    var apply = new ConfigChange.ApplyClasses(List.of(GUILD));
+    var operator = asked.group().operator();
+    var planned =
+        world.await(operator.change(new ChangeRequest(apply, null, "", "", true))).configuration();
+    world.await(asked.layout().checkRules(planned.getClassesList()));
+    harmless(world.await(asked.layout().reviewSaves(asked.group().configuration(), planned)));
+    world.await(operator.change(new ChangeRequest(apply, null, "", "", false)));
+
+    assertThat(ofNanos(world.nowNanos() - began)).isLessThan(ofSeconds(4));
   }
 
   private static Done harmless(SaveReview review) {
