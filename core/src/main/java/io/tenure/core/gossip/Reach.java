@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** How this host reaches the other clusters, at one moment. Immutable, and all of it is hints. */
 public final class Reach {
   private record Way(
-      @Nullable Address contact, boolean shunned, boolean dark, @Nullable Long headwayNanos) {}
+      @Nullable Address contact,
+      boolean shunned,
+      boolean dark,
+      @Nullable Long headwayNanos,
+      long roundTripMicros) {}
 
-  private static final Way UNKNOWN = new Way(null, false, false, null);
+  private static final Way UNKNOWN = new Way(null, false, false, null, 0);
 
   private final long ownCluster;
   private final Address self;
@@ -33,7 +37,8 @@ public final class Reach {
                 contact,
                 contacts.isShunned(contact),
                 contacts.seemsDark(id),
-                headway.lastNanos(id));
+                headway.lastNanos(id),
+                cards.roundTripMicros(ownCluster, id));
           });
     }
   }
@@ -63,7 +68,11 @@ public final class Reach {
 
   /** The measured round trip from this cluster; a cautious guess until there is one. */
   public long roundTripNanos(Seat seat) {
-    return TimeUnit.MICROSECONDS.toNanos(cards.roundTripMicros(ownCluster, seat.getClusterId()));
+    Way way = ways.get(seat.getClusterId());
+    return TimeUnit.MICROSECONDS.toNanos(
+        way == null
+            ? cards.roundTripMicros(ownCluster, seat.getClusterId())
+            : way.roundTripMicros());
   }
 
   /** Since that cluster last said that its handover is getting on; the longest time if never. */

@@ -39,6 +39,7 @@ public final class ConfigView {
   private final Control control;
   private final Map<Integer, List<Seat>> lastInherited = new HashMap<>();
   private final IdentityHashMap<ListChain, List<KeeperList>> unfinished = new IdentityHashMap<>();
+  private final IdentityHashMap<ListChain, Boolean> spent = new IdentityHashMap<>();
   private final Losses losses = new Losses(this);
   private ChainIndex chains = new ChainIndex(Configuration.getDefaultInstance());
   private List<Seat> joined = List.of();
@@ -282,6 +283,13 @@ public final class ConfigView {
                 .toList());
   }
 
+  /** See {@link GroupView#finished}. Every standby's copy asks this of the current list. */
+  boolean finished(ListChain chain, KeeperList list) {
+    return list.getIndex() == current(chain).getIndex()
+        ? spent.computeIfAbsent(chain, _ -> group().finished(chain, list))
+        : group().finished(chain, list);
+  }
+
   /** The unfinished lists that this cluster is on, and has not given up. */
   public List<Superseded> unfinishedOfOurs() {
     if (ours == null) {
@@ -299,6 +307,7 @@ public final class ConfigView {
 
   private void forgetUnfinished() {
     unfinished.clear();
+    spent.clear();
     ours = null;
   }
 

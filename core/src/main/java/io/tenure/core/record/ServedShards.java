@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ public final class ServedShards {
   private final ConfigView configView;
   private final Shards shards;
   private final RuinedPins ruinedPins;
+  private final ForwardWatch forwards;
   private final KeyLocks locks;
   private final Long2ObjectMap<ServedShard> servedShards = new Long2ObjectOpenHashMap<>();
   private final Map<PrimaryHandle, Long> servedSince = new HashMap<>();
@@ -37,6 +37,7 @@ public final class ServedShards {
     this.configView = configView;
     this.shards = shards;
     locks = new KeyLocks(ports.scheduler());
+    forwards = new ForwardWatch(ports.scheduler(), configView.views(), shards);
     ruinedPins = new RuinedPins(configView);
     shards.onServe(this::servedSince);
   }
@@ -119,11 +120,7 @@ public final class ServedShards {
    */
   public <R extends Message> Async<R> forward(
       ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
-    Address address = shards.primaryAddress(shard);
-    return Watch.over(
-        ports.scheduler(),
-        forwardUnwatched(shard, forwarded, request, replyType, timeoutMs),
-        () -> !Objects.equals(address, shards.primaryAddress(shard)));
+    return forwards.watch(shard, forwardUnwatched(shard, forwarded, request, replyType, timeoutMs));
   }
 
   <R extends Message> Async<R> forwardUnwatched(

@@ -38,9 +38,13 @@ final class Watch {
     return call;
   }
 
+  static Refusal gone() {
+    return new Refusal(ErrorCode.UNKNOWN, "the host that had the call is gone");
+  }
+
   private void look() {
     if (gone.getAsBoolean()) {
-      call.refuse(new Refusal(ErrorCode.UNKNOWN, "the host that had the call is gone"));
+      call.refuse(gone());
     } else {
       periodNanos = Math.min(periodNanos + periodNanos / 16, LAST_PERIOD_NANOS);
       next = scheduler.after(periodNanos, this::look);
