@@ -34,6 +34,7 @@ import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.ProtocolDetector;
+import io.tenure.host.net.Sender;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
@@ -228,6 +229,9 @@ public final class Host implements AutoCloseable {
     var tcp = new TcpNetwork(loop, Side.SHARDS, self, guard, counters);
     var controlsTcp = new TcpNetwork(control, Side.CONTROL, self, guard, counters);
     tcp.pairWith(controlsTcp);
+    if (clients != loop) {
+      tcp.sendStatesBy(new Sender(loop, loop::isBusy, counters));
+    }
     var lab = new LabFaults(spec.lab(), self, List.of(control, loop, clients), router);
     // The heap's limit is the one sign of how much memory this host may count on.
     long heap = Runtime.getRuntime().maxMemory();

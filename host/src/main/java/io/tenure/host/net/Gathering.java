@@ -18,6 +18,9 @@ final class Gathering {
 
   private static final double FULL = 0.95;
 
+  /** From this share on, the thread leaves what it can to others. */
+  private static final double SHARING = 0.7;
+
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The weight of the last period in the share. A pause is one period, so it starts nothing. */
@@ -57,6 +60,10 @@ final class Gathering {
       idle = true;
       idleSinceNanos = nowNanos;
     }
+  }
+
+  boolean isBusy() {
+    return busyShare > SHARING;
   }
 
   /** How far apart the work of the host's other threads should start. From any thread. */

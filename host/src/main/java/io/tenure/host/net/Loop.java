@@ -57,7 +57,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   private final SingleThreadIoEventLoop thread;
   private final Consumer<Throwable> onBug;
   private final ArrayDeque<Runnable> putOff = new ArrayDeque<>();
-  private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> unflushed = new ArrayDeque<>();
   private final Queue<Runnable> lastTasks = new ConcurrentLinkedQueue<>();
   private final Gathering gathering;
   private final @Nullable Loop served;
@@ -107,6 +107,11 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
   @Override
   public long spacingNanos() {
     return gathering.spacingNanos();
+  }
+
+  /** On this loop: whether work would wait for it longer than for another thread to wake. */
+  public boolean isBusy() {
+    return gathering.isBusy();
   }
 
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */
@@ -266,8 +271,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     lastTasks.add(task);
   }
 
-  void flushAtEndOfTurn(Outbox outbox) {
-    unflushed.add(outbox);
+  void flushAtEndOfTurn(Runnable flush) {
+    unflushed.add(flush);
     queueEndOfTurn();
   }
 
@@ -344,7 +349,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
       }
     }
     while (!unflushed.isEmpty()) {
-      unflushed.remove().flush();
+      unflushed.remove().run();
     }
     if (putOff.isEmpty()) {
       endOfTurnQueued = false;

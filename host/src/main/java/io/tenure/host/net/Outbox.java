@@ -165,7 +165,7 @@ final class Outbox {
   private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      pool.loop.flushAtEndOfTurn(this);
+      pool.loop.flushAtEndOfTurn(this::flush);
     }
   }
 

@@ -60,6 +60,7 @@ public final class TcpNetwork implements Network {
   private final Set<Link> connected = new LinkedHashSet<>();
   private final Map<Address, Integer> turns = new HashMap<>();
   private @Nullable Receiver receiver;
+  private @Nullable Sender sender;
 
   public TcpNetwork(Loop loop, Side side, Peer self, Guard guard, Probe probe) {
     this.side = side;
@@ -81,6 +82,11 @@ public final class TcpNetwork implements Network {
   public void pairWith(TcpNetwork other) {
     siblings.add(other);
     other.siblings.add(this);
+  }
+
+  /** Before any link is made. What keeps leases alive never waits for that thread. */
+  public void sendStatesBy(Sender thread) {
+    sender = thread;
   }
 
   /** Takes a connection from the loop that accepted it. {@code ready} runs once it can be read. */
@@ -324,6 +330,9 @@ public final class TcpNetwork implements Network {
 
   private void attach(Link link, Channel channel) {
     connected.add(link);
+    if (sender != null && link.way().lane() == Lane.DATA) {
+      sender.serve(channel);
+    }
     link.attach(channel);
   }
 
