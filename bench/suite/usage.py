@@ -15,6 +15,7 @@ THREADS = {
     "control": "control",
     "clients": "clients",
     "disk": "disk",
+    "sender": "sender",
     "C1 Comp": "compilers",
     "C2 Comp": "compilers",
     "GC Thread": "collector",
