@@ -12,6 +12,7 @@ import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry.Kind;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.host.disk.FolderDisk;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,8 +33,14 @@ final class StoreAlone implements Scheduler {
   private static final int REPLICAS = Integer.getInteger("replicas", 1024);
   private static final int RECORDS = Integer.getInteger("records", 128_000);
   private static final ByteString HEAD = ByteString.copyFrom(new byte[36]);
-  private static final ByteString STATE = 
-      ByteString.copyFrom(new byte[Integer.getInteger("state", 1024)]);
+  private static final int STATE_BYTES = Integer.getInteger("state", 1024);
+  private static final long MAPPED_BYTES = Long.getLong("mappedMiB", 2048) << 20;
+
+  /** The standard workload's skew and sizes, and four small records at rest for each object. */
+  private static final boolean DENSE = Boolean.getBoolean("dense");
+
+  private static final ByteString STATE =
+      ByteString.copyFrom(new byte[DENSE ? 256 * STATE_BYTES : STATE_BYTES]);
 
   private record Due(long nanos, Runnable task) {}
 
@@ -66,7 +73,9 @@ final class StoreAlone implements Scheduler {
   }
 
   private void run(Path folder, int cycles, int turns, boolean latestFormat) throws Exception {
-    FolderDisk disk = FolderDisk.open(folder, OptionalLong.empty(), input::add);
+    FolderDisk disk =
+        FolderDisk.open(
+            folder, OptionalLong.of(Long.getLong("quotaMiB", 1L << 30) << 20), input::add);
     var self = new Peer("alone", "h1", 1, new Address("alone:1"));
     var ports = new Ports(self, Release.CURRENT, this, null, disk, 2L << 30, random, this::count, null);
     store = new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
@@ -74,11 +83,15 @@ final class StoreAlone implements Scheduler {
       // By name, so that builds with no such method can be measured too.
       LogStore.class.getMethod("noteFloor", Release.class).invoke(store, Release.CURRENT);
     }
-    every(1_000_000_000, () -> disk.remap(2L << 30));
+    every(1_000_000_000, () -> disk.remap(MAPPED_BYTES));
     Arrays.setAll(replicas, id -> store.replica(1L << 32 | id));
     Arrays.setAll(keys, n -> ByteString.copyFromUtf8("inventory-%010d".formatted(n)));
     for (int record = 0; record < RECORDS; record++) {
       append(record, Kind.PUT);
+      for (int small = 0; DENSE && small < 4; small++) {
+        ByteString key = keys[record].concat(ByteString.copyFromUtf8("-" + small));
+        append(record, Kind.PUT, key, ByteString.EMPTY);
+      }
       replicas[record % REPLICAS].commit(replicas[record % REPLICAS].last());
       if (record % 1000 == 999) {
         sync();
@@ -97,8 +110,13 @@ final class StoreAlone implements Scheduler {
         turn(cycles);
       }
       System.out.printf(
-          "Longest task %.1f ms, %d ms in tasks over 1 ms, %d compactions, %d files%n",
-          longestNanos / 1e6, inLongNanos / 1_000_000, compactions, disk.list().size());
+          "Longest task %.1f ms, %d ms in tasks over 1 ms, %d compactions, %d MiB for %d%n",
+          longestNanos / 1e6,
+          inLongNanos / 1_000_000,
+          compactions,
+          Arrays.stream(folder.resolve("files").toFile().listFiles()).mapToLong(File::length).sum()
+              >> 20,
+          Arrays.stream(replicas).mapToLong(Store.Replica::bytes).sum() >> 20);
       longestNanos = 0;
       inLongNanos = 0;
       long[] after = {
@@ -111,18 +129,23 @@ final class StoreAlone implements Scheduler {
         laps[i][lap] = (after[i] - before[i]) / (double) (turns * cycles);
       }
     }
-    Arrays.stream(laps).forEach(Arrays::sort);
+    // A dense log's compactions are longer than a lap, and a median would miss them.
+    double[] usual =
+        Arrays.stream(laps)
+            .map(Arrays::stream)
+            .mapToDouble(lap -> DENSE ? lap.sum() / 9 : lap.sorted().toArray()[4])
+            .toArray();
     long began = threads.getCurrentThreadCpuTime();
     new LogStore(ports, new WorkScheduler(this, _ -> {}, 2L << 30), () -> Async.DONE);
     long replayMillis = (threads.getCurrentThreadCpuTime() - began) / 1_000_000;
     System.out.printf(
         "A cycle: core %.0f ns, disk %.0f ns, garbage %.0f B, written %.0f B. Replay: %d ms%n",
-        laps[0][4], laps[1][4], laps[2][4], laps[3][4], replayMillis);
+        usual[0], usual[1], usual[2], usual[3], replayMillis);
   }
 
   private static long diskNanos(ThreadMXBean threads) {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("disk-"))
+        .filter(thread -> thread.getName().matches("(disk|read)-.*"))
         .mapToLong(thread -> threads.getThreadCpuTime(thread.threadId()))
         .sum();
   }
@@ -137,9 +160,10 @@ final class StoreAlone implements Scheduler {
 
   private void turn(int cycles) throws InterruptedException {
     System.arraycopy(stages, 0, stages, 1, 3);
-    stages[0] = random.ints(cycles, 0, RECORDS).toArray();
+    stages[0] = random.doubles(cycles).mapToInt(StoreAlone::record).toArray();
     for (int record : stages[0]) {
       if (leads(record)) {
+        replicas[record % REPLICAS].fetch(keys[record]);
         replicas[record % REPLICAS].head(keys[record]);
         replicas[record % REPLICAS].body(keys[record]);
       }
@@ -164,14 +188,24 @@ final class StoreAlone implements Scheduler {
     }
   }
 
+  /** Popular records lie scattered among the others. */
+  private static int record(double draw) {
+    return (int) ((long) (RECORDS * (DENSE ? Math.pow(draw, 2.5) : draw)) * 7919 % RECORDS);
+  }
+
   private static boolean leads(int record) {
     return record % REPLICAS % 3 == 0;
   }
 
   private void append(int record, Kind kind) {
+    double bytes = DENSE ? STATE_BYTES * Math.exp(1.19 * random.nextGaussian()) : STATE_BYTES;
+    int bodyBytes = kind == Kind.PUT ? (int) Math.min(STATE.size(), bytes) : 0;
+    append(record, kind, keys[record], STATE.substring(0, bodyBytes));
+  }
+
+  private void append(int record, Kind kind, ByteString key, ByteString body) {
     Store.Replica replica = replicas[record % REPLICAS];
-    ByteString body = kind == Kind.PUT ? STATE : ByteString.EMPTY;
-    Frames.put(frame.clear(), replica.id(), replica.last() + 1, kind, keys[record], HEAD, body);
+    Frames.put(frame.clear(), replica.id(), replica.last() + 1, kind, key, HEAD, body);
     replica.append(frame, 0);
   }
 

@@ -51,6 +51,15 @@ public interface Disk {
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();
 
+  /** About how much of the files the system can keep in memory, if no other host shares it. */
+  long cacheBytes();
+
+  /**
+   * Tries the reads on other threads, and calls back later. The buffers are the disk's until then.
+   * One that fails, or whose file has changed meanwhile, may leave anything in its buffer.
+   */
+  void readElsewhere(List<Read> reads, Runnable done);
+
   /**
    * Makes two writes to different files, which may share one flush of the device. The second's file
    * has no other write under way. A crash before {@code synced} runs may keep any part of each.
@@ -66,6 +75,9 @@ public interface Disk {
     first.start(one);
     second.start(one);
   }
+
+  /** The arguments of {@link File#read}. */
+  record Read(File file, long offset, ByteBuffer into) {}
 
   /** The arguments of {@link File#write}. */
   record Write(File file, long offset, ByteBuffer data) {

@@ -16,28 +16,33 @@ final class Budget {
   private final long began;
   private final long allowedBytes;
   private long spentBytes;
+  private long dueBytes;
 
   Budget(Scheduler scheduler, long allowedBytes) {
+    this(scheduler, allowedBytes, 0);
+  }
+
+  /** The step handles at least {@code dueBytes}, whatever its reads cost. */
+  Budget(Scheduler scheduler, long allowedBytes, long dueBytes) {
+    this.dueBytes = dueBytes;
     this.allowedBytes = allowedBytes;
     this.scheduler = scheduler;
     began = scheduler.freshNanos();
   }
 
   boolean isLeft() {
-    return spentBytes < allowedBytes;
+    return spentBytes < allowedBytes || dueBytes > 0;
   }
 
   void spend(long bytes) {
     spentBytes += bytes;
-  }
-
-  void spendAll() {
-    spend(allowedBytes);
+    dueBytes -= bytes;
   }
 
   /** A read may have waited for the disk, so the clock has its say. */
   void spendOnRead(long bytes) {
     boolean inTime = scheduler.freshNanos() - began < allowedBytes * NANOS_PER_BYTE;
-    spend(inTime ? READ_BYTES + bytes : allowedBytes);
+    spend(bytes);
+    spentBytes += inTime ? READ_BYTES : allowedBytes;
   }
 }

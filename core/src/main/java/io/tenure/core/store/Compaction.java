@@ -8,7 +8,6 @@ import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -27,8 +26,6 @@ final class Compaction {
 
   private static final int REPLICA_COST_BYTES = 512;
   private static final int LOOK_COST_BYTES = 8;
-  private static final int MOST_FETCHED_ROWS = 32;
-  private static final int MOST_LOOKS_AHEAD = 16_384;
   private static final int LEAST_STEP_BYTES = 16 << 10;
 
   /** A compaction that owes nothing queues no more than this, which matters on a slow disk. */
@@ -39,8 +36,10 @@ final class Compaction {
   /** A compaction that hurries writes this many bytes for each of the clients'. */
   private static final int HURRIED_RATIO = 8;
 
-  private static final int MOST_HURRIED_BYTES = 4 << 20;
-  private static final int MOST_LEVEL_BYTES = 8 << 20;
+  /** So much may be owed, unless it hurries, before steps grow as long as it takes to keep pace. */
+  private static final int GRACE_BYTES = 4 << 20;
+
+  private static final int MOST_DUE_BYTES = 8 << 20;
 
   private final Scheduler scheduler;
   private final WorkScheduler work;
@@ -52,25 +51,25 @@ final class Compaction {
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
   private final List<Segment> condemned;
-  private final double leisure;
   private final Runnable done;
   private final long firstSegment;
-  private final long appendedBefore;
   private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
+  private double pace;
+
+  /** How far it was behind its pace when its last step ended; negative if it was ahead. */
+  private long owedAtRest;
+
   private long ownBytes;
   private long ownBytesSynced;
   private long restingSince;
   private long appendedAtRest;
-  private boolean behind;
   private boolean hurried;
   private boolean inReplica;
   private int rowsLeft;
-  private int fetchedRows;
 
   /**
    * @param condemned all older than the newest segment
-   * @param leisure how many bytes the clients may add for each of the compaction's, if more than
-   *     one
+   * @param pace how many bytes it must write for each of the clients'
    */
   Compaction(
       Scheduler scheduler,
@@ -81,7 +80,7 @@ final class Compaction {
       Segments segments,
       List<LogReplica> replicas,
       List<Segment> condemned,
-      double leisure,
+      double pace,
       Runnable done) {
     this.scheduler = scheduler;
     this.work = work;
@@ -94,11 +93,10 @@ final class Compaction {
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
     unmoved = new ArrayDeque<>(moves ? replicas : List.of());
     this.condemned = condemned;
-    this.leisure = Math.max(1, leisure);
+    this.pace = pace;
     this.done = done;
     firstSegment = Segment.numberOf(log.end());
-    appendedBefore = log.appendedBytes();
-    appendedAtRest = appendedBefore;
+    appendedAtRest = log.appendedBytes();
     condemned.forEach(segment -> segment.condemned = true);
   }
 
@@ -107,9 +105,10 @@ final class Compaction {
     return bytes + bytes / HURRIED_RATIO;
   }
 
-  /** From now on it outruns the clients, however long that makes its steps. */
+  /** From now on it outruns the clients, and waits for no idle moment. */
   void hurry() {
     hurried = true;
+    pace = HURRIED_RATIO;
   }
 
   long writtenBytes() {
@@ -118,38 +117,40 @@ final class Compaction {
 
   void step() {
     long before = log.appendedBytes();
-    var budget = new Budget(scheduler, stepBytes());
-    while (!replicas.isEmpty() && budget.isLeft()) {
-      boolean moving = !unmoved.isEmpty();
-      Deque<LogReplica> pass = moving ? unmoved : replicas;
-      LogReplica replica = pass.getFirst();
-      if (!replica.isOnDisk() || (moving ? compact(replica, budget) : snapshot(replica, budget))) {
-        pass.removeFirst();
+    long owed = owedBytes();
+    long due = dueBytes();
+    var budget = new Budget(scheduler, stepBytes(), due);
+    // The next step can move only what this one gathers, and may owe as much again.
+    long readAhead = Math.clamp(2 * Math.max(owed, due), Budget.MOST_BYTES, MOST_DUE_BYTES);
+    while (mover.hasNext() && budget.isLeft()) {
+      long end = log.appendedBytes();
+      mover.moveNext();
+      budget.spend(log.appendedBytes() - end);
+    }
+    Async<Done> read = mover.hasNext() ? Async.DONE : gather(readAhead, due);
+    while (unmoved.isEmpty() && !mover.hasNext() && !replicas.isEmpty() && budget.isLeft()) {
+      if (!replicas.getFirst().isOnDisk() || snapshot(replicas.getFirst(), budget)) {
+        replicas.removeFirst();
         inReplica = false;
       }
     }
     rollCall.writeSecondCopies();
-    ownBytes += log.appendedBytes() - before;
+    long written = log.appendedBytes() - before;
+    ownBytes += written;
+    owedAtRest = owed - written;
     restingSince = scheduler.nowNanos();
     appendedAtRest = log.appendedBytes();
-    behind = owedBytes() > 0;
+    boolean behind = hurried || owedAtRest > 0;
+    Runnable goOn = () -> read.always(this::stepInTurn);
     if (replicas.isEmpty()) {
       log.anchor(firstSegment);
       // Until a mark has a copy of the last page, a power cut can garble it though it has synced.
       writer.sync(this::finish);
     } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
-      writer.syncUnmarked(this::goOn);
+      writer.syncUnmarked(goOn);
     } else {
-      scheduler.after(behind ? 0 : PAUSE_NANOS, this::goOn);
-    }
-  }
-
-  private void goOn() {
-    if (fetchedRows == 0 && log.readsAreCold()) {
-      fetch().always(this::stepInTurn);
-    } else {
-      stepInTurn();
+      scheduler.after(behind ? 0 : PAUSE_NANOS, goOn);
     }
   }
 
@@ -158,7 +159,7 @@ final class Compaction {
    * makes way for it. The rest is done when the host has time.
    */
   private void stepInTurn() {
-    if (owedBytes() > 0) {
+    if (hurried || owedBytes() > 0) {
       long began = scheduler.freshNanos();
       step();
       work.tax(scheduler.freshNanos() - began);
@@ -177,14 +178,19 @@ final class Compaction {
    * half as long as the others have just held it.
    */
   private long stepBytes() {
-    long othersNanos = behind ? scheduler.nowNanos() - restingSince : 0;
+    long othersNanos = owedAtRest > 0 ? scheduler.nowNanos() - restingSince : 0;
     long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
+    return hurried ? Budget.MOST_BYTES : Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES);
+  }
+
+  /**
+   * What a step must write, however long that takes. Short steps fall behind if the thread's turns
+   * are long, or if each waits for a sync that many large states share.
+   */
+  private long dueBytes() {
     long added = log.appendedBytes() - appendedAtRest;
-    long lead = hurried ? Math.min(HURRIED_RATIO * added, MOST_HURRIED_BYTES) : 0;
-    // A step may have to wait for a sync, and large states come many to one. Short steps would then
-    // let the clients add far more than the pass allows them.
-    long level = added > Batch.FULL_BYTES ? Math.min(added / 2, MOST_LEVEL_BYTES) : 0;
-    return Math.max(Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES), Math.max(lead, level));
+    long level = added > Batch.FULL_BYTES ? added / 2 : 0;
+    return Math.min(Math.max(level, owedBytes() - (hurried ? 0 : GRACE_BYTES)), MOST_DUE_BYTES);
   }
 
   /**
@@ -192,9 +198,8 @@ final class Compaction {
    * only take the thread from them.
    */
   private long owedBytes() {
-    return hurried
-        ? Budget.MOST_BYTES
-        : (long) ((log.appendedBytes() - appendedBefore - ownBytes) / leisure) - ownBytes;
+    long carried = hurried ? Math.max(0, owedAtRest) : owedAtRest;
+    return carried + (long) ((log.appendedBytes() - appendedAtRest) * pace);
   }
 
   private void finish() {
@@ -202,19 +207,27 @@ final class Compaction {
     done.run();
   }
 
-  /** Whether the replica is finished. */
-  private boolean compact(LogReplica replica, Budget budget) {
-    Index index = replica.state.index();
-    rowsLeft = inReplica ? Math.min(rowsLeft, index.size()) : index.size();
-    inReplica = true;
-    while (rowsLeft > 0 && budget.isLeft()) {
-      moveIfCondemned(index, --rowsLeft, budget);
-      budget.spend(LOOK_COST_BYTES);
+  /** Looks for records that must move, and has them read once there are so many bytes of them. */
+  private Async<Done> gather(long bytes, long due) {
+    long looks = Math.max(stepBytes(), due) / LOOK_COST_BYTES;
+    while (!unmoved.isEmpty() && !mover.hasGathered(bytes) && looks > 0) {
+      LogReplica replica = unmoved.getFirst();
+      RowTable table = replica.state.index().table();
+      rowsLeft = inReplica ? Math.min(rowsLeft, table.size()) : table.size();
+      while (rowsLeft > 0 && !mover.hasGathered(bytes) && looks-- > 0) {
+        if (mover.mustMove(table, --rowsLeft)) {
+          mover.gather(replica, rowsLeft);
+        }
+      }
+      inReplica = rowsLeft > 0;
+      if (!inReplica) {
+        unmoved.removeFirst();
+      }
     }
-    return rowsLeft == 0;
+    return mover.hasGathered(unmoved.isEmpty() ? 1 : bytes) ? mover.read() : Async.DONE;
   }
 
-  /** Whether the replica is finished. Entries that committed since the first pass move here. */
+  /** Whether the replica is finished. What changed since the first pass moves here. */
   private boolean snapshot(LogReplica replica, Budget budget) {
     Index index = replica.state.index();
     long before = log.appendedBytes();
@@ -227,7 +240,11 @@ final class Compaction {
     rowsLeft = Math.min(rowsLeft, index.size());
     rows.clear();
     while (rowsLeft > 0 && rows.hasRemaining() && budget.isLeft()) {
-      moveIfCondemned(index, --rowsLeft, budget);
+      if (mover.mustMove(index.table(), --rowsLeft)) {
+        long end = log.appendedBytes();
+        mover.moveNow(replica, rowsLeft);
+        budget.spendOnRead(log.appendedBytes() - end);
+      }
       index.table().writeTo(rows, rowsLeft);
       budget.spend(Row.BYTES);
     }
@@ -238,35 +255,5 @@ final class Compaction {
       replica.endSnapshot();
     }
     return rowsLeft == 0;
-  }
-
-  private void moveIfCondemned(Index index, int row, Budget budget) {
-    if (mover.mustMove(index.table(), row)) {
-      budget.spendOnRead(mover.move(index, row));
-      if (fetchedRows > 0 && --fetchedRows == 0) {
-        budget.spendAll();
-      }
-    }
-  }
-
-  /** Has other threads read the next records that must move, so that this one waits for none. */
-  private Async<?> fetch() {
-    var fetches = new ArrayList<Async<Done>>();
-    int looks = MOST_LOOKS_AHEAD;
-    int from = inReplica ? rowsLeft : Integer.MAX_VALUE;
-    for (LogReplica replica : unmoved) {
-      RowTable table = replica.state.index().table();
-      for (int row = Math.min(from, table.size()) - 1; row >= 0; row--) {
-        if (fetchedRows == MOST_FETCHED_ROWS || --looks < 0) {
-          return Async.all(fetches);
-        }
-        if (mover.mustMove(table, row)) {
-          mover.fetch(table, row, fetches);
-          fetchedRows++;
-        }
-      }
-      from = Integer.MAX_VALUE;
-    }
-    return Async.all(fetches);
   }
 }

@@ -25,6 +25,12 @@ final class Compactor {
   /** One part in this many of the free space may go to making compactions cheaper. */
   private static final int SPARE_ROOM_PARTS = 16;
 
+  /** Beyond what the page cache holds, a log has a byte of garbage for so many of records. */
+  private static final int LIVE_PER_GARBAGE = 2;
+
+  /** Short of a hurry, a compaction writes at most this many bytes for each of the clients'. */
+  private static final int MOST_PACE = 3;
+
   private static final int SPARE_SECONDS = 30;
 
   /** As much as two other hosts' primaries may have appended and not yet committed. */
@@ -206,6 +212,9 @@ final class Compactor {
     long generous = Math.min(2 * live, spareRoom);
     long unreserved = Math.min(usable, room - reserveBytes());
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
+    // Garbage would push records out of the cache. The other half is for a compaction under way.
+    long cached = Math.max(live / LIVE_PER_GARBAGE, ports.disk().cacheBytes() / 2 - live);
+    allowed = Math.min(allowed, Math.max(stride, cached));
     usefulSpareBytes = allowed + slack;
     if (ports.disk().freeBytes() < reserveBytes() + kept) {
       segments.spares.drop();
@@ -223,7 +232,12 @@ final class Compactor {
         sweepBytes = writtenBytes(condemned, checkpoint);
         condemnedBytes = condemned.stream().mapToLong(segment -> segment.file.size()).sum();
         long clientsBytes = Math.min(stride, spareRoom) - sweepBytes;
-        Compaction begun = begin(condemned, (double) clientsBytes / sweepBytes);
+        if (clientsBytes < sweepBytes) {
+          // If clients add more than it frees, garbage grows though compactions never pause.
+          long gain = garbageBytes(condemned) - checkpoint + allowed - garbage;
+          clientsBytes = Math.clamp(gain, sweepBytes / MOST_PACE, sweepBytes);
+        }
+        Compaction begun = begin(condemned, sweepBytes / (clientsBytes + 1.0));
         steer(begun, room, kept, least);
         begun.step();
       }
@@ -314,7 +328,7 @@ final class Compactor {
     return some.stream().mapToLong(Segment::garbageBytes).sum();
   }
 
-  private Compaction begin(List<Segment> condemned, double leisure) {
+  private Compaction begin(List<Segment> condemned, double pace) {
     wanted = false;
     Runnable done =
         () -> {
@@ -334,7 +348,7 @@ final class Compactor {
             segments,
             List.copyOf(replicas),
             condemned,
-            leisure,
+            pace,
             done);
     compaction = begun;
     return begun;

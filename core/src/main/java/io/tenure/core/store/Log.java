@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Done;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +186,43 @@ final class Log {
   }
 
   /** The same, into all the room that a buffer has. */
-  boolean readWhole(long address, ByteBuffer into) {
-    return read(address, into) && FrameCodec.hasSoundBody(into, 0) && !FrameCodec.bodyLost(into, 0);
+  private boolean readWhole(long address, ByteBuffer into) {
+    return read(address, into) && hasBody(into);
+  }
+
+  private static boolean hasBody(ByteBuffer frame) {
+    return FrameCodec.hasSoundBody(frame, 0) && !FrameCodec.bodyLost(frame, 0);
+  }
+
+  /** For {@link #readElsewhere}. It adds none for a frame that is still in memory. */
+  void addRead(List<Disk.Read> reads, long address, ByteBuffer into) {
+    Segment segment = segments.at(address);
+    if (segment != null && address < syncedEnd) {
+      reads.add(new Disk.Read(segment.file, Segment.offsetOf(address), into));
+    }
+  }
+
+  /** No buffer can be trusted until it has been {@linkplain #complete completed}. */
+  Async<Done> readElsewhere(List<Disk.Read> reads) {
+    var done = new Async<Done>();
+    ports.disk().readElsewhere(reads, () -> done.complete(Done.DONE));
+    return done;
+  }
+
+  /** Reads a frame's front, unless the buffer has it already. False if it is damaged. */
+  boolean complete(long address, ByteBuffer front) {
+    return holds(front, address) || read(address, front);
+  }
+
+  /** The same with its body. */
+  boolean completeWhole(long address, ByteBuffer frame) {
+    return (holds(frame, address) && hasBody(frame)) || readWhole(address, frame);
+  }
+
+  private boolean holds(ByteBuffer buffer, long address) {
+    Segment segment = segments.at(address);
+    return segment != null
+        && FrameCodec.startsAt(buffer, 0, segment.tag(Segment.offsetOf(address)));
   }
 
   private boolean read(long address, ByteBuffer into) {

@@ -1,73 +1,151 @@
 package io.tenure.core.store;
 
+import io.tenure.core.port.Disk;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
-/** Takes records out of condemned segments, to the log's end. */
+/**
+ * Takes records out of condemned segments, to the log's end. It gathers many moves, has other
+ * threads read for all of them, and then makes them. What they could not read is read here. A
+ * record that has changed meanwhile is left where it is.
+ */
 final class Mover {
+  private static final int MOST_MOVES = 16_384;
+
+  /** A larger record gets a buffer of its own, which is not kept. */
+  private static final int MOST_SHARING_BYTES = 64 << 10;
+
+  /**
+   * @param frame room for the new front, and behind it the body's old frame if that must move. So
+   *     the body need not be shifted
+   * @param head the front of the head's frame
+   */
+  private record Move(LogReplica replica, int number, Row row, ByteBuffer frame, ByteBuffer head) {
+    boolean hasBody() {
+      return frame.capacity() > row.headBytes();
+    }
+
+    ByteBuffer body() {
+      return frame.slice(row.headBytes(), row.bodyBytes());
+    }
+  }
+
   private final Log log;
   private final Segments segments;
-  private ByteBuffer frame = ByteBuffer.allocate(0);
+  private final Queue<Move> moves = new ArrayDeque<>();
+  private List<Disk.Read> reads = new ArrayList<>();
+  private ByteBuffer space = ByteBuffer.allocate(0);
+  private long gatheredBytes;
 
   Mover(Log log, Segments segments) {
     this.log = log;
     this.segments = segments;
   }
 
-  boolean mustMove(RowTable rows, int row) {
-    return isCondemned(rows.bodyAt(row)) || isCondemned(rows.headAt(row));
+  boolean mustMove(RowTable rows, int number) {
+    return isCondemned(rows.bodyAt(number)) || isCondemned(rows.headAt(number));
   }
 
-  /** Begins the reads that a move of the row will make. */
-  void fetch(RowTable rows, int row, List<Async<Done>> fetches) {
-    boolean withBody = isCondemned(rows.bodyAt(row));
-    if (withBody) {
-      fetches.add(log.fetch(rows.bodyAt(row), rows.bodyBytes(row)));
+  /** Not while any {@linkplain #hasNext can be made}. */
+  void gather(LogReplica replica, int number) {
+    if (moves.isEmpty()) {
+      space.clear();
     }
-    if (!withBody || rows.headAt(row) != rows.bodyAt(row)) {
-      fetches.add(log.fetch(rows.headAt(row), rows.headBytes(row)));
+    Move move = plan(replica, number);
+    if (move.hasBody()) {
+      log.addRead(reads, move.row.bodyAt(), move.body());
+    }
+    if (!move.row.isOneFrame()) {
+      log.addRead(reads, move.row.headAt(), move.head.duplicate());
+    }
+    moves.add(move);
+    gatheredBytes += move.hasBody() ? move.row.bodyBytes() : move.row.headBytes();
+  }
+
+  /** Whether at least so much waits to be {@linkplain #read read}, or as many moves as may. */
+  boolean hasGathered(long bytes) {
+    return gatheredBytes >= bytes || (gatheredBytes > 0 && moves.size() >= MOST_MOVES);
+  }
+
+  Async<Done> read() {
+    List<Disk.Read> all = reads;
+    reads = new ArrayList<>();
+    gatheredBytes = 0;
+    return log.readElsewhere(all);
+  }
+
+  boolean hasNext() {
+    return gatheredBytes == 0 && !moves.isEmpty();
+  }
+
+  void moveNext() {
+    Move move = moves.remove();
+    Index index = move.replica.state.index();
+    if (move.replica.isOnDisk()
+        && move.number < index.size()
+        && index.get(move.number).equals(move.row)) {
+      make(move);
     }
   }
 
-  /** A body stays where it is if only its head must go. Returns about how much it read. */
-  int move(Index index, int row) {
-    RowTable rows = index.table();
-    int headBytes = rows.headBytes(row);
-    int bodyBytes = rows.bodyBytes(row);
-    long bodyAt = rows.bodyAt(row);
-    int read = headBytes + (isCondemned(bodyAt) ? bodyBytes : 0);
-    if (frame.capacity() < read) {
-      frame = ByteBuffer.allocate(read + read / 8);
-    }
-    // The old frame is read in behind room for the new front, so its body need not be shifted.
-    boolean withBody = read > headBytes && log.readWhole(bodyAt, frame.slice(headBytes, bodyBytes));
-    if (read > headBytes && !withBody) {
+  /** Reads on this thread. Not while any is gathered. */
+  void moveNow(LogReplica replica, int number) {
+    space.clear();
+    make(plan(replica, number));
+  }
+
+  /** A body stays where it is if only its head must go. */
+  private Move plan(LogReplica replica, int number) {
+    Row row = replica.state.index().get(number);
+    int headBytes = row.headBytes();
+    ByteBuffer frame = take(headBytes + (isCondemned(row.bodyAt()) ? row.bodyBytes() : 0));
+    ByteBuffer head = row.isOneFrame() ? frame.slice(headBytes, headBytes) : take(headBytes);
+    return new Move(replica, number, row, frame, head);
+  }
+
+  private void make(Move move) {
+    Row row = move.row;
+    Index index = move.replica.state.index();
+    int headBytes = row.headBytes();
+    int bodyBytes = row.bodyBytes();
+    long bodyAt = row.bodyAt();
+    boolean withBody = move.hasBody() && log.completeWhole(bodyAt, move.body());
+    if (move.hasBody() && !withBody) {
       // The head is kept, since a standby can supply a state but not its owner.
       bodyAt = Row.LOST;
     }
-    ByteBuffer front =
-        withBody && rows.headAt(row) == bodyAt
-            ? frame.slice(headBytes, headBytes)
-            : log.front(rows.headAt(row), headBytes);
-    if (front == null) {
+    if (!log.complete(row.headAt(), move.head)) {
       // Its repair brings the whole record, so no part of it need hold a segment back.
       bodyAt = bodyAt == Row.NONE ? Row.NONE : Row.LOST;
-      index.put(row, rows.position(row), Row.LOST, bodyAt, headBytes, bodyBytes);
-      return read;
+      index.put(move.number, row.position(), Row.LOST, bodyAt, headBytes, bodyBytes);
+      return;
     }
     int at =
         withBody
-            ? FrameCodec.moveWhole(front, frame, headBytes)
-            : FrameCodec.moveHead(front, frame);
-    long address = log.append(frame, at, 0, 0, States.NO_SLOT);
+            ? FrameCodec.moveWhole(move.head, move.frame, headBytes)
+            : FrameCodec.moveHead(move.head, move.frame);
+    long address = log.append(move.frame, at, 0, 0, States.NO_SLOT);
     if (withBody) {
       bodyAt = address;
-      bodyBytes = FrameCodec.bytesAt(frame, at);
+      bodyBytes = FrameCodec.bytesAt(move.frame, at);
     }
-    index.put(row, rows.position(row), address, bodyAt, headBytes, bodyBytes);
-    return read;
+    index.put(move.number, row.position(), address, bodyAt, headBytes, bodyBytes);
+  }
+
+  private ByteBuffer take(int bytes) {
+    if (bytes > MOST_SHARING_BYTES) {
+      return ByteBuffer.allocate(bytes);
+    }
+    if (space.remaining() < bytes) {
+      space = ByteBuffer.allocate(space.capacity() + Math.max(bytes, space.capacity() / 2));
+    }
+    int at = space.position();
+    return space.position(at + bytes).slice(at, bytes);
   }
 
   private boolean isCondemned(long address) {

@@ -21,7 +21,7 @@ final class Segments {
       new Long2ObjectLinkedOpenHashMap<>(4);
 
   /** By the low bits of its number, the segment that was last looked up. */
-  private final @Nullable Segment[] recent = new Segment[256];
+  private final @Nullable Segment[] recent = new Segment[1024];
 
   private long liveBytes;
   private long checkpointBytes;

@@ -1,9 +1,12 @@
 package io.tenure.host.disk;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ColdReads implements AutoCloseable {
   /** An SSD serves about this many reads at once. */
   private static final int THREADS = 16;
+
+  /** Waking a thread is little beside so many cached reads. */
+  private static final int LEAST_SHARE = 128;
 
   /** A cached read takes far less, with a nanosecond for each byte on top. */
   private static final long MISS_NANOS = 80_000;
@@ -93,6 +99,25 @@ final class ColdReads implements AutoCloseable {
                 done.run();
               });
         });
+  }
+
+  /** The same for many. They leave half of the threads to the reads that clients wait for. */
+  <T> void shareOut(List<T> reads, Consumer<T> read, Runnable done) {
+    int shares = Math.clamp(reads.size() / LEAST_SHARE, 1, THREADS / 2);
+    var left = new AtomicInteger(shares);
+    for (int n = 0; n < shares; n++) {
+      List<T> share = reads.subList(reads.size() * n / shares, reads.size() * (n + 1) / shares);
+      threads.execute(
+          () -> {
+            try {
+              share.forEach(read);
+            } finally {
+              if (left.decrementAndGet() == 0) {
+                core.execute(done);
+              }
+            }
+          });
+    }
   }
 
   @Override

@@ -136,15 +136,20 @@ final class LargeFile implements Disk.File {
     Runnable read =
         () -> {
           var waste = ByteBuffer.allocate(Math.min(SLICE_BYTES, bytes));
-          try {
-            for (int done = 0; done < bytes; done += SLICE_BYTES) {
-              fill(channel, offset + done, waste.clear());
-            }
-          } catch (IOException deletedOrFailing) {
-            // The read that follows meets the failure too, if it matters.
+          for (int done = 0; done < bytes; done += SLICE_BYTES) {
+            tryRead(offset + done, waste.clear());
           }
         };
     coldReads.elsewhere(read, bytes, fetched);
+  }
+
+  /** On any thread. */
+  void tryRead(long offset, ByteBuffer into) {
+    try {
+      fill(channel, offset, into);
+    } catch (IOException deletedOrFailing) {
+      // The read that follows meets the failure too, if it matters.
+    }
   }
 
   @Override

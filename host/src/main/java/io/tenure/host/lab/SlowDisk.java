@@ -38,6 +38,10 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     real.writeBoth(toReal(first), toReal(second), () -> syncs.add(synced));
   }
 
+  private static Read toReal(Read read) {
+    return new Read(((SlowFile) read.file()).real(), read.offset(), read.into());
+  }
+
   private static Write toReal(Write write) {
     return new Write(((SlowFile) write.file()).real(), write.offset(), write.data());
   }
@@ -70,6 +74,16 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   @Override
   public boolean readsAreCold() {
     return real.readsAreCold();
+  }
+
+  @Override
+  public long cacheBytes() {
+    return real.cacheBytes();
+  }
+
+  @Override
+  public void readElsewhere(List<Read> reads, Runnable done) {
+    real.readElsewhere(reads.stream().map(SlowDisk::toReal).toList(), done);
   }
 
   private record SlowFile(File real, DelayLine syncs) implements File {

@@ -32,6 +32,7 @@ public final class SimDisk {
   private static final int SECTOR = 512;
   private static final int PAGE = 4096;
   private static final long FETCH_NANOS = 200_000;
+  private static final int FAILING_READS = 13;
   private static final long RETRY_NANOS = 100_000_000;
   private static final long DELETE_SYNCS_NANOS = 5_000_000_000L;
 
@@ -69,6 +70,7 @@ public final class SimDisk {
   private long bytesPerSecond = Long.MAX_VALUE;
   private long capacityBytes = 1L << 40;
   private long quotaBytes = Long.MAX_VALUE;
+  private long cacheBytes = 1L << 40;
   private long foreignBytes;
   private long lock = 1;
   private long copiedAtMillis = 1;
@@ -106,6 +108,11 @@ public final class SimDisk {
   /** The host is told of no more room than this leaves, but can write past it. */
   public void quota(long bytes) {
     quotaBytes = bytes;
+  }
+
+  /** What the host is told that its page cache holds; 1 TiB unless set. */
+  public void cache(long bytes) {
+    cacheBytes = bytes;
   }
 
   /** Something else fills the disk until this much is left. A write past that waits for room. */
@@ -505,6 +512,20 @@ public final class SimDisk {
     @Override
     public boolean readsAreCold() {
       return latencyNanos > USUAL_LATENCY.toNanos();
+    }
+
+    @Override
+    public long cacheBytes() {
+      return cacheBytes;
+    }
+
+    /** Some fail, which the caller must make up for. */
+    @Override
+    public void readElsewhere(List<Read> reads, Runnable done) {
+      reads.stream()
+          .filter(read -> read.offset() % FAILING_READS != 0)
+          .forEach(read -> read.file().read(read.offset(), read.into()));
+      world.schedule(FETCH_NANOS, null, () -> process.deliver(done));
     }
 
     private void begin(
