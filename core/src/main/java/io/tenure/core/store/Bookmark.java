@@ -1,5 +1,6 @@
 package io.tenure.core.store;
 
+import java.util.ArrayList;
 import io.tenure.core.port.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Bookmark {
   private static final int ROWS = 1024;
 
-  private static final int ROWS_AHEAD = 64;
-
   /** Frees the rows of a copy that was given up. */
   private static final long LASTS_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -32,6 +31,7 @@ final class Bookmark {
   private long through;
 
   private long aheadThrough;
+  private @Nullable ReadAhead readAhead;
 
   Bookmark(ReplicaState state, Scheduler scheduler) {
     this.state = state;
@@ -56,12 +56,32 @@ final class Bookmark {
     return null;
   }
 
-  /** Those of the next few rows that this has not given before. They may be out of date. */
-  List<Row> ahead() {
-    List<Row> next =
-        rows.stream().limit(ROWS_AHEAD).filter(row -> row.position() > aheadThrough).toList();
-    aheadThrough = next.isEmpty() ? aheadThrough : next.getLast().position();
-    return next;
+  /**
+   * Has other threads read about so many of the next bytes. A larger record would take too much of
+   * the heap, and is only brought into the page cache.
+   */
+  void readAhead(Log log, int bytes) {
+    var unread = new ArrayList<Row>();
+    int left = bytes;
+    for (Row row : rows) {
+      if (row.position() > aheadThrough && row.bodyBytes() <= bytes) {
+        unread.add(row);
+      } else if (row.position() > aheadThrough && log.readsAreCold()) {
+        var _ = log.fetch(row.bodyAt(), row.bodyBytes());
+      }
+      aheadThrough = Math.max(aheadThrough, row.position());
+      left -= Math.max(row.bodyBytes(), row.headBytes());
+      if (left <= 0) {
+        break;
+      }
+    }
+    readAhead = readAhead == null ? new ReadAhead(log) : readAhead;
+    readAhead.begin(unread);
+  }
+
+  /** Null unless a copy is under way. */
+  @Nullable ReadAhead readAhead() {
+    return readAhead;
   }
 
   void forget() {
@@ -71,6 +91,7 @@ final class Bookmark {
       rows = new ArrayDeque<>(0);
       through = 0;
       aheadThrough = 0;
+      readAhead = null;
     }
   }
 

@@ -214,6 +214,7 @@ final class Index {
     }
     if (headAt == Row.LOST || bodyAt == Row.LOST) {
       damaged += sign;
+      segments.damagedRows += sign;
     }
   }
 

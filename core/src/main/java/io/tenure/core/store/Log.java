@@ -248,6 +248,10 @@ final class Log {
     return in == null ? null : FrameCodec.viewOfBody(in);
   }
 
+  boolean hasDamagedRows() {
+    return segments.damagedRows > 0;
+  }
+
   boolean readsAreCold() {
     return ports.disk().readsAreCold();
   }

@@ -35,10 +35,6 @@ final class Records {
     if (row == null || row.isTombstone() || state.recentHeads().get(hash, row.headAt()) != null) {
       return Async.DONE;
     }
-    return fetch(row);
-  }
-
-  private Async<Done> fetch(Row row) {
     Async<Done> body = log.fetch(row.bodyAt(), row.bodyBytes());
     Async<Done> head = row.isOneFrame() ? Async.DONE : log.fetch(row.headAt(), row.headBytes());
     return body.then(_ -> head);
@@ -106,7 +102,11 @@ final class Records {
 
   /** The latest change without its body; null if that is damaged. */
   @Nullable ShardEntry front(Row row) {
-    ByteBuffer in = log.front(row.headAt(), row.headBytes());
+    ReadAhead ahead = bookmark.readAhead();
+    ByteBuffer in =
+        ahead == null
+            ? log.front(row.headAt(), row.headBytes())
+            : ahead.front(row.headAt(), row.headBytes());
     if (in == null) {
       lose(row, row.headAt(), false);
       return null;
@@ -122,7 +122,11 @@ final class Records {
     if (row.isTombstone()) {
       return front(row);
     }
-    ByteBuffer saved = log.whole(row.bodyAt(), row.bodyBytes());
+    ReadAhead ahead = bookmark.readAhead();
+    ByteBuffer saved =
+        ahead == null
+            ? log.whole(row.bodyAt(), row.bodyBytes())
+            : ahead.whole(row.bodyAt(), row.bodyBytes());
     if (saved == null) {
       lose(row, row.bodyAt(), true);
       return null;
@@ -200,9 +204,7 @@ final class Records {
     for (; row != null; row = bookmark.next(row.position(), limit)) {
       ShardEntry entry = page.isEmpty() || budget.isLeft() ? whole(row) : null;
       if (entry == null) {
-        if (log.readsAreCold()) {
-          bookmark.ahead().forEach(this::fetch);
-        }
+        bookmark.readAhead(log, Math.min(maxBytes, Budget.MOST_BYTES));
         return new Store.Page(page, row.position() - 1);
       }
       page.add(entry);

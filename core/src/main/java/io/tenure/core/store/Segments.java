@@ -15,6 +15,10 @@ final class Segments {
   private static final int MOST_BYTES = 32 << 20;
 
   final Spares spares;
+
+  /** Of all replicas. */
+  long damagedRows;
+
   private final Disk disk;
   private final long baseBytes;
   private final Long2ObjectLinkedOpenHashMap<Segment> byNumber =

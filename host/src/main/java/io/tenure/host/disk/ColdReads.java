@@ -1,5 +1,6 @@
 package io.tenure.host.disk;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -77,6 +78,17 @@ final class ColdReads implements AutoCloseable {
     askingWorks = true;
     note(0, bytes);
     return true;
+  }
+
+  /** Fills the buffer if it was just asked about those bytes. */
+  boolean readAsked(int descriptor, long offset, ByteBuffer into) {
+    return pageCache != null && pageCache.read(descriptor, offset, into);
+  }
+
+  void forgetAsked() {
+    if (pageCache != null) {
+      pageCache.forget();
+    }
   }
 
   /** A read on the core's thread. While reads are fetched first, a quick one shows nothing. */

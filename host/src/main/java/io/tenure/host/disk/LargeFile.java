@@ -49,7 +49,7 @@ final class LargeFile implements Disk.File {
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
   private volatile @Nullable FileChannel channel;
-  private @Nullable Mapping mapping;
+  private volatile @Nullable Mapping mapping;
   private long sizeAtLastMap;
   private long reads;
   private long size;
@@ -109,6 +109,10 @@ final class LargeFile implements Disk.File {
   public void read(long offset, ByteBuffer into) {
     requireOpen();
     reads++;
+    WriteBack opened = writeBack;
+    if (opened != null && coldReads.readAsked(opened.descriptor(), offset, into)) {
+      return;
+    }
     int bytes = into.remaining();
     long began = System.nanoTime();
     try {
@@ -145,9 +149,12 @@ final class LargeFile implements Disk.File {
 
   /** On any thread. */
   void tryRead(long offset, ByteBuffer into) {
+    Mapping mapped = mapping;
     try {
-      fill(channel, offset, into);
-    } catch (IOException deletedOrFailing) {
+      if (mapped == null || !mapped.read(offset, into)) {
+        fill(channel, offset, into);
+      }
+    } catch (IOException | IllegalStateException | InternalError closedOrFailing) {
       // The read that follows meets the failure too, if it matters.
     }
   }
@@ -199,6 +206,7 @@ final class LargeFile implements Disk.File {
 
   void close() {
     closed = true;
+    coldReads.forgetAsked();
     unmap();
     lanes.run(
         name,
@@ -275,7 +283,11 @@ final class LargeFile implements Disk.File {
         placedBytes = Math.max(placedBytes, write.end());
       }
     }
-    lanes.reply(() -> writes.forEach(write -> write.synced().run()));
+    lanes.reply(
+        () -> {
+          coldReads.forgetAsked();
+          writes.forEach(write -> write.synced().run());
+        });
   }
 
   private synchronized WriteBack writeBack() {

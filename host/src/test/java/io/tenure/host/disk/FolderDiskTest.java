@@ -1,5 +1,6 @@
 package io.tenure.host.disk;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -43,6 +44,41 @@ class FolderDiskTest {
       var into = ByteBuffer.allocate(bytes.length + 10);
       disk.open("log").read(3, into);
       assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(bytes));
+    }
+  }
+
+  @Test
+  void whatThePageCacheWasAskedAboutHidesNoLaterWriteAndNoOtherFile() throws Exception {
+    try (FolderDisk disk = open()) {
+      for (byte value = 1; value < 5; value++) {
+        Disk.File file = disk.open("log-" + value / 3);
+        var contents = ByteBuffer.wrap(new byte[] {value});
+        await(done -> file.write(0, contents, done));
+        var _ = disk.open("log-" + (1 - value / 3)).isCached(0, 1);
+        for (int asked = 0; asked < 2; asked++) {
+          var into = ByteBuffer.allocate(1);
+          file.read(0, into);
+          assertThat(into.array()).containsExactly(value);
+          var _ = file.isCached(0, 1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void otherThreadsMakeEveryRead() throws Exception {
+    var bytes = new byte[1001];
+    new Random(1).nextBytes(bytes);
+    try (FolderDisk disk = open()) {
+      Disk.File file = disk.open("log");
+      await(done -> file.write(0, ByteBuffer.wrap(bytes), done));
+      var into = ByteBuffer.allocate(bytes.length);
+      List<Disk.Read> reads =
+          IntStream.range(0, bytes.length)
+              .mapToObj(at -> new Disk.Read(file, at, into.slice(at, 1)))
+              .toList();
+      await(done -> disk.readElsewhere(reads, done));
+      assertThat(into.array()).isEqualTo(bytes);
     }
   }
 

@@ -1,0 +1,44 @@
+package io.tenure.core.store;
+
+import io.tenure.core.port.Disk;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the log as {@link Log} does, but first from what other threads were asked to read. */
+final class ReadAhead {
+  private final Log log;
+  private final Long2ObjectMap<ByteBuffer> byAddress = new Long2ObjectOpenHashMap<>(0);
+
+  ReadAhead(Log log) {
+    this.log = log;
+  }
+
+  void begin(List<Row> rows) {
+    var buffers = new Long2ObjectOpenHashMap<ByteBuffer>(2 * rows.size());
+    for (Row row : rows) {
+      buffers.put(row.bodyAt(), ByteBuffer.allocate(row.bodyBytes()));
+      if (!row.isOneFrame()) {
+        buffers.put(row.headAt(), ByteBuffer.allocate(row.headBytes()));
+      }
+    }
+    var reads = new ArrayList<Disk.Read>();
+    buffers.forEach((address, buffer) -> log.addRead(reads, address, buffer.duplicate()));
+    if (!reads.isEmpty()) {
+      log.readElsewhere(reads).always(() -> byAddress.putAll(buffers));
+    }
+  }
+
+  @Nullable ByteBuffer front(long address, int bytes) {
+    ByteBuffer in = byAddress.remove(address);
+    return in != null && log.complete(address, in) ? in : log.front(address, bytes);
+  }
+
+  @Nullable ByteBuffer whole(long address, int bytes) {
+    ByteBuffer in = byAddress.remove(address);
+    return in != null && log.completeWhole(address, in) ? in : log.whole(address, bytes);
+  }
+}
