@@ -1,5 +1,10 @@
 package io.tenure.sim.objects;
 
+import io.tenure.core.wire.LodgedGrant;
+import io.tenure.core.wire.TermProgress;
+import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.rpc.Refusal;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,6 +149,54 @@ class LodgedGrantTest {
     assertThat(world.pollWithin(ofMillis(100), () -> state().getLodgedCount() > 0)).isFalse();
   }
 
+  /** The test lodges the grant itself, since any primary that can read the record restores it. */
+  @Test
+  void oneWhoseRecordIsRuinedHoldsUpOnlyItsObjectUntilItIsRestored() {
+    holdBackItsBatches();
+    lodgedGrant();
+    LodgedGrant grant = state().getLodged(0);
+    world.network().heal();
+    world.runFor(ofSeconds(3));
+    long position = members.getFirst().get().store().replica(shard.packed()).position(grant.getKey());
+    members.getLast().powerOff();
+    members.subList(0, 2).forEach(host -> host.disk().corrupt(grant.getKey()));
+    for (Machine<Node> host : members.subList(0, 2)) {
+      world.runFor(ofSeconds(150));
+      host.powerOff();
+    }
+    world.runFor(ofSeconds(10));
+    var lodge =
+        TermProgress.newBuilder()
+            .setShard(shard.packed())
+            .setTerm(state().getOpen().getNumber())
+            .addLodge(grant.toBuilder().setMadeOn(position));
+    world.await(((ShardMapMachine) group.node("use").shards().map()).report(List.of(lodge.build())));
+    group.host("use/" + state().getOpen().getMembers(0).getHost()).restart();
+    world.runFor(ofSeconds(5));
+
+    assertThat(handles()).singleElement().matches(handle -> !canRead(handle, grant));
+
+    members.getLast().start();
+    world.runUntil(() -> handles().stream().anyMatch(handle -> canRead(handle, grant)));
+    assertThat(world.probe("shard_lodged_grant_restored")).isOne();
+  }
+
+  private List<PrimaryHandle> handles() {
+    return group.hosts().stream()
+        .filter(Machine::running)
+        .flatMap(host -> host.get().loop().shards().primaries().stream())
+        .filter(handle -> handle.shard().equals(shard))
+        .toList();
+  }
+
+  private static boolean canRead(PrimaryHandle handle, LodgedGrant grant) {
+    try {
+      return handle.head(grant.getKey()) != null;
+    } catch (Refusal ruined) {
+      return false;
+    }
+  }
+
   private Holding lodgedGrant() {
     Async<Holding> claim = owner.activate("inventory", id, Claim.FAIL);
     world.runFor(ofMillis(15));
@@ -173,6 +226,6 @@ class LodgedGrantTest {
   }
 
   private ShardState state() {
-    return Objects.requireNonNull(members.getLast().get().shards().map().state(shard));
+    return Objects.requireNonNull(group.node("use").shards().map().state(shard));
   }
 }

@@ -37,6 +37,7 @@ final class LiveHandle implements PrimaryHandle {
   private final Damage damage;
   private final Store.Replica disk;
   private final long number;
+  private final boolean hasPostponedGrants;
   private final List<Runnable> endListeners = new ArrayList<>();
   private final List<Runnable> damageListeners = new ArrayList<>(1);
   private boolean serving = true;
@@ -48,6 +49,7 @@ final class LiveHandle implements PrimaryHandle {
     disk = primary.disk;
     damage = replica.damage();
     this.number = number;
+    hasPostponedGrants = primary.lodgings.hasPostponed();
   }
 
   void end() {
@@ -299,6 +301,9 @@ final class LiveHandle implements PrimaryHandle {
         throw ended();
       }
       damage.requireAllKnown();
+      if (hasPostponedGrants) {
+        throw Store.damage();
+      }
       return keys.fronts(limit);
     };
   }
@@ -306,6 +311,9 @@ final class LiveHandle implements PrimaryHandle {
   private Store.Replica diskFor(ByteString key) {
     Store.Replica served = disk();
     damage.requireKnown(key);
+    if (hasPostponedGrants) {
+      primary.lodgings.requireRestored(key);
+    }
     return served;
   }
 

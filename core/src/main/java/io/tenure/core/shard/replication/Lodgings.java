@@ -1,5 +1,7 @@
 package io.tenure.core.shard.replication;
 
+import com.google.protobuf.ByteString;
+import io.tenure.core.store.Store;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.Need;
@@ -23,6 +25,9 @@ final class Lodgings {
   private final Primary primary;
   private final Primaries host;
   private final Map<LodgedGrant, Pending> asked = new HashMap<>();
+
+  /** Those that it could not restore, as their records were ruined. */
+  private List<LodgedGrant> postponed = List.of();
 
   Lodgings(Primary primary, Primaries host) {
     this.primary = primary;
@@ -58,10 +63,9 @@ final class Lodgings {
   /** With no tail and no gaps: appends those that the shard lacks. Says whether it may serve. */
   boolean restore() {
     List<LodgedGrant> lodged = host.lodged(primary.shard);
-    if (!lodged.stream().allMatch(this::isRecordKnown)) {
-      return false;
-    }
-    List<LodgedGrant> lacking = lodged.stream().filter(this::isOutstanding).toList();
+    postponed = lodged.stream().filter(grant -> !isRecordKnown(grant)).toList();
+    List<LodgedGrant> lacking =
+        lodged.stream().filter(grant -> isRecordKnown(grant) && isOutstanding(grant)).toList();
     for (LodgedGrant grant : lacking) {
       primary.count("shard_lodged_grant_restored");
       primary.append(
@@ -71,6 +75,22 @@ final class Lodgings {
       var _ = primary.await(grant.getSerializedSize(), Need.MEMBERS);
     }
     return lacking.isEmpty();
+  }
+
+  /** A ruined record may be mended at any moment, and must not be read without its grant. */
+  void requireRestored(ByteString key) {
+    if (postponed.stream().anyMatch(grant -> grant.getKey().equals(key))) {
+      throw Store.damage();
+    }
+  }
+
+  boolean hasPostponed() {
+    return !postponed.isEmpty();
+  }
+
+  /** Whether such a record has been mended or given up, so that it must {@link #restore} again. */
+  boolean canRestoreMore() {
+    return hasPostponed() && postponed.stream().anyMatch(this::isRecordKnown);
   }
 
   /** While it serves, about once a second: has the map forget those that have committed. */

@@ -381,6 +381,10 @@ final class Primary implements CommitMachine.Effects {
     }
     if (handle != null) {
       lodgings.tidy();
+      if (lodgings.canRestoreMore()) {
+        endHandle("a record with a lodged grant was mended");
+        advance();
+      }
     }
     stalledTicks = !machine.isIdle() && machine.steps() == stepsAtTick ? stalledTicks + 1 : 0;
     stepsAtTick = machine.steps();
