@@ -1,9 +1,9 @@
 package io.tenure.core.store;
 
-import java.util.ArrayList;
 import io.tenure.core.port.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;

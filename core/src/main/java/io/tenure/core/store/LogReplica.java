@@ -224,7 +224,9 @@ final class LogReplica implements Store.Replica {
   @Override
   public List<Long> damaged() {
     // Asked for each batch. Damage that a waiting commit brings is told when that is applied.
-    return log.hasDamagedRows() && state.indexAsItLies().hasDamage() ? state.index().damagedPositions() : List.of();
+    return log.hasDamagedRows() && state.indexAsItLies().hasDamage()
+        ? state.index().damagedPositions()
+        : List.of();
   }
 
   @Override

@@ -1,10 +1,5 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.wire.LodgedGrant;
-import io.tenure.core.wire.TermProgress;
-import io.tenure.core.shard.ShardMapMachine;
-import io.tenure.core.shard.PrimaryHandle;
-import io.tenure.core.rpc.Refusal;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,11 +10,16 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ControlSubmit;
+import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.TermProgress;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -157,7 +157,8 @@ class LodgedGrantTest {
     LodgedGrant grant = state().getLodged(0);
     world.network().heal();
     world.runFor(ofSeconds(3));
-    long position = members.getFirst().get().store().replica(shard.packed()).position(grant.getKey());
+    long position =
+        members.getFirst().get().store().replica(shard.packed()).position(grant.getKey());
     members.getLast().powerOff();
     members.subList(0, 2).forEach(host -> host.disk().corrupt(grant.getKey()));
     for (Machine<Node> host : members.subList(0, 2)) {
@@ -170,7 +171,8 @@ class LodgedGrantTest {
             .setShard(shard.packed())
             .setTerm(state().getOpen().getNumber())
             .addLodge(grant.toBuilder().setMadeOn(position));
-    world.await(((ShardMapMachine) group.node("use").shards().map()).report(List.of(lodge.build())));
+    world.await(
+        ((ShardMapMachine) group.node("use").shards().map()).report(List.of(lodge.build())));
     group.host("use/" + state().getOpen().getMembers(0).getHost()).restart();
     world.runFor(ofSeconds(5));
 

@@ -63,12 +63,12 @@ class DenseLogTest {
 
   private void turn() {
     for (int cycle = 0; cycle < CYCLES_A_TURN; cycle++) {
-      int object = (int) (OBJECTS * Math.pow(rig.random.nextDouble(), 2.5)) * 7919 % OBJECTS;
+      int rank = (int) (OBJECTS * Math.pow(rig.random.nextDouble(), 2.5));
+      int object = rank * 7919 % OBJECTS;
       rig.commit(object % 64, Kind.HEAD, object, 0);
       rig.put(object % 64, object, BODY_BYTES);
       rig.commit(object % 64, Kind.HEAD, object, 0);
     }
     rig.sync();
   }
-
 }

@@ -1,10 +1,10 @@
 package io.tenure.core.shard.replication;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.store.Store;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.Need;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.TermProgress;
