@@ -34,9 +34,6 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   /** Time for a host that has stopped answering to prove slow or down. */
   private static final long SILENT_NANOS = SECONDS.toNanos(2);
 
-  /** After this a slow host leaves even the shards for which it is a second complete copy. */
-  private static final long NEEDED_NANOS = SECONDS.toNanos(5);
-
   /** A host that is lost again within this has not been back, so its shards wait no more. */
   private static final long BACK_NANOS = SECONDS.toNanos(20);
 
@@ -48,11 +45,11 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
    *
    * @param awaited those for which copying waits
    * @param keeping those that keep their copies
-   * @param overdue the slow ones that no shard should stay on
+   * @param gradual those that leave only a few shards at a time
    * @param demoted those that are absent only as primaries
    */
   record Outlook(
-      Set<String> awaited, Set<String> keeping, Set<String> overdue, Set<String> demoted) {
+      Set<String> awaited, Set<String> keeping, Set<String> gradual, Set<String> demoted) {
     static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of(), Set.of());
 
     boolean mayReturn(String host) {
@@ -105,8 +102,9 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
           if (absence.away && now - absence.changedNanos < KEPT_NANOS && canKeep()) {
             outlook.keeping.add(host);
           }
-          if (health.isSlow(host) && now - absence.changedNanos >= NEEDED_NANOS) {
-            outlook.overdue.add(host);
+          Verdict verdict = health.verdict(host);
+          if (verdict != null && verdict.getGradual()) {
+            outlook.gradual.add(host);
           }
         });
     return outlook;
@@ -121,7 +119,6 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
             entry ->
                 LongStream.of(
                     entry.getValue().beganNanos + waitNanos(entry.getKey(), entry.getValue()),
-                    entry.getValue().changedNanos + NEEDED_NANOS,
                     entry.getValue().changedNanos + KEPT_NANOS))
         .map(then -> then - now)
         .filter(left -> left > 0)
@@ -132,6 +129,9 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   /** A slow host is out for seconds at least, in which most shards can be copied. */
   private long waitNanos(String host, Absence absence) {
     Verdict verdict = health.verdict(host);
+    if (verdict != null && verdict.getGradual()) {
+      return 0;
+    }
     if (absence.planned || !canKeep()) {
       return KEPT_NANOS;
     }

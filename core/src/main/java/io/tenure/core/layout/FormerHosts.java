@@ -24,7 +24,7 @@ record FormerHosts(Table table, Terrain terrain, Absences.Outlook absent, Ramp.A
       }
     }
     for (String host : shard.getCompleteList()) {
-      if (!hosts.contains(host) && (mustShed(host) || absent.overdue().contains(host))) {
+      if (!hosts.contains(host) && mustShed(host)) {
         next.addSpared(host);
       }
     }

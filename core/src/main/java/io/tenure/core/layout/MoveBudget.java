@@ -19,6 +19,7 @@ final class MoveBudget {
   private static final int PER_HOST = 32;
 
   private final Map<String, Integer> busy = new HashMap<>();
+  private final Map<String, Integer> newLeads = new HashMap<>();
   private final Set<String> wary;
   private final boolean open;
   private final boolean mendingWaits;
@@ -75,6 +76,12 @@ final class MoveBudget {
 
   /** Charges the hosts that a change of layout touches, if all of them can afford it. */
   boolean take(Purpose purpose, List<String> from, List<String> to) {
+    if (open && from.size() == to.size() && from.containsAll(to)) {
+      // A change of primary copies nothing, so it does not wait for copies, which may take minutes.
+      boolean allowed = newLeads.merge(to.getFirst(), 1, Integer::sum) <= PER_HOST;
+      exceeded |= !allowed;
+      return allowed;
+    }
     if (purpose == Purpose.BALANCE && mendingWaits) {
       exceeded = true;
       return false;

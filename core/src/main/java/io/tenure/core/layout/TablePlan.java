@@ -391,7 +391,7 @@ final class TablePlan {
   }
 
   private boolean unwilling(ShardState shard, String host) {
-    return !terrain.well(host)
+    return (!terrain.well(host) && !absent.gradual().contains(host))
         || terrain.brimming(host, table)
         || (!shard.getCompleteList().contains(host)
             && terrain.access(host, table.number()) != Placer.Access.OPEN);

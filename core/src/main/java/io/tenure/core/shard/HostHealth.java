@@ -23,12 +23,6 @@ public interface HostHealth {
    */
   @Nullable Verdict verdict(String host);
 
-  /** Whether it is set aside only for answering late, so that it still keeps up with its shards. */
-  default boolean isSlow(String host) {
-    Verdict verdict = verdict(host);
-    return verdict != null && verdict.getKind() == Verdict.Kind.SLOW && usable(host);
-  }
-
   /** On the leader: those that should lead no shard for now. They stay members. */
   Set<String> demoted();
 

@@ -47,6 +47,9 @@ final class Background {
   /** A gentle class gains its floor once more for each such time that its work has lasted. */
   private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The same for an insistent class, which so has a quarter of the thread after 16 s. */
+  private static final double INSISTENT_GROWTH_NANOS = Duration.ofSeconds(3).toNanos();
+
   /**
    * Handover then has a quarter of the thread. One that keeps a timetable has that at once, since
    * parcels that waited for a lower share would only lengthen the collections.
@@ -99,7 +102,9 @@ final class Background {
     }
 
     double growth() {
-      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / GROWTH_NANOS);
+      double stepNanos =
+          kind.manner == Work.Manner.INSISTENT ? INSISTENT_GROWTH_NANOS : GROWTH_NANOS;
+      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / stepNanos);
     }
   }
 
@@ -156,6 +161,10 @@ final class Background {
     return scheduler.nowNanos() - lastClaimNanos < AFTER_CLAIMS_NANOS;
   }
 
+  boolean isAtWork(Work kind) {
+    return scheduler.nowNanos() - laneOf(kind).lastRanNanos < LULL_NANOS;
+  }
+
   void noteClaim() {
     lastClaimNanos = scheduler.nowNanos();
   }
@@ -167,7 +176,11 @@ final class Background {
     double growth =
         kind == Work.HANDOVER && timetable.isKeptAtEitherEnd() ? MOST_GROWTH : lane.growth();
     double most = !pressed ? MOST_GROWTH : kind == Work.HANDOVER ? MOST_GROWTH_IN_OVERLOAD : 1;
-    double floor = kind.floor * (isGentle(lane) ? Math.min(growth, most) : 1);
+    double floor =
+        kind.floor
+            * (kind.manner == Work.Manner.INSISTENT
+                ? growth
+                : isGentle(lane) ? Math.min(growth, most) : 1);
     lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
     rest(lane, nanos, now);
   }

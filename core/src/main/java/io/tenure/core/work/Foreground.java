@@ -54,6 +54,9 @@ final class Foreground {
   /** A rush lasts until no limit has been passed for this long. */
   private static final long RUSH_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A host near its limit goes in and out of rushes, so one is remembered for this long. */
+  private static final long OVERLOAD_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Scheduler scheduler;
   private final Probe probe;
   private final Lag lag;
@@ -70,6 +73,7 @@ final class Foreground {
   private long queueingSinceNanos;
   private long rushEndsNanos;
   private long pressedUntilNanos;
+  private long overloadedUntilNanos;
 
   Foreground(Scheduler scheduler, Probe probe, Lag lag) {
     this.scheduler = scheduler;
@@ -77,6 +81,7 @@ final class Foreground {
     this.lag = lag;
     rushEndsNanos = scheduler.nowNanos();
     pressedUntilNanos = rushEndsNanos;
+    overloadedUntilNanos = rushEndsNanos;
     quota = new ClaimQuota(rushEndsNanos);
   }
 
@@ -87,6 +92,9 @@ final class Foreground {
   void submit(Work kind, Job job) {
     long now = scheduler.nowNanos();
     if (turnsAway(kind, now)) {
+      if (kind == Work.CLAIM) {
+        overloadedUntilNanos = now + OVERLOAD_NANOS;
+      }
       job.shed(shed(kind));
     } else if (!queueing && sliceLeft > 0) {
       spend(job.bytes());
@@ -105,6 +113,11 @@ final class Foreground {
   /** Whether a client has just been turned away. */
   boolean isPressed(long now) {
     return now - pressedUntilNanos < 0;
+  }
+
+  /** Whether claims have lately been turned away as they came, for there being too many. */
+  boolean isOverloaded() {
+    return scheduler.nowNanos() - overloadedUntilNanos < 0;
   }
 
   Refusal shed(Work kind) {

@@ -15,7 +15,9 @@ public enum Work {
   URGENT(0.25),
   /** Handing changes to an archiver. The later that is, the more of them must be copied. */
   FEED(0.4),
-  /** Keeping replicas in order: copying for repair, balance or a drain, and compaction. */
+  /** Copying for a shard that lacks a sound copy. */
+  REFILL(0.04, Manner.INSISTENT),
+  /** Keeping replicas in order: copying for balance or a drain, and compaction. */
   REPAIR(0.04),
   /** Moving records and directory entries between clusters. */
   HANDOVER(0.04, Manner.GENTLE),
@@ -30,6 +32,8 @@ public enum Work {
   enum Manner {
     /** It takes whatever they leave of the thread. */
     EAGER,
+    /** So does this, and its floor soon grows, even if claims must then be turned away. */
+    INSISTENT,
     /** It keeps to its floor, which grows as the work drags on. */
     GENTLE
   }

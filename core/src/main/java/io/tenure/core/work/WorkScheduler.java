@@ -98,6 +98,11 @@ public final class WorkScheduler {
     return foreground.isPressed(scheduler.nowNanos());
   }
 
+  /** Whether it has lately had more claims than it could take, or bulk work to fill any gap. */
+  public boolean isOverloaded() {
+    return foreground.isOverloaded() || background.isAtWork(Work.BULK);
+  }
+
   /** Gives the number of changes that wait for their replicas, which is the queue at the disks. */
   public void watch(IntSupplier uncommittedChanges) {
     foreground.watch(uncommittedChanges);

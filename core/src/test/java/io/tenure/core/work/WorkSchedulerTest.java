@@ -75,6 +75,15 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void aRepairThatLastsTakesAQuarterOfTheThreadFromClaims() {
+    keepBusy(Work.REFILL);
+    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
+
+    assertThat(shareAfter(1, Work.REFILL)).isLessThan(0.06);
+    assertThat(shareAfter(14, Work.REFILL)).isCloseTo(0.2, within(0.05));
+  }
+
+  @Test
   void aGentleClassStillGetsItsWholeFloor() {
     keepBusy(Work.HANDOVER);
     work.noteClaim();

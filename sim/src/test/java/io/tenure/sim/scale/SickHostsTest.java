@@ -141,7 +141,10 @@ class SickHostsTest {
     assertThat(verdicts()).hasSize(2).containsKey(lasting.name());
     assertThat(fewestCopies()).as("it stays where it is a second copy").isEqualTo(2);
     play(5);
-    assertThat(shardsOn(lasting)).as("but not for long").isZero();
+    assertThat(fewestCopies()).as("however long that is").isEqualTo(2);
+    world.await(witness().layout().pause(false));
+    play(5);
+    assertThat(shardsOn(lasting)).isZero();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Work;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,15 @@ public final class Copier {
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
   private static final int MAX_IDLE_TICKS = 64;
   private static final int PACED_COPIES = 4;
+
+  /**
+   * A copy has one page under way, which on busy hosts spends nearly all its time in queues. So
+   * while shards that lack a copy wait, one more runs each second, or they could not use their
+   * share of the thread.
+   */
+  private static final int MOST_PACED_COPIES = 32;
+
+  private static final int TICKS_FOR_ONE_MORE = 4;
 
   /** A primary that cannot serve until it has its records waits for no pace, and no other copy. */
   private static final int URGENT_COPIES = 16;
@@ -64,7 +74,7 @@ public final class Copier {
    * Copies of one kind. A need that cannot be met when its turn comes is queued again each tick.
    */
   private static final class Pool {
-    final int size;
+    int size;
     final Set<Replica> running = new HashSet<>();
     final Queue<Need> queue =
         new PriorityQueue<>(
@@ -94,6 +104,7 @@ public final class Copier {
   private final Map<Replica, Setback> setbacks = new HashMap<>();
   private long ticks;
   private long needs;
+  private int ticksBehind;
   private boolean startDue;
   private boolean ticking;
 
@@ -126,7 +137,7 @@ public final class Copier {
     ShardState state = views.current().shard(replica.id.packed());
     if (state != null && !resting.contains(replica) && !backingOff(replica, state)) {
       var need =
-          new Need(setbacks.containsKey(replica), state.getCompleteCount(), ++needs, replica);
+          new Need(setbacks.containsKey(replica), steps.soundCopies(state), ++needs, replica);
       (leads(state) ? urgent : paced).queue.add(need);
     }
   }
@@ -169,7 +180,14 @@ public final class Copier {
     waiting.removeIf(replica -> replica.complete() || !isMember(replica));
     setbacks.keySet().retainAll(waiting);
     waiting.forEach(this::enqueue);
+    ticksBehind = paced.running.stream().anyMatch(this::lacksACopy) ? ticksBehind + 1 : 0;
+    paced.size = Math.min(MOST_PACED_COPIES, PACED_COPIES + ticksBehind / TICKS_FOR_ONE_MORE);
     startCopies();
+  }
+
+  private boolean lacksACopy(Replica replica) {
+    ShardState state = views.current().shard(replica.id.packed());
+    return state != null && steps.kindOf(state) != Work.REPAIR;
   }
 
   private void tryToStart(Pool pool, Replica replica) {

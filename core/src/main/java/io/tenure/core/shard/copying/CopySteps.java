@@ -10,6 +10,7 @@ import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Timings;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Says how urgent it is to read or store a page of a copy, and has it scheduled. */
@@ -46,7 +47,19 @@ public record CopySteps(Peer self, WorkScheduler work, Views views) {
     if (state != null && Terms.is(Terms.primary(state), target)) {
       return Async.attempt(job);
     }
-    boolean lastCopy = state == null || state.getCompleteCount() <= 1;
-    return work.run(lastCopy ? Work.URGENT : Work.REPAIR, 0, patienceNanos, job);
+    return work.run(state == null ? Work.URGENT : kindOf(state), 0, patienceNanos, job);
+  }
+
+  Work kindOf(ShardState state) {
+    int copies = soundCopies(state);
+    return copies <= 1
+        ? Work.URGENT
+        : copies < state.getPlacement().getReplicas() ? Work.REFILL : Work.REPAIR;
+  }
+
+  /** Its complete members, but for those that are set aside. */
+  int soundCopies(ShardState state) {
+    Set<String> setAside = views.current().hints().setAside();
+    return (int) state.getCompleteList().stream().filter(host -> !setAside.contains(host)).count();
   }
 }

@@ -19,8 +19,14 @@ final class CopyBudget {
   /** The share of the shards that may be short, on average. */
   private static final double SHARE = 0.008;
 
-  /** So much unused budget is saved up, and as much debt is remembered. */
+  /** So much unused budget is saved up. */
   private static final double SAVED_NANOS = SHARE * SECONDS.toNanos(30);
+
+  /** A greater debt shows that copies take long here. */
+  private static final double DEEP_DEBT_NANOS = SHARE * SECONDS.toNanos(60);
+
+  /** About what one verdict costs a small cluster whose disks are well filled. */
+  private static final double MOST_DEBT_NANOS = SHARE * SECONDS.toNanos(300);
 
   private final Scheduler scheduler;
   private final ShardMap map;
@@ -40,6 +46,25 @@ final class CopyBudget {
     return balanceNanos < 0;
   }
 
+  /** Whether it is spent and still being spent, or will take long to recover. */
+  boolean isFarBehind() {
+    return isSpent() && (lackingShare() > SHARE || balanceNanos < -DEEP_DEBT_NANOS);
+  }
+
+  boolean isSecondCopy(String host) {
+    return lacking.stream()
+        .map(map::state)
+        .anyMatch(
+            state ->
+                state != null
+                    && state.getCompleteCount() == 2
+                    && state.getCompleteList().contains(host));
+  }
+
+  private double lackingShare() {
+    return (double) lacking.size() / Math.max(1, map.states().size());
+  }
+
   private void note(List<ShardId> changed) {
     settle();
     for (ShardId shard : changed) {
@@ -54,9 +79,10 @@ final class CopyBudget {
 
   private void settle() {
     long now = scheduler.nowNanos();
-    double used = (double) lacking.size() / Math.max(1, map.states().size());
+    double used = lackingShare();
     balanceNanos =
-        Math.clamp(balanceNanos + (SHARE - used) * (now - asOfNanos), -SAVED_NANOS, SAVED_NANOS);
+        Math.clamp(
+            balanceNanos + (SHARE - used) * (now - asOfNanos), -MOST_DEBT_NANOS, SAVED_NANOS);
     asOfNanos = now;
   }
 }

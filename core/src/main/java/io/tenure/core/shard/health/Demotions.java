@@ -28,12 +28,6 @@ final class Demotions {
     return Set.copyOf(sinceNanos.keySet());
   }
 
-  /** For how long the host has been demoted; negative if it is not. */
-  long ageNanos(String host) {
-    Long since = sinceNanos.get(host);
-    return since == null ? -1 : scheduler.nowNanos() - since;
-  }
-
   /** The earliest makes way if there would be more than so many. */
   void add(String host, int most) {
     long now = scheduler.nowNanos();

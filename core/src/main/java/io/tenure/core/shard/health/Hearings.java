@@ -30,9 +30,12 @@ final class Hearings {
   /** Going on short-handed refuses writes, so it takes a longer silence. */
   static final long BEFORE_EXCLUDING_NANOS = MILLISECONDS.toNanos(400);
 
+  private static final String SILENCE = "it has stopped answering";
+
   private final Controller controller;
   private final Quarantine quarantine;
   private final Prober prober;
+  private final Restraint restraint;
   private final Predicate<String> accused;
   private final BooleanSupplier hasSpareHost;
   private final Set<String> openRacks = new HashSet<>();
@@ -46,11 +49,13 @@ final class Hearings {
       Controller controller,
       Quarantine quarantine,
       Prober prober,
+      Restraint restraint,
       Predicate<String> accused,
       BooleanSupplier hasSpareHost) {
     this.controller = controller;
     this.quarantine = quarantine;
     this.prober = prober;
+    this.restraint = restraint;
     this.accused = accused;
     this.hasSpareHost = hasSpareHost;
   }
@@ -68,11 +73,17 @@ final class Hearings {
                 .map(rack -> hear(rack, roundTrip, 0))
                 .toList());
     if (deposed != null) {
-      // It may have woken during the election, but any other host would have gone for that silence.
-      heard.always(
-          () -> quarantine.setAside(deposed, Verdict.Kind.SILENT, "it has stopped answering"));
+      // It may have woken during the election.
+      heard.always(() -> stoodStill(deposed));
     }
     quarantine.callRollUntil(heard);
+  }
+
+  /** Of a leader that was silent for as long as any other host would have gone for. */
+  void stoodStill(Peer leader) {
+    if (!restraint.isStrained()) {
+      quarantine.setAside(leader, Verdict.Kind.SILENT, SILENCE);
+    }
   }
 
   void quiet(Roster.Host host, long usualNanos) {
@@ -148,18 +159,27 @@ final class Hearings {
   private void judge(List<Peer> silent, int asked) {
     boolean wholeRack =
         silent.size() * 2 > asked && silent.stream().map(Peer::name).anyMatch(accused);
+    boolean atOnce = !restraint.isStrained() || (wholeRack && silent.size() > 1);
     for (Peer process : silent) {
       if (wholeRack || accused.test(process.name())) {
-        quarantine.setAside(process, Verdict.Kind.SILENT, "it has stopped answering");
+        if (atOnce) {
+          quarantine.setAside(process, Verdict.Kind.SILENT, SILENCE);
+        }
         tryOnce(process, 0, finding -> excludeIfSilent(process, finding));
       }
     }
   }
 
-  /** With nobody to take its place, excluding a host would turn slow writes into refused ones. */
+  /**
+   * With nobody to take its place, excluding a host would turn slow writes into refused ones. One
+   * that is a shard's second copy is waited for until it is down or stuck.
+   */
   private void excludeIfSilent(Peer process, Finding finding) {
-    if (finding == Finding.SILENT && hasSpareHost.getAsBoolean()) {
-      quarantine.exclude(process, Verdict.Kind.SILENT, "it has stopped answering");
+    if (finding == Finding.SILENT) {
+      quarantine.setAside(process, Verdict.Kind.SILENT, SILENCE);
+      if (hasSpareHost.getAsBoolean() && !restraint.isSecondCopy(process.name())) {
+        quarantine.exclude(process, Verdict.Kind.SILENT, SILENCE);
+      }
     }
   }
 

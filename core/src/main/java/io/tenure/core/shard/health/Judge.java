@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Judge {
   private static final long QUIET_FOR_NANOS = MILLISECONDS.toNanos(300);
 
+  private static final long QUIET_UNDER_STRAIN_NANOS = SECONDS.toNanos(1);
+
   /** A complaint is repeated within this time for as long as it holds. */
   private static final long QUIET_LAPSE_NANOS = MILLISECONDS.toNanos(225);
 
@@ -47,6 +49,7 @@ public final class Judge {
   private final Roster roster;
   private final Quarantine quarantine;
   private final Prober prober;
+  private final Restraint restraint;
   private final Hearings hearings;
   private final SlowHosts slowHosts;
   private final SecondOpinion secondOpinion;
@@ -68,7 +71,8 @@ public final class Judge {
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
     prober = new Prober(ports.scheduler(), messenger, roster);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
-    slowHosts = new SlowHosts(ports, quarantine, map, this::retry);
+    restraint = new Restraint(ports.scheduler(), map);
+    slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
@@ -76,6 +80,7 @@ public final class Judge {
             controller,
             quarantine,
             prober,
+            restraint,
             host -> !quiet.witnesses(host).isEmpty(),
             () -> quarantine.count(quarantine::usable) > map.mostReplicas());
 
@@ -102,6 +107,7 @@ public final class Judge {
     if (!quarantine.usable(witness.name())) {
       return;
     }
+    restraint.hear(witness.name(), complaint.getOverloaded());
     // A voter keeps these too, for the roll call that it will hold if it is elected.
     for (Roster.Host host : running(complaint.getLateList())) {
       quiet.add(witness.name(), host.peer().name(), now());
@@ -116,7 +122,8 @@ public final class Judge {
     }
     if (controller.leading()) {
       if (complaint.getLeaderSilent() && quiet.witnesses(ports.self().name()).size() > 1) {
-        ports.scheduler().after(Lateness.TICK_NANOS, this::setSelfAside);
+        // It woke before it was deposed.
+        ports.scheduler().after(Lateness.TICK_NANOS, () -> hearings.stoodStill(ports.self()));
       }
       running(complaint.getResetList()).forEach(host -> hearings.reset(host.peer()));
       running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
@@ -128,11 +135,6 @@ public final class Judge {
       }
     }
     reviewSoon();
-  }
-
-  /** This leader woke before it was deposed, but any other host would have gone for its silence. */
-  private void setSelfAside() {
-    quarantine.setAside(ports.self(), Verdict.Kind.SILENT, "it has stopped answering");
   }
 
   private void hearOfSlow(String witness, Peer accused, PeerComplaint complaint) {
@@ -243,14 +245,30 @@ public final class Judge {
    * its witnesses learn that only after a round trip.
    */
   private void weighQuiet(String host) {
-    long patience = QUIET_FOR_NANOS + controller.graceNanos() + prober.roundTripNanos();
+    long patience =
+        (restraint.isStrained() ? QUIET_UNDER_STRAIN_NANOS : QUIET_FOR_NANOS)
+            + controller.graceNanos()
+            + prober.roundTripNanos();
     if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
-      setAside(host, Verdict.Kind.STALLS, "it stands still again and again");
+      weighStalls(host);
     } else if (quiet.keptUpNanos(host, 1) >= patience
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = quiet.commonFactor(host);
       setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor));
+    }
+  }
+
+  private void weighStalls(String host) {
+    Peer process = quarantine.running(host);
+    boolean strained = restraint.isStrained();
+    if (process != null && (!strained || restraint.hasLasted(host, MEMORY_NANOS))) {
+      quarantine.setAside(
+          process,
+          Verdict.newBuilder()
+              .setKind(Verdict.Kind.STALLS)
+              .setGradual(strained)
+              .setReason("it stands still again and again"));
     }
   }
 

@@ -168,6 +168,7 @@ final class Quarantine implements HostHealth {
       verdicts.put(
           verdict(process, kind, reason)
               .setMild(finding.getMild())
+              .setGradual(finding.getGradual())
               .setExcluded(!usable(name))
               .build());
     }

@@ -33,8 +33,8 @@ final class SlowHosts {
   /** Slowness is seen only in answers, which are few at a light load. */
   static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
 
-  /** Most spells pass sooner than this, and than the copies that a verdict begins. */
-  private static final long LASTING_NANOS = MILLISECONDS.toNanos(1_500);
+  /** A spell goes on if a retrial after this finds the host slow within as long again. */
+  private static final long RETRIAL_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
 
@@ -45,7 +45,8 @@ final class SlowHosts {
   private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
   private final Map<String, Set<String>> primariesOf = new HashMap<>();
   private final Map<String, Long> sentencedForNanos = new HashMap<>();
-  private final CopyBudget budget;
+  private final Set<String> awaitingRetrial = new HashSet<>();
+  private final Restraint restraint;
   private final Retrial retrial;
   private long countedNanos;
   private long busyUntilNanos;
@@ -56,12 +57,13 @@ final class SlowHosts {
     void hold(Peer accused, PeerComplaint charge, Runnable ifSlow);
   }
 
-  SlowHosts(Ports ports, Quarantine quarantine, ShardMap map, Retrial retrial) {
+  SlowHosts(
+      Ports ports, Quarantine quarantine, ShardMap map, Restraint restraint, Retrial retrial) {
     this.retrial = retrial;
     this.ports = ports;
     this.quarantine = quarantine;
     this.map = map;
-    budget = new CopyBudget(ports.scheduler(), map);
+    this.restraint = restraint;
     countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
     busyUntilNanos = countedNanos;
     quarantine.onChange(this::noteHosts);
@@ -109,22 +111,38 @@ final class SlowHosts {
   }
 
   /**
-   * Writes wait for a slow backup, so it is set aside while the copies can be afforded. Otherwise
-   * it at first only stops leading, unless it is as slow as one that stands still, or is a leader
-   * that is too busy to hand its office over.
+   * Writes wait for a slow backup, so it is set aside at once while the copies can be afforded.
+   * Otherwise it must stay slow for a time, and then stays in each shard until that is copied.
+   * Meanwhile it stops leading, if the others can take that on.
    */
   private void sentence(Peer process, PeerComplaint charge) {
-    long demotedNanos = quarantine.demotions.ageNanos(process.name());
-    Runnable setAside = () -> quarantine.setAside(process, finding(process, charge));
-    if (!budget.isSpent()
-        || demotedNanos >= LASTING_NANOS
-        || isBusyLeader(process)
-        || isGross(charge)) {
-      setAside.run();
-    } else if (demotedNanos < 0) {
-      quarantine.demote(process, finding(process, charge));
-      // Its witnesses may not write to it again for long.
-      ports.scheduler().after(LASTING_NANOS, () -> retrial.hold(process, charge, setAside));
+    String name = process.name();
+    Verdict.Builder finding = finding(process, charge);
+    // A leader that is replacing a host is too busy to hand its office over.
+    boolean pressing = isGross(charge) || isBusyLeader(process);
+    if (restraint.affordsHaste() || (pressing && !restraint.isStrained())) {
+      quarantine.setAside(process, finding);
+    } else if (restraint.hasLasted(name, 2 * (RETRIAL_NANOS + charge.getSlowNanos()))) {
+      quarantine.setAside(process, finding.setGradual(!isGross(charge)));
+    } else {
+      if (!restraint.isOverloaded() && !quarantine.demoted().contains(name)) {
+        quarantine.demote(process, finding);
+      }
+      retrySoon(process, charge);
+    }
+  }
+
+  /** Its witnesses may not write to it again for long. */
+  private void retrySoon(Peer process, PeerComplaint charge) {
+    if (awaitingRetrial.add(process.name())) {
+      ports
+          .scheduler()
+          .after(
+              RETRIAL_NANOS,
+              () -> {
+                awaitingRetrial.remove(process.name());
+                retrial.hold(process, charge, () -> sentence(process, charge));
+              });
     }
   }
 

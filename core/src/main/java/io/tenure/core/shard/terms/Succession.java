@@ -9,6 +9,7 @@ import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
+import io.tenure.core.wire.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,11 +28,8 @@ final class Succession {
     /** Whether an operator has given the host up, so that nobody waits for it. */
     boolean givenUp(String host);
 
-    /** Whether there is a verdict against the host. */
-    boolean sick(String host);
-
-    /** Whether that verdict is only that it answers late. */
-    boolean slow(String host);
+    /** The one against the host, if any. */
+    @Nullable Verdict verdict(String host);
 
     /** Whether the cluster has no other host, not even one that is down. */
     default boolean isAlone(String host) {
@@ -57,13 +55,8 @@ final class Succession {
     }
 
     @Override
-    public boolean sick(String host) {
-      return all.sick(host);
-    }
-
-    @Override
-    public boolean slow(String host) {
-      return all.slow(host);
+    public @Nullable Verdict verdict(String host) {
+      return all.verdict(host);
     }
   }
 
@@ -71,24 +64,33 @@ final class Succession {
 
   /**
    * A sick host that has a substitute goes at once, where a healthy one would stay until that is
-   * complete. But it stays while the shard would have no complete member without it, or if it is
-   * merely slow, only one.
+   * complete. But it stays while the shard would have only one complete member without it, or if it
+   * is about to end anyway, none.
    */
   static Hosts withoutSick(ShardState state, Hosts hosts) {
     var replaced = new ArrayList<String>(0);
+    var mayStay = new ArrayList<String>(0);
     for (ShardTerm term : List.of(state.getOpen(), state.getNext())) {
       for (ShardMember member : term.getMembersList()) {
         String host = member.getHost();
-        if (hosts.sick(host) && !state.getPlacement().getHostsList().contains(host)) {
+        Verdict verdict = hosts.verdict(host);
+        if (verdict == null || state.getPlacement().getHostsList().contains(host)) {
+          continue;
+        }
+        boolean isCopy =
+            state.getCompleteList().contains(host)
+                && !state.getPlacement().getSparedList().contains(host);
+        if (!isCopy || !verdict.getGradual()) {
           replaced.add(host);
+        }
+        if (isCopy && verdict.getKind() != Verdict.Kind.STOPPING) {
+          // One that answers is the first to stay.
+          mayStay.add(verdict.getKind() == Verdict.Kind.SILENT ? mayStay.size() : 0, host);
         }
       }
     }
-    for (String host : state.getCompleteList()) {
-      if (replaced.contains(host)
-          && hosts.slow(host)
-          && !state.getPlacement().getSparedList().contains(host)
-          && stillComplete(state, new Without(hosts, replaced)).size() < 2) {
+    for (String host : mayStay) {
+      if (stillComplete(state, new Without(hosts, replaced)).size() < 2) {
         replaced.removeAll(List.of(host));
       }
     }

@@ -8,6 +8,7 @@ import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
+import io.tenure.core.wire.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Successor implements Succession.Hosts {
   private final Map<String, Peer> usable = new HashMap<>();
   private final Set<String> listed = new HashSet<>();
-  private final Set<String> sick = new HashSet<>();
-  private final Set<String> slow = new HashSet<>();
+  private final Map<String, Verdict> verdicts = new HashMap<>();
   private final long position;
   private final boolean marksOneRack;
 
@@ -37,11 +37,9 @@ public final class Successor implements Succession.Hosts {
       if (health.usable(name)) {
         usable.put(name, host.peer());
       }
-      if (health.verdict(name) != null) {
-        sick.add(name);
-      }
-      if (health.isSlow(name)) {
-        slow.add(name);
+      Verdict verdict = health.verdict(name);
+      if (verdict != null) {
+        verdicts.put(name, verdict);
       }
     }
   }
@@ -70,12 +68,7 @@ public final class Successor implements Succession.Hosts {
   }
 
   @Override
-  public boolean sick(String host) {
-    return sick.contains(host);
-  }
-
-  @Override
-  public boolean slow(String host) {
-    return slow.contains(host);
+  public @Nullable Verdict verdict(String host) {
+    return verdicts.get(host);
   }
 }

@@ -18,6 +18,7 @@ import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.core.wire.TermIssue;
+import io.tenure.core.wire.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -310,13 +311,8 @@ public final class TermIssuer implements Succession.Hosts {
   }
 
   @Override
-  public boolean sick(String name) {
-    return health.verdict(name) != null;
-  }
-
-  @Override
-  public boolean slow(String name) {
-    return health.isSlow(name);
+  public @Nullable Verdict verdict(String name) {
+    return health.verdict(name);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ class SuccessionTest implements Succession.Hosts {
 
   private final Map<String, Long> runs = new HashMap<>(Map.of("a", 1L, "b", 1L, "c", 1L, "d", 1L));
   private final Set<String> givenUp = new HashSet<>();
-  private final Set<String> sick = new HashSet<>();
+  private final Map<String, Verdict> sick = new HashMap<>();
   private final ShardState.Builder shard = ShardState.newBuilder().addAllComplete(MEMBERS);
 
   SuccessionTest() {
@@ -179,12 +180,25 @@ class SuccessionTest implements Succession.Hosts {
 
   @Test
   void soDoesASickOneThatHasASubstitute() {
-    sick.add("c");
+    sick.put("c", Verdict.getDefaultInstance());
     assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNotNull();
     place("a", "b", "d");
     assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNull();
     shard.clearComplete().addComplete("c");
     assertThat(Succession.withoutSick(shard.build(), this).usable("c")).isNotNull();
+  }
+
+  @Test
+  void ofTwoSickOnesTheOneThatAnswersStaysAsASecondCopy() {
+    sick.put("b", Verdict.newBuilder().setKind(Verdict.Kind.SILENT).build());
+    sick.put("c", Verdict.newBuilder().setKind(Verdict.Kind.SLOW_DISK).build());
+    runs.put("e", 1L);
+    place("a", "d", "e");
+
+    Succession.Hosts left = Succession.withoutSick(shard.build(), this);
+
+    assertThat(left.usable("b")).isNull();
+    assertThat(left.usable("c")).isNotNull();
   }
 
   @Test
@@ -208,13 +222,8 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Override
-  public boolean slow(String host) {
-    return false;
-  }
-
-  @Override
-  public boolean sick(String host) {
-    return sick.contains(host);
+  public @Nullable Verdict verdict(String host) {
+    return sick.get(host);
   }
 
   /** As release 0.3.0 leaves it in the map: d replaced c in a term that may have committed. */

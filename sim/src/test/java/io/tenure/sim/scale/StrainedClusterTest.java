@@ -1,0 +1,180 @@
+package io.tenure.sim.scale;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Work;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.scale.SickHostsTest.Sickness;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The judge in a cluster whose copies take long, so that verdicts could come quicker than they are
+ * mended. See journal/verdicts-under-strain.md.
+ */
+class StrainedClusterTest {
+  private static final long SEED = Long.getLong("strain.seed", 1);
+  private static final ByteString STATE = ByteString.copyFrom(new byte[1_000]);
+  private static final int OBJECTS = 2_000;
+
+  /** At this rate a host's replicas are copied in about 20 s. */
+  private static final long BYTES_PER_SECOND = 12_000;
+
+  private final World world = new World(SEED);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final Random dice = new Random(SEED);
+  private final DoubleSummaryStatistics shortShare = new DoubleSummaryStatistics();
+  private SimClient game;
+  private long mostAtOneCopy;
+
+  @BeforeEach
+  void start() {
+    group.addCluster("use", 12, 4);
+    group.init(64);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    for (int made = 0; made < OBJECTS; made++) {
+      world.await(game.mint("inventory").then(held -> game.writeAndRelease(held, STATE)));
+    }
+    // Until the leader is no longer new, and the hosts have their full share.
+    world.runFor(ofSeconds(25));
+    world.await(group.node("use").layout().throttle(BYTES_PER_SECOND));
+  }
+
+  @AfterEach
+  void noShardWasDownToOneCopy() {
+    System.out.printf(
+        "RES short %.1f%% mean, %.1f%% worst; lone %d; verdicts %d; demoted %d%n",
+        100 * shortShare.getAverage(),
+        100 * shortShare.getMax(),
+        mostAtOneCopy,
+        world.probe("shard_host_set_aside"),
+        world.probe("shard_host_demoted"));
+    assertThat(mostAtOneCopy).isZero();
+    group.check();
+  }
+
+  @Test
+  void stallsAndSlowSpellsDoNotOutrunRepair() {
+    for (int spell = 0; spell < 30; spell++) {
+      troubleSomeHost();
+      play(ofSeconds(3));
+    }
+
+    assertThat(shortShare.getAverage()).isLessThan(0.05);
+    assertThat(shards()).allMatch(shard -> shard.getCompleteCount() >= 3);
+  }
+
+  @Test
+  void duringAnImportTheyMoveNothing() {
+    keepImporting();
+
+    for (Machine<Node> host : group.hosts()) {
+      trouble(host);
+      play(ofSeconds(3));
+    }
+
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_demoted")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATE", "DISK", "STALLS", "STARVED"})
+  void butASickHostIsSetAsideInTenSecondsAndLeavesNoShardShort(Sickness sickness) {
+    keepImporting();
+    Machine<Node> sick = group.hosts().get(7);
+
+    sickness.afflict(sick);
+    play(ofSeconds(10));
+
+    assertThat(group.node("use").shards().health().verdict(sick.name())).isNotNull();
+    assertThat(shards()).noneMatch(shard -> members(shard).getFirst().equals(sick.name()));
+    world.await(group.node("use").layout().throttle(100 * BYTES_PER_SECOND));
+    play(ofSeconds(8));
+    assertThat(shards()).noneMatch(shard -> members(shard).contains(sick.name()));
+    assertThat(shortShare.getMax()).isZero();
+  }
+
+  @Test
+  void aHostThatStandsStillWhileARackIsRepairedStaysWhereItIsASecondCopy() {
+    String rack = group.tags(group.hosts().get(5)).get("rack");
+    group.hosts().stream()
+        .filter(host -> group.tags(host).get("rack").equals(rack))
+        .forEach(Machine::kill);
+    play(ofSeconds(3));
+    Machine<Node> still =
+        group.hosts().stream()
+            .filter(Machine::running)
+            .filter(host -> !group.node("use").roster().voters().contains(host.name()))
+            .findFirst()
+            .orElseThrow();
+
+    still.pause();
+    play(ofMillis(800));
+    still.resume();
+    play(ofSeconds(2));
+  }
+
+  private void troubleSomeHost() {
+    trouble(group.hosts().get(dice.nextInt(group.hosts().size())));
+  }
+
+  /** As a read of a saturated disk does, or a hypervisor that keeps half of a machine's time. */
+  private void trouble(Machine<Node> host) {
+    if (dice.nextInt(3) == 0) {
+      host.pause();
+      world.after(ofMillis(dice.nextLong(200, 450)), host::resume);
+    } else {
+      host.sendLate(ofMillis(dice.nextLong(20, 60)));
+      world.after(ofMillis(dice.nextLong(500, 2_500)), () -> host.sendLate(Duration.ZERO));
+    }
+  }
+
+  private void keepImporting() {
+    group.hosts().forEach(host -> host.get().work().run(Work.BULK, () -> Async.DONE));
+    world.after(ofMillis(500), this::keepImporting);
+  }
+
+  private void play(Duration time) {
+    for (long call = 0; call < time.toMillis() / 4; call++) {
+      game.mint("inventory").then(game::delete);
+      world.runFor(ofMillis(4));
+      if (call % 25 == 0) {
+        shortShare.accept((double) withFewerCopiesThan(3) / shards().size());
+        mostAtOneCopy = Math.max(mostAtOneCopy, withFewerCopiesThan(2));
+      }
+    }
+  }
+
+  private long withFewerCopiesThan(int copies) {
+    return shards().stream().filter(shard -> shard.getCompleteCount() < copies).count();
+  }
+
+  private Collection<ShardState> shards() {
+    return group.node("use").shards().map().states();
+  }
+
+  private static List<String> members(ShardState shard) {
+    return Terms.hosts(shard.getOpen());
+  }
+}
