@@ -91,6 +91,10 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
     note(NONE);
   }
 
+  void forgetThoseUp() {
+    byHost.keySet().removeIf(health::usable);
+  }
+
   Outlook outlook() {
     var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>(), health.demoted());
     long now = scheduler.nowNanos();

@@ -172,6 +172,8 @@ final class Planner {
   private void noteAbsences() {
     if (!map.states().isEmpty()) {
       absences.note();
+    } else {
+      absences.forgetThoseUp();
     }
   }
 

@@ -63,13 +63,7 @@ class StrainedClusterTest {
 
   @AfterEach
   void noShardWasDownToOneCopy() {
-    System.out.printf(
-        "RES short %.1f%% mean, %.1f%% worst; lone %d; verdicts %d; demoted %d%n",
-        100 * shortShare.getAverage(),
-        100 * shortShare.getMax(),
-        mostAtOneCopy,
-        world.probe("shard_host_set_aside"),
-        world.probe("shard_host_demoted"));
+
     assertThat(mostAtOneCopy).isZero();
     group.check();
   }
