@@ -53,7 +53,7 @@ Neither needs starved hosts: a slow copy of the log, or a voter that is 200 ms b
 The first was a wrong guess at the cause, and is kept since it ends a real wait. The host that was refused was always the new voter itself. It asked the voters in its own log, which began with the founding snapshot, and so named only the dead founder.
 No save ran out of time in those 150 seeds, before or after, so the tail is the evidence. One earlier seed in which sessions ended during the election was not traced.
 
-**Still open.** In the nine seeds above it was the first save, or the first two. At these stalls the election, marking the rack down and starting new terms take half a minute or more, and a save that is sent meanwhile can outlast its 15 s. Its owner then loses that object.
+**Still open.** In the nine seeds above it was the first save, or the first two. At these stalls the election, marking the rack down and starting new terms take half a minute or more, and a save that is sent meanwhile can outlast its 15 s. It ends `UNKNOWN`. Its owner keeps the object, and the next call saves it once (`aSaveThatOutlastsTheFailover…`).
 
 **Tried.** The election takes 6 to 19 s, as voters stand on stale pre-votes against the one that they have just backed. Ignoring pre-votes for a while after voting made that 6 to 12 s in twelve seeds. It was not kept: it changes every election under load, and the writes that fail a minute later have another cause.
 

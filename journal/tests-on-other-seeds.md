@@ -11,7 +11,7 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `SickHostsTest.aSickHostIsMovedAside…` | Over half | [Three ways to a late verdict](#late-verdicts) | Fixed |
 | `HungDiskTest.noHostAccusesItself…` | 2 | A primary took a batch that it had sent 25 ms before for one that was synced in 25 ms, and called its own disk stuck | Fixed |
 | `SlowReplicasTest.savesGoOn…` | 1, and 8 of 20 with the store's echoes | [A third wait for the disk](#saves-on-very-slow-disks) | 3 of 60 still fail |
-| `StarvedHostsTest`, the two with the longest stalls | 4 | [A lease runs out](#still-open) | Open |
+| `StarvedHostsTest`, the two with the longest stalls | 4 | [The client hangs up on stalled hosts](bug-client-hangs-up-on-stalls.md) | Fixed |
 | `BusyClusterTest.whenHalf…` | 3 | [The first slow host is judged alone](#still-open) | Open |
 | `StoreDamageTest.noBadByteBelow…` | All | The damage was mended, and the record was right. The attempt to spoil the parity worked on one seed | It spoils more sectors than parity mends |
 | `StoreDamageTest.damageIsNotTaken…NeverRested` | 7 | By reading, the carried parity reached the record | It was given more records with the echoes; passes on 12 of 12 |
@@ -73,8 +73,7 @@ It now forgets the answers after 2 s, as a restart would. `UncommittedRemovalTes
 
 ## Still open
 
-- With stalls of up to 1.4 s on every host and the leader's rack lost, an owner lost its objects in 2 runs of about 270. In another the election took 36 s.
-  Each of the two tests has 20 runs, so about one change of timing in five will fail one.
+- With stalls of up to 1.4 s on every host and the leader's rack lost, an election once took 36 s. The leases that ran out had [another cause](bug-client-hangs-up-on-stalls.md).
   One cause is mended: MicroRaft counted a late pre-vote toward the next term, so a voter stood against the candidate that it had just elected. Over 100 seeds the longest election fell from 32 s to 18.
 - With stalls of 1.5 s and no loss, `aStarvedClusterKeeps…` judged a host wrongly on 1 shift of 21.
 - When half of the hosts turn slow at once, up to 11 of 24 were set aside, on 2 shifts of 20. By reading, the first are judged before a third are accused.

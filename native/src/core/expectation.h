@@ -12,6 +12,7 @@ class Expectation {
   explicit Expectation(const Request& request);
 
   bool is_met_by(const Response& response) const;
+  bool is_renewal() const { return call_ == Request::kRenew; }
 
  private:
   Request::CallCase call_;

@@ -54,13 +54,19 @@ class HostHealth {
     next_probe_ = now + kTick * (1 << strikes_);
   }
 
+  /// Holds its silence against the host, and doubles the patience. False if that is used up.
+  bool reprieve() {
+    if (strikes_ >= kMaxDoublings - 1) return false;
+    strikes_++;
+    return true;
+  }
+
   /// A tick has passed in which the host owed an answer.
   Step tick(Time now, size_t largest_upload) {
     silent_ticks_++;
     const int patience =
         std::min((kSilentTicks << strikes_) + 2 * slow_ticks(now), kSilentTicks << kMaxDoublings);
     if (silent_ticks_ > patience + static_cast<int>(largest_upload / kUploadBytesPerTick)) {
-      silence_ended(now);
       return Step::kGiveUp;
     }
     if (silent_ticks_ == 2) return Step::kPing;

@@ -169,18 +169,20 @@ void Link::closed(const std::string& reason, bool reached) {
 }
 
 void Link::drop_overtaken() {
-  if (idle()) return;
+  if (!idle()) drop(&Recipient::overtaken, "the shard has a new primary");
+}
+
+void Link::drop(const std::function<bool(const Recipient&)>& which, const std::string& reason) {
   Recipients sent;
   for (auto each = attempts_.begin(); each != attempts_.end();) {
-    if (each->second.recipient->overtaken()) {
+    if (which(*each->second.recipient)) {
       sent.push_back(each->second.recipient);
       each = attempts_.erase(each);
     } else {
       ++each;
     }
   }
-  const std::string reason = "the shard has a new primary";
-  fail(uploads_.remove(&Recipient::overtaken), UNAVAILABLE, reason);
+  fail(uploads_.remove(which), UNAVAILABLE, reason);
   fail(sent, UNKNOWN, reason);
 }
 
@@ -226,11 +228,25 @@ void Link::tick() {
       on_quiet_();
       break;
     case HostHealth::Step::kGiveUp:
-      close("it fell silent");
+      give_up();
       break;
   }
   keep_ticking();
   fail(expired, UNKNOWN, "no answer in time");
+}
+
+// The host may only have stalled, and all others too. Hanging up on each in turn would let no
+// renewal through, so the connection is kept for one while the calls on objects move on.
+void Link::give_up() {
+  const bool renewing = std::any_of(attempts_.begin(), attempts_.end(), [](const auto& each) {
+    return each.second.expectation.is_renewal();
+  });
+  if (renewing && health_.reprieve()) {
+    drop(&Recipient::is_routed, "it fell silent");
+  } else {
+    health_.silence_ended(ports_.now());
+    close("it fell silent");
+  }
 }
 
 void Link::fail(const Recipients& recipients, ErrorCode code, const std::string& reason) const {

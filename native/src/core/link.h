@@ -67,6 +67,8 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   void drop_bypass_when_unused();
   void keep_ticking();
   void tick();
+  void give_up();
+  void drop(const std::function<bool(const Recipient&)>& which, const std::string& reason);
   void fail(const Recipients& recipients, ErrorCode code, const std::string& reason) const;
 
   Ports& ports_;

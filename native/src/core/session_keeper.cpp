@@ -9,6 +9,7 @@ namespace tenure::core {
 namespace {
 
 constexpr Duration kStepTimeout = 2s;
+constexpr Duration kSlowRenewal = 1250ms;
 constexpr Duration kFirstRetry = 40ms;
 constexpr int kMaxDoublings = 4;
 constexpr int kGoodbyeAttempts = 3;
@@ -111,7 +112,7 @@ void SessionKeeper::opened(const Lease& lease, LeaseTime sent_at) {
 void SessionKeeper::renew(const std::shared_ptr<Session>& session) {
   const LeaseTime sent_at = context_.lease_now();
   const Task again = [this, session] { renew(session); };
-  const uint64_t step = later(kStepTimeout, [this, again] {
+  const uint64_t step = later(kSlowRenewal, [this, again] {
     note_outcome(false);
     again();
   });

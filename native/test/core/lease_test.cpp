@@ -67,6 +67,18 @@ TEST(Leases, RenewalsThatAreAllSlowStillCount) {
   EXPECT_TRUE(bag.is_owned());
 }
 
+TEST(Leases, AndSoDoThoseOfHostsThatStall) {
+  Rig rig;
+  const Result& bag = rig.activate("ada");
+  rig.handlers[Request::kRenew] = [&](const Rig::Sent& renew) {
+    rig.silent.insert(renew.host);
+    rig.after(1500ms, [&rig, renew] { rig.serve(renew); });
+    rig.after(1ms, [&rig] { rig.ignore(Request::kRenew); });
+  };
+  rig.run(11s);
+  EXPECT_TRUE(bag.is_owned());
+}
+
 TEST(Leases, AnOvertakenRenewalDoesNotUndoAShorterLease) {
   Rig rig;
   const Result& bag = rig.activate("ada");

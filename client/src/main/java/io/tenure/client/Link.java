@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -373,13 +374,16 @@ final class Link implements Connection.Listener {
 
   /** Stops waiting for the calls whose shard has moved on. Those sent end as {@code UNKNOWN}. */
   void dropOvertaken() {
-    if (idle()) {
-      return;
+    if (!idle()) {
+      drop(Link::isOvertaken, "the shard has a new primary");
     }
+  }
+
+  private void drop(Predicate<Consumer<Response>> which, String reason) {
     var sent = new ArrayList<Attempt>();
-    attempts.values().removeIf(each -> isOvertaken(each.answer()) && sent.add(each));
-    failUnsent(uploads.remove(Link::isOvertaken), "the shard has a new primary");
-    fail(sent, ErrorCode.UNKNOWN, "the shard has a new primary");
+    attempts.values().removeIf(each -> which.test(each.answer()) && sent.add(each));
+    failUnsent(uploads.remove(which), reason);
+    fail(sent, ErrorCode.UNKNOWN, reason);
   }
 
   static boolean isOvertaken(Consumer<Response> answer) {
@@ -424,8 +428,7 @@ final class Link implements Connection.Listener {
       int patience =
           Math.min((SILENT_TICKS << strikes) + 2 * slowTicks(), SILENT_TICKS << MAX_DOUBLINGS);
       if (silentTicks > patience + largestUpload / UPLOAD_BYTES_PER_TICK) {
-        noteSilence();
-        close("it fell silent");
+        giveUp();
       } else if (silentTicks == 2) {
         ping();
       } else if (silentTicks == 3 && strikes == 0) {
@@ -434,6 +437,21 @@ final class Link implements Connection.Listener {
     }
     keepTicking();
     fail(expired, ErrorCode.UNKNOWN, "no answer in time");
+  }
+
+  /**
+   * The host may only have stalled, and all others too. Hanging up on each in turn would let no
+   * renewal through, so the connection is kept for one while the calls on objects move on.
+   */
+  private void giveUp() {
+    if (strikes < MAX_DOUBLINGS - 1
+        && attempts.values().stream().anyMatch(each -> each.call() == Request.CallCase.RENEW)) {
+      strikes++;
+      drop(Routed.class::isInstance, "it fell silent");
+    } else {
+      noteSilence();
+      close("it fell silent");
+    }
   }
 
   private void failUnsent(List<Uploads.Held> unsent, String reason) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionKeeper {
   private static final long ATTEMPT_TIMEOUT_NANOS = 2_000_000_000L;
+  private static final long SLOW_RENEWAL_NANOS = 1_250_000_000L;
   private static final long FIRST_BACKOFF_NANOS = 40_000_000L;
   private static final int MAX_DOUBLINGS = 4;
   private static final int CLOSE_ATTEMPTS = 3;
@@ -125,7 +126,7 @@ final class SessionKeeper {
     long sentAt = context.leaseNow();
     long mine =
         later(
-            ATTEMPT_TIMEOUT_NANOS,
+            SLOW_RENEWAL_NANOS,
             () -> {
               note(false);
               renew(renewing);

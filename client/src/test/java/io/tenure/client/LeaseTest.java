@@ -57,6 +57,21 @@ class LeaseTest {
   }
 
   @Test
+  void soDoesOneFromAHostThatStalled() {
+    Holding holding = rig.hold("p", 1);
+    rig.renewing = false;
+    Rig.Sent stalled = rig.next(RENEW);
+    rig.silent.add(stalled.host());
+    rig.pass(1_500);
+    assertThat(rig.unanswered).anyMatch(other -> other.request().hasRenew());
+
+    stalled.answer(Response.newBuilder().setLease(rig.lease));
+    rig.freeze(8_490);
+
+    assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
   void aRenewalIsAwaitedPastTheLeaseUnderWhichItWasSent() {
     Holding holding = rig.hold("p", 1);
     rig.renewing = false;

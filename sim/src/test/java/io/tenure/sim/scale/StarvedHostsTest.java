@@ -158,8 +158,21 @@ class StarvedHostsTest {
   }
 
   @Test
+  void aSaveThatOutlastsTheFailoverCostsNoObjectAndIsSavedOnce() {
+    loseTheLeadersRack(1_400);
+    var during = held.stream().map(each -> game.write(each, "during")).toList();
+    play(90);
+
+    assertThat(during).allMatch(Async::isDone).anyMatch(each -> !each.succeeded());
+    assertThat(held).allMatch(Holding::isOwned);
+    assertThat(world.await(Async.all(held.stream().map(game::read).toList())))
+        .allMatch(now -> now.getVersion() == 1 && now.getState().toStringUtf8().equals("during"));
+    group.check("use");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "starved-rack-evicts: with stalls of over a second, failing over outlasts a write",
+      value = "starved-rack-delays-saves: with stalls of over a second, failing over outlasts a write",
       withExceptions = Refusal.class)
   void soDoSavesThatAreSentAsTheRackIsLost() {
     loseTheLeadersRack(1_400);
