@@ -1,6 +1,6 @@
 # Waiting for what is dark, silent or slow
 
-Three waits had a fixed length, where what had been observed should set it.
+Four waits had a fixed length, where what had been observed should set it.
 
 ## A dark cluster's standing
 
@@ -41,6 +41,13 @@ Previews and `status` now use the calls that the votes use, which try a second d
 On real hosts `class apply` took 0.34 s with no fault, and 1.26, 0.95 and 0.15 s with each host of another cluster paused in turn.
 
 Going on without that cluster was not built. Standbys, heirs and the warning about stranded objects depend on whether it answers, and a wrong guess lasts.
+
+## A cluster that has just gone dark
+
+A host gave a dark cluster only 250 ms, but learned that it was dark from its leader, after two missed rounds of gossip. Until then each survey of a change waited 2 s for it, and each preview over 4.
+A host now remembers for 4.5 s that its own question went unanswered (`ClusterCalls.ask`). Applying a class at the moment of the loss took 8.8 s in the simulator, and takes 3.4.
+
+Calling the cluster dark outright would have been shorter code. But that word also makes claims say `STRANDED`, and one host's one silence is too little for it.
 
 ## A slow network
 

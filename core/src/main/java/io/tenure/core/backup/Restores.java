@@ -204,7 +204,7 @@ public final class Restores {
 
   /**
    * Whether a cluster is given nothing of a class but what replaces its own records. An heir or a
-   * standby also saves for other seats, and what was lost may be put anywhere.
+   * standby also saves for other clusters, and what was lost may be put anywhere.
    */
   private boolean onlyReplaces(
       Begin begin, ObjectClass type, Seat seat, BiPredicate<Seat, ObjectClass> saves) {
@@ -214,7 +214,7 @@ public final class Restores {
         && !given.getOrDefault(type.getName(), Set.of()).contains(seat.getCluster())
         && (losses == null || !losses.any())
         && configView.chains(type.getTable()).stream()
-            .filter(chain -> chain.getSubject() != seat.getId())
+            .filter(chain -> configView.seat(chain.getSubject()).getClusterId() != seat.getClusterId())
             .map(ConfigView::current)
             .filter(list -> list.getMembersList().contains(seat.getId()))
             .allMatch(

@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static io.tenure.sim.objects.Forgetting.ESCROW;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Key;
@@ -11,6 +12,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Refusal;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +67,24 @@ class RuinAtAnHeirTest {
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
     stage.awaitHandover("a");
     assertThat(stage.shown("a", "escrow", ID)).isEqualTo("LOST");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "give-up-stops-last-saves: the only standby may have forgotten that it was sealed",
+      withExceptions = Refusal.class)
+  void theRetiredClustersOwnersGoOnSaving() {
+    Holding held = stage.hold("b", "escrow", OTHERS.getFirst());
+    stage.put("a", "escrow", ID, STATE);
+    var forgetting = new Forgetting(stage);
+    forgetting.ruin("a", List.of(ID));
+    retire();
+    assertThat(catchThrowable(() -> stage.await(stage.client("b").write(held, "one")))).isNull();
+
+    forgetting.giveUpRuins("a");
+    stage.run(3);
+
+    stage.await(stage.client("b").write(held, "two"));
   }
 
   private SimNetwork.Fault retire() {

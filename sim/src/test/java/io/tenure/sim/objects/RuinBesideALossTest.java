@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -114,6 +115,23 @@ class RuinBesideALossTest {
     loseTheHolderAndOneCopy();
 
     assertThatOnlyTheRecordIsLost();
+  }
+
+  @Test
+  void anAbandonmentThatSuchACopyHoldsUpNamesTheWayOut() {
+    save();
+    ruin(leaving, Key.Kind.COPY, ID);
+    stage.darken("a");
+    stage.retire(staying, "a", staying);
+    assertThatThrownBy(() -> stage.abandon(staying, "a"))
+        .hasMessageContaining("'tenure config give-up' there");
+
+    giveUp(leaving);
+    stage.abandon(staying, "a");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    GoneKeepersTest.assertHandedOver(stage, staying);
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
   }
 
   @Test

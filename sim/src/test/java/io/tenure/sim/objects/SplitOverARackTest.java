@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of two loses power and comes back host by host, just before the other racks are lost. */
 class SplitOverARackTest {
@@ -236,6 +237,19 @@ class SplitOverARackTest {
     assertThatThrownBy(this::gather).hasMessageContaining("cluster recover --lose h2,h3");
     assertThat(world.probe("controller_recovered")).isZero();
     strikeOff();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gather-needs-both-others: it abstains as after any rebuild, though it forgot no vote",
+      withExceptions = AssertionError.class)
+  void gatheringAsAnotherClusterGoesDarkDoesNotStopTheThird() {
+    build("sword");
+    world.await(group.node("a").controller().recover(List.of(), false, RecoveryOption.GATHER));
+    group.hosts("c").forEach(Machine::powerOff);
+    world.runFor(ofMinutes(1));
+
+    assertThat(group.node("b").group().active()).isTrue();
   }
 
   private void loseTwoRacksButNotTheController() {

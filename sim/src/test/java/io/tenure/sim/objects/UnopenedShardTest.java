@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -334,6 +335,34 @@ class UnopenedShardTest {
   @Test
   void itHoldsNoRestoreUp() {
     addClassThatOnlyACanPlace();
+
+    assertARestoreGoesThrough();
+  }
+
+  @Test
+  void norOnceItHasBeenRebuilt() {
+    addClassThatOnlyACanPlace();
+    stage.rebuild("b");
+    stage.awaitHandover("a");
+
+    assertARestoreGoesThrough();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restore-needs-every-cluster: a lost name's tombstone may belong in any of them",
+      withExceptions = AssertionError.class)
+  void norIfTheBackupHasLosses() {
+    addClassThatOnlyACanPlace();
+    stage.put("a", "mail", Forgetting.idIn(3, 0, "lost"), "parcel");
+    new Forgetting(stage).giveUp("a", 3, 0);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.awaitHandover("a");
+
+    assertARestoreGoesThrough();
+  }
+
+  private void assertARestoreGoesThrough() {
     stage.put("a", "mail", "p", "letter");
     Keeper.Backup backup = keeper(stage).backup();
     stage.put("a", "mail", "p", "torn");

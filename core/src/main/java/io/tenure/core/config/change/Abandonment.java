@@ -149,7 +149,8 @@ final class Abandonment {
         throw new Refusal(
             ErrorCode.CHANGE_PENDING,
             ("the %s objects of %s are within reach and still being handed over, and abandoning"
-                    + " would lose them; wait until 'tenure status' shows that handover is done")
+                    + " would lose them; wait until 'tenure status' shows that handover is done. If it"
+                    + " shows damaged records at a standby, run 'tenure config give-up' there first")
                 .formatted(handovers.className(handover.chain()), seats.getFirst().getCluster()),
             5_000);
       }
