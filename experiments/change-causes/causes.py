@@ -11,6 +11,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
@@ -75,6 +76,24 @@ class Sampler(threading.Thread):
                             spent[f"{key} wait"] += waited - before[1]
                 except OSError:
                     continue
+
+
+class Bystander(threading.Thread):
+    """By second: the longest that a small step took outside Tenure, in ms."""
+
+    def __init__(self, step: Callable[[], object]) -> None:
+        super().__init__(daemon=True)
+        self.step = step
+        self.longest: Counter[int] = Counter()
+        self.start()
+
+    def run(self) -> None:
+        while True:
+            began = time.time()
+            self.step()
+            time.sleep(0.01)
+            took = round((time.time() - began - 0.01) * 1000)
+            self.longest[int(began)] = max(self.longest[int(began)], took)
 
 
 def restrain_compilers(lab: Lab, how: str) -> None:
@@ -202,6 +221,8 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         start = int(load.start())
         sampler = Sampler(pids | {load.process.pid: "load"})
         sampler.start()
+        page = os.open(bench.scratch / "page", os.O_CREAT | os.O_WRONLY | os.O_DSYNC)
+        bystanders = [Bystander(lambda: os.pwrite(page, bytes(4096), 0)), Bystander(lambda: None)]
         for second, event in options.events:
             load.wait_until(second)
             act(lab, event)
@@ -225,6 +246,7 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
     print("inherited a second:", *inherited)
     columns = ["all", "jit", "core", "heir core", "load other", "core wait"]
     print(f"second, p99 of heir, rest | tenths of a core: {', '.join(columns)} | pause, turn, sync")
+    print("| a bystander's sync, and its waking")
     for second in range(start + STEADY - 3, start + options.seconds):
         if second - start > 30 and (second - start) % options.every:
             continue
@@ -237,6 +259,8 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
             *(round(spent[column] / 1e8) for column in columns),
             "|",
             *(stalls.get((second, kind), 0) for kind in ("Safepoint", "turn", "sync")),
+            "|",
+            *(each.longest[second] for each in bystanders),
         )
 
 

@@ -214,7 +214,8 @@ public final class Restores {
         && !given.getOrDefault(type.getName(), Set.of()).contains(seat.getCluster())
         && (losses == null || !losses.any())
         && configView.chains(type.getTable()).stream()
-            .filter(chain -> configView.seat(chain.getSubject()).getClusterId() != seat.getClusterId())
+            .filter(
+                chain -> configView.seat(chain.getSubject()).getClusterId() != seat.getClusterId())
             .map(ConfigView::current)
             .filter(list -> list.getMembersList().contains(seat.getId()))
             .allMatch(

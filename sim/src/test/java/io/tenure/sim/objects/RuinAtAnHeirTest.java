@@ -6,17 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
 import io.tenure.core.record.Key;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.tenure.client.Holding;
-import io.tenure.core.rpc.Refusal;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is the only one left, and gives up a damaged record while b still hands over to it. */
 class RuinAtAnHeirTest {

@@ -241,7 +241,8 @@ class SplitOverARackTest {
 
   @Test
   @ExpectedToFail(
-      value = "gather-needs-both-others: it abstains as after any rebuild, though it forgot no vote",
+      value =
+          "gather-needs-both-others: it abstains as after any rebuild, though it forgot no vote",
       withExceptions = AssertionError.class)
   void gatheringAsAnotherClusterGoesDarkDoesNotStopTheThird() {
     build("sword");

@@ -172,7 +172,8 @@ class StarvedHostsTest {
 
   @Test
   @ExpectedToFail(
-      value = "starved-rack-delays-saves: with stalls of over a second, failing over outlasts a write",
+      value =
+          "starved-rack-delays-saves: with stalls of over a second, failing over outlasts a write",
       withExceptions = Refusal.class)
   void soDoSavesThatAreSentAsTheRackIsLost() {
     loseTheLeadersRack(1_400);
