@@ -31,7 +31,7 @@ target_link_libraries(example tenure_cpp)
 
 foreach(tool bench players)
   add_executable(${tool} ../tools/${tool}.cpp)
-  target_link_libraries(${tool} tenure tenure_stub)
+  target_link_libraries(${tool} tenure_cpp tenure_stub)
 endforeach()
 
 if(CMAKE_CXX_FLAGS MATCHES fuzzer-no-link)

@@ -7,19 +7,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cycles of bench.cpp, through the Java client. It takes HOSTS AT_ONCE BYTES, and needs the
- * client's jars on its class path. With a fourth argument, a game's thread makes the calls, and not
- * the client's own.
+ * client's jars on its class path.
  */
 class JavaBench {
   private static final AtomicLong calls = new AtomicLong();
   private static volatile boolean stopping;
-  private static Executor game;
+  private static final Executor game =
+      new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
 
   public static void main(String[] args) throws InterruptedException {
-    game =
-        args.length > 3
-            ? new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true)
-            : Runnable::run;
     try (var tenure = Tenure.connect(args[0].split(","))) {
       byte[] state = new byte[Integer.parseInt(args[2])];
       for (int i = 0; i < Integer.parseInt(args[1]); i++) {

@@ -1,17 +1,20 @@
 // Times cycles of activate, write and release. JavaBench.java does the same with the Java client.
 //
-//   bench stub                           prints the address of a host that answers from memory at
-//   once bench wait HOSTS AT_ONCE BYTES [TLS] through the library, sleeping in tenure_poll bench
-//   spin HOSTS AT_ONCE BYTES [TLS] through the library, polling without a pause bench bare HOST 1
-//   BYTES              on a blocking socket with none of a client's duties
+// `bench stub` prints the address of a host that answers from memory at once.
+// `bench MODE HOSTS AT_ONCE BYTES [TLS]` times one of these:
+//   wait  the C interface, sleeping in tenure_poll
+//   spin  the C interface, polling without a pause
+//   cpp   the C++ layer, sleeping
+//   bare  a blocking socket with none of a client's duties, one call at a time
 #include <asio/ip/tcp.hpp>
 #include <ctime>
+#include <deque>
 #include <iostream>
 
 #include "core/frames.h"
 #include "kit/stub_host.h"
 #include "net/address.h"
-#include "tenure.h"
+#include "tenure.hpp"
 
 namespace {
 
@@ -81,6 +84,51 @@ void through_library(const tenure_options& options, size_t at_once, const std::s
   check(tenure_destroy(client, 10'000));
 }
 
+struct Player {
+  void play() {
+    began = Clock::now();
+    client.activate("inventory", id, tenure::Claim::wait().or_create(), [this](auto granted) {
+      require(granted);
+      owned = std::move(*granted);
+      owned->write(state, [this](const auto& saved) {
+        require(saved);
+        owned->release([this](const auto& released) {
+          require(released);
+          owned.reset();
+          if (meter.note_cycle(began)) return play();
+          playing--;
+        });
+      });
+    });
+  }
+
+  template <typename Result>
+  static void require(const Result& result) {
+    if (!result) throw std::runtime_error(result.error().message);
+  }
+
+  tenure::Client& client;
+  Meter& meter;
+  size_t& playing;
+  const std::string& state;
+  std::string id;
+  std::optional<tenure::Owned> owned{};
+  Clock::time_point began{};
+};
+
+void through_cpp_layer(const tenure::Options& options, size_t playing, const std::string& state) {
+  auto client = tenure::Client::connect(options);
+  Player::require(client);
+  Meter meter;
+  std::deque<Player> players;
+  while (players.size() < playing) {
+    const std::string id = std::to_string(state.size()) + "-" + std::to_string(players.size());
+    players.emplace_back(Player{*client, meter, playing, state, id}).play();
+  }
+  while (playing > 0) client->poll(1s);
+  meter.report();
+}
+
 void on_bare_socket(const tenure::net::Address& address, const std::string& state) {
   asio::io_context io;
   asio::ip::tcp::socket socket(io);
@@ -146,9 +194,13 @@ int main(int argc, char** argv) try {
     through_library({sizeof(tenure_options), 0, argv[2], nullptr, nullptr, argv[5]},
                     std::stoul(argv[3]), std::string(std::stoul(argv[4]), 'x'),
                     mode == "spin" ? 0 : 1000);
+  } else if (argc >= 5 && mode == "cpp") {
+    tenure::Options options(argv[2]);
+    if (argc > 5) options.tls_file = argv[5];
+    through_cpp_layer(options, std::stoul(argv[3]), std::string(std::stoul(argv[4]), 'x'));
   } else {
     throw std::runtime_error(
-        "usage: bench stub, or bench wait|spin|bare HOSTS AT_ONCE BYTES [TLS]");
+        "usage: bench stub, or bench wait|spin|cpp|bare HOSTS AT_ONCE BYTES [TLS]");
   }
 } catch (const std::exception& failure) {
   std::cerr << failure.what() << "\n";
