@@ -70,6 +70,7 @@ class HistoryTest {
                     .contains("first moment"));
         play();
         erase(Archive.open(s3.place()));
+        assertThat(run(0, "config retire deu --wait" + host)).contains("deu is safe to switch off");
       } finally {
         archiver.interrupt();
         archiver.join();

@@ -86,4 +86,9 @@ record LocalControl(Controller controller, GroupMember group, ShardMap map, Sess
   public void announceHeadway() {
     group.announceHeadway();
   }
+
+  @Override
+  public void announceArchived(long version) {
+    group.announceArchived(version);
+  }
 }

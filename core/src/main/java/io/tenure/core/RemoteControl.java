@@ -63,6 +63,11 @@ record RemoteControl(Views views, Hop hop, Control control) implements Control {
   }
 
   @Override
+  public void announceArchived(long version) {
+    hop.tell(() -> control.announceArchived(version));
+  }
+
+  @Override
   public Async<Boolean> isSettled(long version) {
     return hop.ask(() -> control.isSettled(version));
   }

@@ -17,10 +17,16 @@ final class Ending {
   /** A cluster looks dark during an election, too. */
   private static final Duration DARK_FOR = Duration.ofSeconds(10);
 
+  /** Time for an archiver that stands by to take over. */
+  private static final Duration ARCHIVER_TIME = Duration.ofMinutes(1);
+
+  private final List<String> unarchivedBefore;
+  private final Map<String, Duration> unarchivedSince = new HashMap<>();
   private final Set<Object> strandedBefore = new HashSet<>();
   private final Map<Object, Duration> strandedSince = new HashMap<>();
 
   Ending(GroupStatus before) {
+    unarchivedBefore = before.unarchived();
     before.stranded().forEach(list -> strandedBefore.add(identity(list)));
   }
 
@@ -34,11 +40,15 @@ final class Ending {
         .filter(list -> !stranded.contains(list))
         .forEach(strandedBefore::remove);
     newlyStranded(status).forEach(list -> strandedSince.putIfAbsent(identity(list), waited));
+    unarchivedSince.keySet().retainAll(status.unarchived());
+    newlyUnarchived(status).forEach(cluster -> unarchivedSince.putIfAbsent(cluster, waited));
     return status.version() >= version
         && (status.settled() || status.version() > version)
         && status.unfinished().size() == stranded.size()
         && strandedSince.values().stream()
             .allMatch(since -> waited.minus(since).compareTo(DARK_FOR) >= 0)
+        && unarchivedSince.values().stream()
+            .allMatch(since -> waited.minus(since).compareTo(ARCHIVER_TIME) >= 0)
         && retired(status).stream().allMatch(cluster -> isDecided(status, cluster));
   }
 
@@ -50,6 +60,14 @@ final class Ending {
           "the handover cannot finish until a dark cluster returns; switch no retired cluster off"
               + " until `tenure status` calls it safe");
     }
+    List<String> unarchived = newlyUnarchived(status);
+    if (!unarchived.isEmpty()) {
+      throw CommandFailure.refused(unarchived.getFirst() + " " + GroupStatus.AWAITS_ARCHIVER);
+    }
+  }
+
+  private List<String> newlyUnarchived(GroupStatus status) {
+    return status.unarchived().stream().filter(each -> !unarchivedBefore.contains(each)).toList();
   }
 
   private Stream<Handover> newlyStranded(GroupStatus status) {
@@ -59,6 +77,7 @@ final class Ending {
   /** Between the end of its last list and the verdict, the news is on its way to the disks. */
   private static boolean isDecided(GroupStatus status, String cluster) {
     return status.safeToSwitchOff().contains(cluster)
+        || status.unarchived().contains(cluster)
         || status.unfinished().stream().anyMatch(list -> list.from().contains(cluster));
   }
 

@@ -67,13 +67,16 @@ final class Watch {
     int hosts = lit.stream().mapToInt(GroupStatus.Cluster::hosts).sum();
     String waitingFor =
         status.lagging().isEmpty() ? "" : ", waiting for " + String.join(", ", status.lagging());
-    return "version %d is on %d of %d hosts; %s; unfinished lists: %d"
+    return "version %d is on %d of %d hosts; %s; unfinished lists: %d%s"
         .formatted(
             status.version(),
             reached,
             hosts,
             status.settled() ? "settled" : "not settled" + waitingFor,
-            status.unfinished().size());
+            status.unfinished().size(),
+            status.unarchived().isEmpty()
+                ? ""
+                : "; waiting for `tenure archive` in " + String.join(", ", status.unarchived()));
   }
 
   static List<String> conclusions(GroupStatus status) {

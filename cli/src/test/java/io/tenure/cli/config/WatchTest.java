@@ -48,6 +48,31 @@ class WatchTest {
   }
 
   @Test
+  void itWaitsAMinuteForAnArchiverAndThenNamesTheWayOut() {
+    List<String> none = List.of();
+    var unarchived =
+        new GroupStatus(
+            2,
+            true,
+            retiring().clusters(),
+            none,
+            List.of(),
+            List.of(),
+            none,
+            none,
+            none,
+            List.of("jpn"));
+    var ending = new Ending(status(true));
+
+    assertThat(Watch.progress(unarchived)).endsWith("waiting for `tenure archive` in jpn");
+    assertThat(ending.reached(unarchived, 2, ofSeconds(20))).isFalse();
+    assertThat(ending.reached(unarchived, 2, ofSeconds(80))).isTrue();
+    assertThatThrownBy(() -> ending.requireNothingLeftBehind(unarchived))
+        .hasMessageContainingAll("jpn", "tenure archive", "accept a gap");
+    assertThat(done(unarchived, 2)).as("a later change does not wait for it").isTrue();
+  }
+
+  @Test
   void itSaysWhoLagsAndWhatIsStranded() {
     assertThat(Watch.progress(status(false, MOVING)))
         .isEqualTo(
@@ -81,7 +106,8 @@ class WatchTest {
         lists.stream().filter(STRANDED::equals).toList(),
         List.of(),
         List.of(),
-        List.of("aus"));
+        List.of("aus"),
+        List.of());
   }
 
   private static GroupStatus.Handover handover(List<String> waitsFor) {

@@ -115,6 +115,9 @@ public interface Group {
   /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   void announceHeadway();
 
+  /** Says that the archive has every change of this cluster, which was retired by that version. */
+  void announceArchived(long version);
+
   /**
    * Whether a superseded list is known to be finished: drained by its holder or by all of its
    * standbys, or for the directory by a majority, or covered by a fact about a later list.

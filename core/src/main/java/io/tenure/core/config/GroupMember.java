@@ -360,6 +360,11 @@ public final class GroupMember implements Group {
   }
 
   @Override
+  public void announceArchived(long version) {
+    envoy.noteArchived(version);
+  }
+
+  @Override
   public boolean finished(ListChain chain, KeeperList list) {
     return knowledge.facts().finished(chain, list);
   }

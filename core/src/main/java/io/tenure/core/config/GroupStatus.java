@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unprotected the {@code survive: cluster} classes that would not yet outlive a cluster
  * @param protectedClasses those that would
  * @param safeToSwitchOff the retired clusters that nothing needs any more
+ * @param unarchived those that would be, but for changes that an archiver has yet to store
  */
 public record GroupStatus(
     long version,
@@ -22,7 +24,16 @@ public record GroupStatus(
     List<Handover> stranded,
     List<String> unprotected,
     List<String> protectedClasses,
-    List<String> safeToSwitchOff) {
+    List<String> safeToSwitchOff,
+    List<String> unarchived) {
+  /** An older host's answer lacks the last list. */
+  public GroupStatus {
+    unarchived = Objects.requireNonNullElse(unarchived, List.of());
+  }
+
+  /** Said of each cluster that is unarchived. */
+  public static final String AWAITS_ARCHIVER =
+      "waits until an archiver has its last changes; keep it and `tenure archive` running, or switch it off and accept a gap in the history";
 
   /**
    * One cluster. A dark one's version and hosts are not known, and are 0.

@@ -47,13 +47,14 @@ final class StatusReport {
     Seats.joinings(configuration).forEach(seat -> latest.put(seat.getClusterId(), seat));
     var clusters = new ArrayList<GroupStatus.Cluster>();
     var safe = new ArrayList<String>();
+    var unarchived = new ArrayList<String>();
     for (Seat seat : latest.values()) {
       if (handovers.safeToSwitchOff(seat.getClusterId()) && replaced(seat)) {
         continue;
       }
       clusters.add(cluster(seat.getCluster(), seat.getClusterId(), state(seat)));
       if (survey.caughtUp() && isNeedless(seat)) {
-        safe.add(seat.getCluster());
+        (isUnarchived(seat.getClusterId(), state(seat)) ? unarchived : safe).add(seat.getCluster());
       }
     }
     // The operator goes by names, and an earlier cluster of the same one may still be needed.
@@ -81,7 +82,17 @@ final class StatusReport {
             .filter(type -> type.getSurvivesCluster() && !unprotected.contains(type.getName()))
             .map(ObjectClass::getName)
             .toList(),
-        safe);
+        safe,
+        unarchived);
+  }
+
+  private boolean isUnarchived(long cluster, String state) {
+    ClusterCard card = survey.knowledge().cards().get(cluster);
+    return state.equals("retired")
+        && handovers.safeToSwitchOff(cluster)
+        && card != null
+        && card.getUnarchived()
+        && configuration.getClassesList().stream().anyMatch(ObjectClass::getHistory);
   }
 
   private boolean isSavedNowhere(ObjectClass type) {
@@ -125,6 +136,9 @@ final class StatusReport {
       notes.add(
           "has lost records that were being handed over. If that does not end, make"
               + " any change, such as 'tenure config inject' with the present list");
+    }
+    if (isUnarchived(id, state)) {
+      notes.add(GroupStatus.AWAITS_ARCHIVER);
     }
     if (id == asker) {
       configuration.getClassesList().stream()

@@ -12,9 +12,12 @@ import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterCard;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.GossipReply;
 import io.tenure.core.wire.HostList;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Outlook;
+import io.tenure.core.wire.Seat;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -53,6 +56,7 @@ public final class Envoy {
   private final Map<String, Integer> places = new HashMap<>();
   private long outlookRevision;
   private boolean madeHeadway;
+  private long archivedIn;
 
   public Envoy(
       Ports ports,
@@ -100,6 +104,14 @@ public final class Envoy {
   public void noteHeadway() {
     madeHeadway = true;
     republish.request();
+  }
+
+  /** The archive has all that this cluster, retired by that version, has ever changed. */
+  public void noteArchived(long version) {
+    if (version > archivedIn) {
+      archivedIn = version;
+      republish.request();
+    }
   }
 
   public long outlookRevision() {
@@ -170,6 +182,7 @@ public final class Envoy {
             .setGroup(knowledge.held().get().getGroup())
             .setRelease(controller.leastRelease().number())
             .setHeadway(published.getHeadway() + (madeHeadway ? 1 : 0))
+            .setUnarchived(isUnarchived(published))
             .clearDoors()
             .addAllDoors(OwnCard.doors(ports.self(), roster))
             .clearSeeds()
@@ -181,6 +194,16 @@ public final class Envoy {
       card.setRevision(published.getRevision() + 1).setPublishedMs(ports.scheduler().wallMillis());
       gossip.publish(knowledge.news().addCards(card).build());
     }
+  }
+
+  /** It is on the card so that it is still known once the cluster is cut off or switched off. */
+  private boolean isUnarchived(ClusterCard published) {
+    Configuration held = knowledge.held().get();
+    return held.getClassesList().stream().anyMatch(ObjectClass::getHistory)
+        && held.getSeatsList().stream()
+            .filter(seat -> seat.getClusterId() == controller.clusterId())
+            .mapToLong(Seat::getRemovedVersion)
+            .anyMatch(left -> left == 0 || (published.getUnarchived() && left > archivedIn));
   }
 
   /** What this leader has seen of one other cluster. */

@@ -19,6 +19,7 @@ public final class FeedCursors {
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private FeedPages group = FeedPages.getDefaultInstance();
   private long storedThroughMs;
+  private long endStoredIn;
   private int era;
   private long gapThroughMs;
 
@@ -30,7 +31,7 @@ public final class FeedCursors {
     String host = "";
     long throughMs;
     long gapThroughMs;
-    boolean ended;
+    long endedIn;
   }
 
   /**
@@ -46,7 +47,8 @@ public final class FeedCursors {
 
   /** A shard that has just come to the host has no cursor in it, and begins at what is stored. */
   public FeedPull pull(String host, boolean onlyConfirms) {
-    FeedPull.Builder pull = blank.toBuilder().setOnlyConfirms(onlyConfirms);
+    FeedPull.Builder pull =
+        blank.toBuilder().setOnlyConfirms(onlyConfirms).setEndStoredIn(endStoredIn);
     shards.values().stream()
         .filter(shard -> shard.host.equals(host))
         .forEach(shard -> pull.addCursors(shard.cursor));
@@ -71,7 +73,7 @@ public final class FeedCursors {
           .setRead(Math.max(cursor.getRead(), page.getRead().getSerial()));
       shard.host = host;
       shard.throughMs = Math.max(shard.throughMs, page.getThroughMs());
-      shard.ended = pages.getEnded() && page.getThroughMs() >= pages.getNowMs();
+      shard.endedIn = page.getThroughMs() >= pages.getNowMs() ? pages.getEndedIn() : 0;
       shard.gapThroughMs = page.getGapThroughMs();
       if (shard.gapThroughMs != cursor.getGapStoredMs()) {
         gapThroughMs = Math.max(gapThroughMs, shard.gapThroughMs);
@@ -105,7 +107,13 @@ public final class FeedCursors {
 
   /** Whether the cluster is retired, and has given all that it ever will. */
   public boolean ended() {
-    return hasEveryShard() && shards.values().stream().allMatch(shard -> shard.ended);
+    return endedIn() > 0;
+  }
+
+  private long endedIn() {
+    return hasEveryShard()
+        ? shards.values().stream().mapToLong(shard -> shard.endedIn).min().orElse(0)
+        : 0;
   }
 
   /** One that has yet to be stored. */
@@ -117,13 +125,15 @@ public final class FeedCursors {
 
   /** Whether a shard waits to hear that more is stored, though it may have given no change. */
   public boolean hasUnconfirmed() {
-    return shards.values().stream()
-        .anyMatch(shard -> shard.cursor.getRead() > shard.cursor.getStored());
+    return endedIn() > endStoredIn
+        || shards.values().stream()
+            .anyMatch(shard -> shard.cursor.getRead() > shard.cursor.getStored());
   }
 
   /** All that has been given is durable, with the {@link #gap}. */
   public void stored() {
     storedThroughMs = throughMs();
+    endStoredIn = Math.max(endStoredIn, endedIn());
     gapThroughMs = 0;
     shards
         .values()

@@ -42,6 +42,7 @@ public final class Feeds {
   private final ServedShards servedShards;
   private final SeatRecords records;
   private final Allowance allowance;
+  private final StoredEnds ends;
   private final Set<ServedShard> opened = new LinkedHashSet<>();
   private final Map<ServedShard, FeedReading> feeds = new LinkedHashMap<>();
   private boolean tidyIsDue;
@@ -67,6 +68,7 @@ public final class Feeds {
     this.servedShards = servedShards;
     this.records = records;
     allowance = new Allowance(ports.heapBytes());
+    ends = new StoredEnds(configView);
     servedShards.onOpen(this::open);
     configView.views().onListsChange(this::followClasses);
   }
@@ -94,6 +96,9 @@ public final class Feeds {
       throw new Refusal(ErrorCode.INVALID, "a pull names its archive, and a part below its parts");
     }
     int table = configView.objectClass(pull.getClassName()).getTable();
+    if (pull.getEndStoredIn() > 0 && pull.getEndStoredIn() <= configView.version()) {
+      ends.note(table, pull);
+    }
     FeedPages.Builder answer = describeGroup();
     var cursors = new HashMap<Integer, FeedPull.Cursor>();
     pull.getCursorsList().forEach(cursor -> cursors.put(cursor.getShard(), cursor));
@@ -143,10 +148,13 @@ public final class Feeds {
         .setClassCount(configuration.getClassesCount())
         .addAllSeats(configuration.getSeatsList().stream().map(Seat::getCluster).toList())
         .addAllJoined(joined.stream().map(Seat::getCluster).toList())
-        .setEnded(
-            joined.stream().noneMatch(seat -> configView.isOurs(seat.getId()))
-                && configView.unfinishedOfOurs().stream()
-                    .allMatch(list -> list.chain().getTable() == ShardId.DIRECTORY));
+        .setEndedIn(hasEnded() ? configuration.getVersion() : 0);
+  }
+
+  private boolean hasEnded() {
+    return configView.joined().stream().noneMatch(seat -> configView.isOurs(seat.getId()))
+        && configView.unfinishedOfOurs().stream()
+            .allMatch(list -> list.chain().getTable() == ShardId.DIRECTORY);
   }
 
   private void open(ServedShard served) {

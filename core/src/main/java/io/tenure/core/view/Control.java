@@ -57,4 +57,7 @@ public interface Control {
 
   /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   void announceHeadway();
+
+  /** Says that the archive has every change of this cluster, which was retired by that version. */
+  void announceArchived(long version);
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.FeedCursors;
@@ -197,6 +198,37 @@ class FeedTest {
         .extracting(change -> change.getState().toStringUtf8())
         .containsExactly("cut short");
     assertThat(chronicler.gaps("a")).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aRetiredClusterIsSafeToSwitchOffOnlyOnceItsLastChangeIsArchived() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+    chronicler.kill();
+    stage.put("a", RACK, "ann", "last");
+    stage.retire("b", "a", "b");
+    stage.run(90);
+    stage.put("b", RACK, "ann", "at the heir");
+    assertThat(status().unfinished()).isEmpty();
+    assertThat(status().unarchived()).containsExactly("a");
+    assertThat(status().clusters().getFirst().notes()).contains(GroupStatus.AWAITS_ARCHIVER);
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    stage.run(20);
+    assertThat(status().safeToSwitchOff()).as("silence proves nothing").isEmpty();
+
+    stage.group.hosts("a").forEach(Machine::start);
+    chronicler.start();
+    for (int seconds = 0; status().safeToSwitchOff().isEmpty(); seconds++) {
+      assertThat(seconds).isLessThan(60);
+      stage.run(1);
+    }
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    assertThat(told(chronicler)).containsExactly("CREATE", "last", "at the heir");
+    assertThat(chronicler.gaps("a")).hasSize(1);
+    assertThat(status().safeToSwitchOff()).containsExactly("a");
+  }
+
+  private GroupStatus status() {
+    return stage.await(stage.group.node("b").group().operator().status());
   }
 
   @Test
