@@ -132,5 +132,9 @@ def three_servers(bench: Bench, java_options: str = "", tls: bool = False) -> It
     topology: Json = {"clusters": {"use": {"hosts": SERVERS}}} | ({"tls": True} if tls else {})
     with group(bench, topology, java_options) as lab:
         for host, cores in zip(lab.hosts(), bench.machine.server_cores(), strict=True):
-            run(["taskset", "--all-tasks", "--cpu-list", "--pid", core_list(cores), host.pid])
+            pin(host, cores)
         yield replace(lab, client_cores=bench.machine.client_cores())
+
+
+def pin(host: Host, cores: Sequence[int]) -> None:
+    run(["taskset", "--all-tasks", "--cpu-list", "--pid", core_list(cores), host.pid])

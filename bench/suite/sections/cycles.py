@@ -1,8 +1,10 @@
 """Cycles (activate, write, release) for each second of the servers' CPU time."""
 
-from suite import peers, usage
+from dataclasses import replace
+
+from suite import peers, usage, world
 from suite.bench import Bench, Json
-from suite.lab import Lab, three_servers
+from suite.lab import Lab, classes, group, pin, three_servers
 from suite.load import offering
 from suite.machine import SERVERS
 
@@ -56,6 +58,32 @@ def one_thread(bench: Bench) -> Json:
     """The same, with hosts told that they have two processors, too few for a second thread."""
     with three_servers(bench, "-XX:ActiveProcessorCount=2") as lab:
         return cycle(lab, {}, warmup=WARM_UP, seconds=bench.seconds(15, 30))
+
+
+def survive(bench: Bench) -> Json:
+    """The same in two regions of three hosts, each the other's standby: `survive: cluster`."""
+    regions = world.REGIONS[:2]
+    with group(bench, world.topology(bench, regions, "cluster")) as lab:
+        changes: Json = {"clusters": {region: {} for region in regions}, "concurrency": IN_FLIGHT // 2}
+        return cycle(lab, changes, warmup=WARM_UP, seconds=bench.seconds(10, 30))
+
+
+def one_host(bench: Bench) -> Json:
+    """The same on one host with one replica, on two cores and on twelve."""
+
+    def on(count: int) -> Json:
+        cores = bench.machine.cores
+        topology = {
+            "clusters": {"use": {"hosts": 1}},
+            "classes": classes(replicas=1),
+            "java-options": [f"-XX:ActiveProcessorCount={count}"],
+        }
+        with group(bench, topology) as lab:
+            pin(lab.hosts()[0], cores[:count])
+            apart = replace(lab, client_cores=cores[count:] or cores)
+            return cycle(apart, {}, warmup=WARM_UP, seconds=bench.seconds(10, 30))
+
+    return {f"{count}Cores": on(count) for count in (2, 12)}
 
 
 def etcd(bench: Bench) -> Json:
