@@ -64,7 +64,7 @@ def survive(bench: Bench) -> Json:
     """The same in two regions of three hosts, each the other's standby: `survive: cluster`."""
     regions = world.REGIONS[:2]
     with group(bench, world.topology(bench, regions, "cluster")) as lab:
-        changes: Json = {"clusters": {region: {} for region in regions}, "concurrency": IN_FLIGHT // 2}
+        changes: Json = {"clusters": {name: {} for name in regions}, "concurrency": IN_FLIGHT // 2}
         return cycle(lab, changes, warmup=WARM_UP, seconds=bench.seconds(10, 30))
 
 
