@@ -14,7 +14,7 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The group of clusters as one host knows it, and what that host may do in it. */
@@ -37,8 +37,11 @@ public interface Group {
   /** Whether the joined clusters, asked now, show that no later version has been made. */
   Async<Boolean> isLatest(long version);
 
-  /** On the controller's leader: the tables that this cluster can save in, for other clusters. */
-  void reportSavingTables(Supplier<Async<List<Integer>>> tables);
+  /**
+   * On the controller's leader: the tables that this cluster can save in, with these classes
+   * applied.
+   */
+  void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables);
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   long heldForNanos(long version);

@@ -31,7 +31,7 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in the group: gossip, the vote and the leases, put together. */
@@ -256,7 +256,7 @@ public final class GroupMember implements Group {
   }
 
   @Override
-  public void reportSavingTables(Supplier<Async<List<Integer>>> tables) {
+  public void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables) {
     surveyor.reportSavingTables(tables);
   }
 

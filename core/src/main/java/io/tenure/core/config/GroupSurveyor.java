@@ -5,12 +5,15 @@ import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.gossip.Cards;
 import io.tenure.core.gossip.Contacts;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
@@ -22,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class GroupSurveyor {
@@ -39,7 +42,7 @@ final class GroupSurveyor {
   /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
   private boolean caughtUp;
 
-  private Supplier<Async<List<Integer>>> savingTables = () -> Async.of(List.of());
+  private Function<List<ObjectClass>, Async<List<Integer>>> savingTables = _ -> Async.of(List.of());
 
   GroupSurveyor(
       Parts parts,
@@ -66,6 +69,11 @@ final class GroupSurveyor {
    * since that is how every cluster ends.
    */
   Async<GroupSurvey> survey(List<String> named) {
+    return survey(named, List.of());
+  }
+
+  /** The same, and whether each could save these classes, unless one is too old to tell. */
+  Async<GroupSurvey> survey(List<String> named, List<ObjectClass> planned) {
     var asked = new TreeSet<Long>();
     Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).forEach(asked::add);
     for (ClusterCard card : parts.knowledge().cards().all()) {
@@ -73,7 +81,9 @@ final class GroupSurveyor {
         asked.add(card.getId());
       }
     }
-    return survey(asked);
+    Cards cards = parts.knowledge().cards();
+    boolean allTell = asked.stream().allMatch(id -> cards.release(id).atLeast(Release.V0_4));
+    return askAll(asked, allTell ? planned : List.of());
   }
 
   /** This host's configuration, once it is known to be no earlier than any that it had before. */
@@ -85,7 +95,9 @@ final class GroupSurveyor {
       return Async.refused(unformed());
     }
     // A first configuration comes from the host's own cluster, whatever the others have.
-    return (parts.held().version() == 0 ? survey(Set.of(parts.clusterId())) : survey(List.of()))
+    return (parts.held().version() == 0
+            ? askAll(Set.of(parts.clusterId()), List.of())
+            : survey(List.of()))
         .map(
             survey -> {
               if (!survey.caughtUp()) {
@@ -120,7 +132,7 @@ final class GroupSurveyor {
     return verdict;
   }
 
-  void reportSavingTables(Supplier<Async<List<Integer>>> tables) {
+  void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables) {
     savingTables = tables;
   }
 
@@ -131,12 +143,11 @@ final class GroupSurveyor {
         1_000);
   }
 
-  private Async<GroupSurvey> survey(Set<Long> asked) {
+  private Async<GroupSurvey> askAll(Set<Long> asked, List<ObjectClass> planned) {
+    var request = SurveyRequest.newBuilder().addAllPlanned(planned);
     Map<Long, SurveyReply> replies = new TreeMap<>();
     return Async.all(
-            asked.stream()
-                .map(cluster -> ask(SurveyRequest.newBuilder().setTo(cluster).build(), replies))
-                .toList())
+            asked.stream().map(cluster -> ask(request.setTo(cluster).build(), replies)).toList())
         .then(all -> catchUp(replies))
         .map(
             done -> {
@@ -186,7 +197,7 @@ final class GroupSurveyor {
     return request.getWithoutEvidence()
         ? Async.of(reply().setEvidence(SurveyReply.Evidence.getDefaultInstance()).build())
         : savingTables
-            .get()
+            .apply(request.getPlannedList())
             .map(tables -> reply().setEvidence(evidence().addAllSavingTables(tables)).build());
   }
 

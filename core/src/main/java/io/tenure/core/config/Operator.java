@@ -7,6 +7,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.Casualties;
 import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.Classes;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.HeldBack;
@@ -84,7 +85,10 @@ public final class Operator {
     List<String> named = request.change().clusters();
     return Async.attempt(() -> admit(request))
         .then(admitted -> Delays.until(parts.scheduler(), DISCOVERY_NANOS, () -> discovered(named)))
-        .then(waited -> surveyor.survey(named))
+        .then(
+            waited ->
+                surveyor.survey(
+                    named, Classes.needingStandbys(parts.held().get(), request.change().classes())))
         .then(survey -> plan(request, survey, review));
   }
 

@@ -73,7 +73,7 @@ public final class Layout {
     roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
-    group.reportSavingTables(() -> savingTables(ports.scheduler(), room));
+    group.reportSavingTables(planned -> savingTables(ports.scheduler(), room, planned));
     previews =
         new Previews(
             cluster,
@@ -230,7 +230,9 @@ public final class Layout {
   }
 
   /** Off this thread, since `--wait` asks five times a second, and it goes through every shard. */
-  private Async<List<Integer>> savingTables(Scheduler scheduler, ShardRoom room) {
+  private Async<List<Integer>> savingTables(
+      Scheduler scheduler, ShardRoom room, List<ObjectClass> classes) {
+    List<Tables.Table> planned = classes.stream().map(tables::read).toList();
     HostSurvey survey = surveyor.survey();
     Set<Integer> withheld = room.withheld(survey, tables.all()).keySet();
     List<Tables.Table> opened =
@@ -239,7 +241,8 @@ public final class Layout {
     List<HostSelector> drained = List.copyOf(orders.drained());
     List<ShardState> states = List.copyOf(map.states());
     return Delays.elsewhere(
-        scheduler, () -> SavingTables.of(new Terrain(survey, hosts, drained, states), opened));
+        scheduler,
+        () -> SavingTables.of(new Terrain(survey, hosts, drained, states), opened, planned));
   }
 
   private Async<Terrain> terrain() {

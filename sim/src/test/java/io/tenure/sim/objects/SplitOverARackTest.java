@@ -242,7 +242,7 @@ class SplitOverARackTest {
   @Test
   @ExpectedToFail(
       value =
-          "gather-needs-both-others: it abstains as after any rebuild, though it forgot no vote",
+          "gather-needs-both-others: its disks may have been put back, and have forgotten a vote",
       withExceptions = AssertionError.class)
   void gatheringAsAnotherClusterGoesDarkDoesNotStopTheThird() {
     build("sword");

@@ -12,12 +12,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Brings the chains into line with the seats and classes, changing only the lists that must. */
 public final class Chains {
   static final int STANDBYS = 2;
 
+  private final Configuration current;
   private final Configuration next;
   private final Surroundings world;
   private final List<Seat> joined;
@@ -25,7 +27,8 @@ public final class Chains {
   private final Map<ChainId, ListChain> old = new HashMap<>();
 
   /** The next configuration has its new seats and classes, and still the old chains. */
-  Chains(Configuration next, Surroundings world) {
+  Chains(Configuration current, Configuration next, Surroundings world) {
+    this.current = current;
     this.next = next;
     this.world = world;
     joined = Seats.joined(next);
@@ -86,18 +89,21 @@ public final class Chains {
         chain.getListsList().stream()
             .map(list -> Seats.byId(next, list.getMembers(0)))
             .anyMatch(earlier -> earlier.getClusterId() != inLine.getClusterId());
-    boolean isUnable =
-        world.answers(inLine.getClusterId())
-            && !world.saves(inLine.getClusterId(), type.getTable());
     Seat subject = Seats.byId(next, chain.getSubject());
     // An earlier release would not look for the rebuilds of such a holder.
-    if (!inherits || !isUnable || !Gate.keptShutBy(next, world, Release.V0_4).isEmpty()) {
+    if (!inherits
+        || !isUnable(inLine, type)
+        || !Gate.keptShutBy(next, world, Release.V0_4).isEmpty()) {
       return inLine;
     }
     return joined.stream()
         .filter(seat -> world.saves(seat.getClusterId(), type.getTable()))
         .min(nearestTo(subject, List.of(type), world))
         .orElse(inLine);
+  }
+
+  private boolean isUnable(Seat seat, ObjectClass type) {
+    return world.answers(seat.getClusterId()) && !world.saves(seat.getClusterId(), type.getTable());
   }
 
   /**
@@ -138,7 +144,11 @@ public final class Chains {
         : ListChain.newBuilder().setTable(table).setSubject(subject).build();
   }
 
-  /** The holder, then the standbys: those named, else those it has, else the nearest. */
+  /**
+   * The holder, then the standbys: those named, else those it has, else the nearest. One that
+   * cannot save is replaced only as the rules change, since it may otherwise just lack a rack for a
+   * while.
+   */
   private List<Integer> wanted(ObjectClass type, Seat holder, List<Integer> present) {
     boolean sameHolder = !present.isEmpty() && present.getFirst() == holder.getId();
     List<String> named =
@@ -146,12 +156,17 @@ public final class Chains {
             .filter(choice -> choice.getHolder().equals(holder.getCluster()))
             .flatMap(choice -> choice.getStandbysList().stream())
             .toList();
+    boolean anew =
+        Classes.isPlacedAnew(current, type)
+            && joined.stream().anyMatch(seat -> world.saves(seat.getClusterId(), type.getTable()));
+    Predicate<Seat> stays =
+        seat -> sameHolder && present.contains(seat.getId()) && !(anew && isUnable(seat, type));
     Stream<Seat> standbys =
         joined.stream()
             .filter(seat -> !seat.equals(holder))
             .sorted(
                 Comparator.<Seat, Boolean>comparing(seat -> !named.contains(seat.getCluster()))
-                    .thenComparing(seat -> !(sameHolder && present.contains(seat.getId())))
+                    .thenComparing(seat -> !stays.test(seat))
                     .thenComparing(nearestTo(holder, List.of(type), world)))
             .limit(type.getSurvivesCluster() ? STANDBYS : 0);
     return Stream.concat(Stream.of(holder), standbys).map(Seat::getId).toList();

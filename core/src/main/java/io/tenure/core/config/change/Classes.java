@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Applies an operator's classes to a configuration. */
-final class Classes {
+public final class Classes {
   private static final int MAX_CLASSES = 64;
 
   private Classes() {}
@@ -29,7 +29,7 @@ final class Classes {
       throw invalid("a group has at most %d classes, not %d", MAX_CLASSES, total);
     }
     var changes = new ArrayList<String>();
-    for (ClassSpec spec : specs.stream().sorted(Comparator.comparing(ClassSpec::name)).toList()) {
+    for (ClassSpec spec : byName(specs)) {
       int at = present.indexOf(spec.name());
       boolean always =
           at < 0
@@ -54,6 +54,37 @@ final class Classes {
       }
     }
     return changes.isEmpty() ? NextConfiguration.NO_CHANGE : String.join(", ", changes);
+  }
+
+  /**
+   * The classes whose standbys this change chooses by rules that no cluster has yet, with the
+   * tables that {@link #apply} will give them.
+   */
+  public static List<ObjectClass> needingStandbys(Configuration current, List<ClassSpec> specs) {
+    List<String> present = current.getClassesList().stream().map(ObjectClass::getName).toList();
+    var planned = new ArrayList<ObjectClass>();
+    int tables = present.size();
+    for (ClassSpec spec : byName(specs)) {
+      int at = present.indexOf(spec.name());
+      ObjectClass type = withoutStandbys(spec, at < 0 ? ++tables : at + 1).build();
+      if (type.getSurvivesCluster() && tables <= MAX_CLASSES && isPlacedAnew(current, type)) {
+        planned.add(type);
+      }
+    }
+    return planned;
+  }
+
+  static boolean isPlacedAnew(Configuration current, ObjectClass type) {
+    return current.getClassesList().stream()
+        .noneMatch(
+            old ->
+                old.getTable() == type.getTable()
+                    && old.getReplicas() == type.getReplicas()
+                    && old.getRulesList().equals(type.getRulesList()));
+  }
+
+  private static List<ClassSpec> byName(List<ClassSpec> specs) {
+    return specs.stream().sorted(Comparator.comparing(ClassSpec::name)).toList();
   }
 
   private static String differences(ObjectClass old, ObjectClass type) {
@@ -114,20 +145,23 @@ final class Classes {
     }
   }
 
-  private static ObjectClass.Builder build(ClassSpec spec, int table, Configuration.Builder next) {
+  private static ObjectClass.Builder withoutStandbys(ClassSpec spec, int table) {
     try {
       spec.check();
     } catch (IllegalArgumentException bad) {
       throw invalid("class %s: %s", spec.name(), String.valueOf(bad.getMessage()));
     }
-    var type =
-        ObjectClass.newBuilder()
-            .setTable(table)
-            .setName(spec.name())
-            .setReplicas(spec.replicas())
-            .setSurvivesCluster(spec.survivesCluster())
-            .setHistory(spec.history())
-            .addAllRules(spec.rules());
+    return ObjectClass.newBuilder()
+        .setTable(table)
+        .setName(spec.name())
+        .setReplicas(spec.replicas())
+        .setSurvivesCluster(spec.survivesCluster())
+        .setHistory(spec.history())
+        .addAllRules(spec.rules());
+  }
+
+  private static ObjectClass.Builder build(ClassSpec spec, int table, Configuration.Builder next) {
+    ObjectClass.Builder type = withoutStandbys(spec, table);
     List<String> known = Seats.names(next.getSeatsList());
     new TreeMap<>(spec.standbys())
         .forEach(

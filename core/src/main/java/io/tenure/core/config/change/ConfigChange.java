@@ -16,6 +16,11 @@ public sealed interface ConfigChange {
     return List.of();
   }
 
+  /** Those that it adds or replaces. */
+  default List<ClassSpec> classes() {
+    return List.of();
+  }
+
   /** Whether to go on even if objects are out of reach until a dark cluster returns. */
   default boolean strand() {
     return false;

@@ -252,7 +252,7 @@ public final class NextConfiguration {
     if (next.getHistoryCount() == HISTORY) {
       next.removeHistory(0);
     }
-    var lists = new Chains(seated, world);
+    var lists = new Chains(current, seated, world);
     List<ListChain> chains = lists.reconciled();
     lists.diverted().forEach(chain -> noteClassHeir(chain, entry));
     next.clearChains()
