@@ -33,6 +33,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "profile-nine": profile.nine_hosts,
     "profile-light": profile.light,
     "profile-dense": profile.dense,
+    "profile-standbys": profile.standbys,
     "light-load": spread.light,
     "capacity": spread.capacity,
     "cluster-size": spread.cluster_size,

@@ -44,6 +44,15 @@ def dense(bench: Bench) -> Json:
         return _profile(lab, workload, "generator-lag", bench.seconds(40, 60))
 
 
+def standbys(bench: Bench) -> Json:
+    """The same in three regions of seven hosts, so that each has two standbys, at 500 a host."""
+    regions = ("use", "usc", "usw")
+    topology = {"clusters": {name: {"hosts": 7, "racks": 7} for name in regions}, "rtt": "azure"}
+    with group(bench, topology, f"-XX:ActiveProcessorCount=4 {profiler.JAVA_OPTIONS}") as lab:
+        workload = spread.standard(bench.machine.scaled(10_500)) | {"cluster-ratio": 1}
+        return _profile(lab, workload, "generator-lag", bench.seconds(45, 60))
+
+
 def _profile(lab: Lab, workload: Json, counted: str, warmup: int) -> Json:
     seconds = CPU_SECONDS + GARBAGE_SECONDS + 4
     with offering(lab, workload, warmup, seconds) as load, ThreadPoolExecutor(2) as pool:

@@ -232,6 +232,7 @@ public final class LooseEnds {
         .served()
         .raise(
             ServedShard.sessionMark(minted.session()),
+            true,
             mark ->
                 Long.compareUnsigned(minted.request(), mark.getForgottenRequest()) >= 0
                     ? mark.setForgottenRequest(minted.request())

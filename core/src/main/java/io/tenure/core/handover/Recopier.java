@@ -21,8 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -39,9 +39,14 @@ public final class Recopier {
   /** The notes of so long are cleared in one commit for each shard. */
   private static final long CLEARING_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A record that changes again within so long needs no commit for its last change's notes. */
+  private static final long QUIET_NANOS = Duration.ofMillis(700).toNanos();
+
   private static final int NOTE_BYTES = 200;
 
   private record Missed(ServedShard served, Key key) {}
+
+  private record Copied(Head change, long atNanos) {}
 
   private final Ports ports;
   private final ConfigView configView;
@@ -53,7 +58,7 @@ public final class Recopier {
   private final Coalesced nextClearing;
 
   /** Each change that every standby has. */
-  private Map<ServedShard, Map<Key, Head>> copied = new LinkedHashMap<>();
+  private final SequencedMap<Missed, Copied> copied = new LinkedHashMap<>();
 
   private int running;
 
@@ -79,11 +84,17 @@ public final class Recopier {
   }
 
   private void watch(SeatRecord changed) {
-    if (mayBeMissed(changed.head())) {
+    if (hasNote(changed)) {
       var record = new Missed(changed.served(), changed.key());
       Head change = changed.head();
-      changed.onEveryStandby().whenDone(_ -> clearSoon(record, change), _ -> remember(record));
+      changed.onEveryStandby().whenDone(_ -> clearSoon(record, change), _ -> noteMiss(record));
     }
+  }
+
+  /** The turn stores that one standby has the change, if one does. */
+  private void noteMiss(Missed record) {
+    remember(record);
+    var _ = Async.attempt(() -> records.enter(record.served(), record.key(), _ -> Async.DONE));
   }
 
   private void remember(Missed record) {
@@ -148,16 +159,25 @@ public final class Recopier {
   }
 
   private void clearSoon(Missed record, Head change) {
-    copied
-        .computeIfAbsent(record.served(), _ -> new LinkedHashMap<>())
-        .merge(record.key(), change, BinaryOperator.maxBy(Standby.COPY_ORDER));
-    nextClearing.request();
+    Copied last = copied.get(record);
+    if (last == null || Standby.COPY_ORDER.compare(last.change(), change) < 0) {
+      copied.putLast(record, new Copied(change, ports.scheduler().nowNanos()));
+      nextClearing.request();
+    }
   }
 
   private void clearAll() {
-    Map<ServedShard, Map<Key, Head>> due = copied;
-    copied = new LinkedHashMap<>();
+    var due = new LinkedHashMap<ServedShard, Map<Key, Head>>();
+    long now = ports.scheduler().nowNanos();
+    while (!copied.isEmpty() && now - copied.firstEntry().getValue().atNanos() >= QUIET_NANOS) {
+      Map.Entry<Missed, Copied> first = copied.pollFirstEntry();
+      due.computeIfAbsent(first.getKey().served(), _ -> new LinkedHashMap<>())
+          .put(first.getKey().key(), first.getValue().change());
+    }
     due.forEach(this::clearAll);
+    if (!copied.isEmpty()) {
+      nextClearing.request();
+    }
   }
 
   private void clearAll(ServedShard served, Map<Key, Head> changes) {
@@ -170,12 +190,12 @@ public final class Recopier {
                       batch.offer(
                           key,
                           turn -> {
-                            if (isNoted(turn.head(), change)) {
+                            if (isNoted(turn, change)) {
                               batch.changeAtHome(turn, cleared(turn.head()));
                             }
                             return true;
                           }));
-              return batch.commit();
+              return batch.commitPatiently();
             });
     left.whenDone(
         ids -> clearAlone(served, changes, ids::contains),
@@ -199,14 +219,16 @@ public final class Recopier {
                 record.served(),
                 record.key(),
                 turn ->
-                    isNoted(turn.head(), change)
-                        ? turn.changeAtHome(cleared(turn.head()))
-                        : Async.DONE));
+                    isNoted(turn, change) ? turn.changeAtHome(cleared(turn.head())) : Async.DONE));
   }
 
   /** A later change has its own copies. */
-  private static boolean isNoted(Head head, Head change) {
-    return mayBeMissed(head) && Standby.COPY_ORDER.compare(head, change) == 0;
+  private static boolean isNoted(SeatRecord record, Head change) {
+    return hasNote(record) && Standby.COPY_ORDER.compare(record.head(), change) == 0;
+  }
+
+  private static boolean hasNote(SeatRecord record) {
+    return mayBeMissed(record.head()) || record.isConfirmationUnsaved();
   }
 
   private static Head cleared(Head head) {

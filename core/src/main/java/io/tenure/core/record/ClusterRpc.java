@@ -13,6 +13,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.Shortcut;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
@@ -43,6 +44,8 @@ public final class ClusterRpc {
   private final Bundles bundles;
   private final Parcels parcels;
   private final ContactWatch contactWatch;
+  private final Shortcuts shortcuts;
+  private final Address self;
   private final Map<ClusterRequest.KindCase, Handler> handlers =
       new EnumMap<>(ClusterRequest.KindCase.class);
   private final Map<ClusterRequest.KindCase, Handler> parcelHandlers =
@@ -73,6 +76,8 @@ public final class ClusterRpc {
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
     parcels = new Parcels(ports.probe(), memory, servedShards, bundles);
     contactWatch = new ContactWatch(scheduler, messenger, configView, servedShards::isSetAside);
+    shortcuts = new Shortcuts(scheduler);
+    self = ports.self().address();
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
@@ -185,7 +190,8 @@ public final class ClusterRpc {
       ClusterRequest request,
       @Nullable ClusterRequest repeat,
       @Nullable Address failed) {
-    Address contact = configView.reach().contact(seat);
+    Address shortcut = failed == null ? shortcuts.find(request) : null;
+    Address contact = shortcut != null ? shortcut : configView.reach().contact(seat);
     if (contact == null || contact.equals(failed) || configView.reach().seemsDark(seat)) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
     }
@@ -200,11 +206,19 @@ public final class ClusterRpc {
             : call)
         .handle(
             answer -> {
-              configView.control().contacted(seat, contact, true);
+              if (shortcut == null) {
+                configView.control().contacted(seat, contact, true);
+              }
+              if (answer.hasShortcut()) {
+                shortcuts.learn(seat.getId(), answer.getShortcut());
+              }
               return Async.of(answer);
             },
             refusal -> {
               boolean silent = refusal.code() == ErrorCode.UNKNOWN;
+              if (shortcut != null) {
+                shortcuts.avoid(shortcut);
+              }
               Async<Done> noted = configView.control().contacted(seat, contact, !silent);
               return silent && repeat != null
                   ? noted.then(_ -> send(seat, repeat, null, contact))
@@ -239,9 +253,13 @@ public final class ClusterRpc {
     }
     ServedShard served = servedShards.at(shard);
     if (served != null) {
-      return isBackground(request)
-          ? bundles.open(served, request, each -> handle(served, each))
-          : handle(served, request);
+      if (isBackground(request)) {
+        return bundles.open(served, request, each -> handle(served, each));
+      }
+      Async<ClusterAnswer> answer = handle(served, request);
+      return request.getPatient() && request.getForwarded()
+          ? answer.map(plain -> withShortcut(plain, shard))
+          : answer;
     }
     ClusterRequest onward = request.toBuilder().setForwarded(true).build();
     int timeoutMs = request.getTimeoutMs();
@@ -251,6 +269,17 @@ public final class ClusterRpc {
             shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs)
         : servedShards.forward(
             shard, request.getForwarded(), onward, ClusterAnswer.class, timeoutMs);
+  }
+
+  private ClusterAnswer withShortcut(ClusterAnswer answer, ShardId shard) {
+    return answer.toBuilder()
+        .setShortcut(
+            Shortcut.newBuilder()
+                .setAddress(self.text())
+                .setTable(shard.table())
+                .setIndex(shard.index())
+                .setShards(servedShards.shardCount()))
+        .build();
   }
 
   private static long hash(ClusterRequest request) {

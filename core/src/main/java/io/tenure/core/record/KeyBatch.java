@@ -60,13 +60,17 @@ public final class KeyBatch {
 
   /** Commits the changes since the last commit. Call it before giving up the thread. */
   public Async<Done> commit() {
+    return commit(false);
+  }
+
+  Async<Done> commit(boolean patient) {
     if (changes.isEmpty()) {
       return Async.DONE;
     }
     Async<Done> committed =
         ServedShard.toldAfter(
             Async.all(List.copyOf(pauses)).map(_ -> Done.DONE),
-            served.primary().commit(new Change.Batch(changes)));
+            served.primary().commit(new Change.Batch(changes), patient));
     changes = new ArrayList<>();
 
     return committed;

@@ -90,6 +90,11 @@ public final class RecordBatch {
     return finish(keys.commit());
   }
 
+  /** The same, for changes that nobody waits for. */
+  public Async<Set<String>> commitPatiently() {
+    return finish(keys.commit(true));
+  }
+
   /** As {@link #commit}, and with no change it confirms what was read. */
   Async<Set<String>> commitOrConfirm() {
     return finish(keys.commitOrConfirm());

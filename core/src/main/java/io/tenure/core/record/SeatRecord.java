@@ -57,10 +57,12 @@ public final class SeatRecord {
     this.key = key;
     this.keyBytes = keyBytes;
     this.access = access;
-    head =
+    Head stored =
         access == Access.Sweep.RESTORE
             ? served.readToReplace(keyBytes)
             : served.read(keyBytes, Head.getDefaultInstance());
+    head = served.confirmations().addTo(keyBytes, stored);
+    confirmationUnsaved = stored.getUnconfirmed() && !head.getUnconfirmed();
   }
 
   public ServedShard served() {
@@ -337,19 +339,22 @@ public final class SeatRecord {
     int index = list().getIndex();
     // The end of the turn must not amend a record that is gone.
     confirmationUnsaved = false;
-    return Async.all(askStandbys(copy(head, ByteString.EMPTY), index))
+    boolean patient = served.isCrowded();
+    return Async.all(askStandbys(copy(head, ByteString.EMPTY).setPatient(patient), index))
         .then(
             told ->
                 Async.all(
                     askStandbys(
                         request()
+                            .setPatient(patient)
                             .setPurge(served.nextStamp())
                             .setPurgeGeneration(head.getGeneration()),
                         index)))
         .then(
             dropped ->
-                served.raise(ServedShard.seatMark(seat()), mark -> FinishedMark.raise(mark, index)))
-        .then(marked -> served.remove(keyBytes));
+                served.raise(
+                    ServedShard.seatMark(seat()), true, mark -> FinishedMark.raise(mark, index)))
+        .then(marked -> served.commit(new Change.Remove(keyBytes), true));
   }
 
   /** The start of a cluster request about this record, as urgent as the turn is. */
@@ -357,7 +362,7 @@ public final class SeatRecord {
     ClusterRequest.Builder request = ClusterRpc.request(served.table(), seat(), id());
     return access instanceof Access.Sweep
         ? request.setPriority(ClusterRequest.Priority.FOLLOW_UP)
-        : request;
+        : request.setPatient(access == Access.Owner.SAVE && served.isCrowded());
   }
 
   /** Finishes a change that was cut short before a standby had it. */
@@ -381,10 +386,25 @@ public final class SeatRecord {
     return changed;
   }
 
-  /** Notes that a standby has the last change. If this is lost, the change is only sent again. */
+  /** Whether a standby has the last change, and the stored head does not yet say so. */
+  public boolean isConfirmationUnsaved() {
+    return confirmationUnsaved;
+  }
+
+  /**
+   * Notes that a standby has the last change. No next change follows a sweep's, and history reads
+   * only stored heads, so those store it at once.
+   */
   Async<Done> close() {
     dropBody();
-    return confirmationUnsaved ? Async.attempt(() -> changeAtHome(head)) : Async.DONE;
+    if (!confirmationUnsaved) {
+      return Async.DONE;
+    }
+    if (access instanceof Access.Sweep || access instanceof Access.Left || served.feed() != null) {
+      return Async.attempt(() -> changeAtHome(head));
+    }
+    served.confirmations().note(keyBytes, head);
+    return Async.DONE;
   }
 
   /** The draft as the record's next change. */

@@ -37,6 +37,10 @@ public final class ServedShard {
   /** The changes to each mark that wait for its next commit. */
   private final Map<Key, Raising> raisings = new HashMap<>();
 
+  /** The seats' marks that have been read since any mark last changed. */
+  private final Map<Integer, ShardMark> seatMarks = new HashMap<>();
+
+  private final Confirmations confirmations = new Confirmations();
   private final int table;
   private final long leastVersion;
   private final long sincePosition;
@@ -189,9 +193,9 @@ public final class ServedShard {
     return commit(change, false);
   }
 
-  /** An owner's change, under its key's lock, is patient for as long as nothing else wants that. */
-  Async<Done> commit(Change.Single change, boolean byOwner) {
-    boolean patient = byOwner && !locks.held(lockSpace, change.key()).isWanted();
+  /** A change that no claim waits for is patient for as long as nothing wants its key's lock. */
+  Async<Done> commit(Change.Single change, boolean mayWait) {
+    boolean patient = mayWait && !locks.held(lockSpace, change.key()).isWanted();
     Async<Done> pause = beforeChange(change);
     return toldAfter(pause, primary().commit(change, patient));
   }
@@ -205,6 +209,10 @@ public final class ServedShard {
     return head.getKind() == Head.Kind.HELD || !body.isEmpty()
         ? new Change.Save(key, head.toByteString(), body)
         : new Change.SaveHead(key, head.toByteString());
+  }
+
+  Confirmations confirmations() {
+    return confirmations;
   }
 
   boolean isCrowded() {
@@ -247,6 +255,10 @@ public final class ServedShard {
   }
 
   Async<Done> beforeChange(Change.Single change) {
+    confirmations.forget(change.key());
+    if (change.key().byteAt(0) == Key.Kind.MARK.code()) {
+      seatMarks.clear();
+    }
     if (feed != null && change.kind() != ShardEntry.Kind.HEAD) {
       feed.beforeChange(change);
     }
@@ -269,12 +281,33 @@ public final class ServedShard {
     return read(key.bytes(), ShardMark.getDefaultInstance());
   }
 
+  /** The same for a seat's, which a standby needs twice for each copy. */
+  ShardMark markOfSeat(int seat) {
+    ShardMark mark = serving() ? seatMarks.get(seat) : null;
+    if (mark == null) {
+      mark = mark(seatMark(seat));
+      // A change that is under way holds the lock.
+      KeyLocks.Lock unused = tryLock(seatMark(seat).bytes());
+      if (unused != null) {
+        seatMarks.put(seat, mark);
+        unlock(unused);
+      }
+    }
+    return mark;
+  }
+
   /**
    * Commits a change to a mark, unless it changes nothing. Thousands may come at once, so all that
    * wait share one commit.
    */
   public Async<Done> raise(Key key, UnaryOperator<ShardMark.Builder> change) {
-    if (change.apply(mark(key).toBuilder()).build().equals(mark(key))) {
+    return raise(key, false, change);
+  }
+
+  /** The same, as a patient change if it may wait. */
+  public Async<Done> raise(Key key, boolean mayWait, UnaryOperator<ShardMark.Builder> change) {
+    ShardMark before = mark(key);
+    if (change.apply(before.toBuilder()).build().equals(before)) {
       return Async.DONE;
     }
     Raising waiting = raisings.get(key);
@@ -289,14 +322,15 @@ public final class ServedShard {
             key.bytes(),
             () -> {
               raisings.remove(key);
-              return commitMark(key, raising.changes);
+              return commitMark(key, raising.changes, mayWait);
             });
     committed.always(() -> raisings.remove(key, raising));
     committed.forwardTo(raising.committed);
     return raising.committed;
   }
 
-  private Async<Done> commitMark(Key key, List<UnaryOperator<ShardMark.Builder>> changes) {
+  private Async<Done> commitMark(
+      Key key, List<UnaryOperator<ShardMark.Builder>> changes, boolean mayWait) {
     ShardMark before = mark(key);
     ShardMark.Builder changed = before.toBuilder();
     for (UnaryOperator<ShardMark.Builder> change : changes) {
@@ -306,7 +340,7 @@ public final class ServedShard {
     if (after.equals(before)) {
       return Async.DONE;
     }
-    return commit(new Change.Mark(key.bytes(), after.toByteString()));
+    return commit(new Change.Mark(key.bytes(), after.toByteString()), mayWait);
   }
 
   /** Makes sure that no later primary of the shard acts under an earlier configuration. */

@@ -73,7 +73,9 @@ public final class Standby {
           Async<Done> saved =
               Custody.needsNoCommit(served, key) && has(served, key, kept, copy)
                   ? served.confirm()
-                  : served.commit(ServedShard.saving(key, copy.getHead(), copy.getBody()));
+                  : served.commit(
+                      ServedShard.saving(key, copy.getHead(), copy.getBody()),
+                      request.getPatient());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
           return saved.map(done -> requireOpen(served, request));
         });
@@ -117,7 +119,7 @@ public final class Standby {
    * With no tombstone left to outrank it, a late copy is told by having been sent before a purge.
    */
   private boolean mayBePurged(ServedShard served, ClusterRequest request, String id) {
-    ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
+    ShardMark mark = served.markOfSeat(request.getSubject());
     return configView.minted(id).isPresent()
         && mark.getFinishedBelow() == request.getList()
         && precedesPurge(mark.getPurgesList(), request.getCopy().getStamp());
@@ -138,12 +140,15 @@ public final class Standby {
             throw Refusals.unavailable("the purge was overtaken on its way");
           }
           return served
-              .raise(ServedShard.seatMark(request.getSubject()), mark -> notePurge(mark, request))
+              .raise(
+                  ServedShard.seatMark(request.getSubject()),
+                  request.getPatient(),
+                  mark -> notePurge(mark, request))
               .then(
                   noted ->
                       served.primary().head(key) == null
                           ? served.confirm()
-                          : served.primary().commit(new Change.Remove(key)))
+                          : served.primary().commit(new Change.Remove(key), request.getPatient()))
               .map(removed -> requireOpen(served, request));
         });
   }
@@ -175,10 +180,10 @@ public final class Standby {
   private ClusterAnswer requireOpen(ServedShard served, ClusterRequest request) {
     var chain = configView.chain(request.getTable(), request.getSubject());
     var list = ConfigView.list(chain, request.getList());
-    ShardMark mark = served.mark(ServedShard.seatMark(request.getSubject()));
+    ShardMark mark = served.markOfSeat(request.getSubject());
     if (list == null
         || request.getList() < Math.max(mark.getOpenFrom(), mark.getFinishedBelow())
-        || configView.group().finished(chain, list)) {
+        || configView.finished(chain, list)) {
       throw Refusals.unavailable("the object's records have been handed over");
     }
     // The shard may have forgotten a seal. A holder that is still joined has a later list by now.
