@@ -43,6 +43,8 @@ Bundles already let small parcels share a message, above all between clusters of
 On ten machines of four cores, with two hosts on each in six clusters, two senders loaded and verified 3.2 million objects in 162 s: **2,000 a second for each machine**. Verifying took about a third of that.
 Ten hosts of one cluster took 303,000 in 15 s.
 
+A later profile of 600,000 objects on the same 15 hosts found no easy gain. Verifying took 15 µs of the serving threads and loading 217, so verifying by digests was not built.
+
 ## Reading back
 
 Reading back still activates and releases each object, since that shows what a player would get. Each thread now takes 16,384 at a time in the order of their shards.

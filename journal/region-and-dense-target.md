@@ -41,3 +41,7 @@ Starting 336 machines takes about 100 core-hours, so the last three use one set,
 - **A ramp chooses the rate.** Both earlier fifths played every event on hosts that were already overloaded, so no event could be judged by itself. Now the events come at the greatest rate that held in a ramp, and both are reported.
 - **No machine waits for a command.** The generators tell each other through objects when they are ready. The first then waits until no shard is short, and names the start.
 - **Leaving slow machines out helps only a little.** In the second fifth, the worst machine lost 58% of its time in the first minute and 8% in the last, while another went from 8% to 39%. So a check drops only those that are worst at the start.
+
+**Asking for the status could unseat a leader.** Each machine's `lab up` polled `/v1/status`, and each call had every leader count all its shards on the thread that renews leases.
+A hundred callers for 10 s, on three hosts with 12,288 shards, stalled that thread for 6.9 s, and cost a lease and two elections. With callers sharing one count, it was 1.5 s and none.
+That is one run each, on a busy machine with the first compiler tier only. What is left was not profiled, and `/v1/repair` still counts for each call. Now only the founding machine polls.

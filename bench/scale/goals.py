@@ -140,7 +140,8 @@ def _loss(results: Results, phase: Phase, event: Event, alone: bool) -> None:
     row("longest local activation, ms", activation, 500 if alone else None)
     row("longest write, ms", write, 500 if alone else 1000)
     shards = results.shards(range(start, results.phases[-1].span.stop), struck)
-    peak = max(shards[:FAILOVER_SECONDS], key=lambda told: told["short"], default=Counter[str]())
+    early = (told for told in shards if told["at"] in span)
+    peak = max(early, key=lambda told: told["short"], default=Counter[str]())
     row("shards short of a copy, at worst", peak["short"] if shards else math.nan)
     row("shards with one copy, at worst", _most([told["lone"] for told in shards]))
 

@@ -11,6 +11,7 @@ CHANGE = re.compile(r"^(\S+) .* configuration (\d+)(:| is settled)", re.MULTILIN
 PAUSE = re.compile(r"^\[(\S+)\] GC\(\d+\) Pause .*->(\d+)M\S* ([\d.]+)ms$", re.MULTILINE)
 VERDICTS = {
     "set aside": r"Moving shards off (\S+):",
+    "demoted": r"Moving primaries off (\S+):",
     "replaced": r"Replacing (\S+) in",
     "down": r"(\S+) is down:",
     "elected": r"(\S+) leads its controller",

@@ -3,6 +3,7 @@
 import json
 import lzma
 import os
+import random
 import re
 import signal
 import subprocess
@@ -146,7 +147,7 @@ class Machine:
     def _await_group(self) -> int:
         deadline = time.time() + 200
         for cluster in json.loads((self.out / "lab.json").read_text())["joined"]:
-            host = f"http://{self.plan['http'][cluster]['r1']}"
+            host = f"http://{random.choice(list(self.plan['http'][cluster].values()))}"
             while (answer := ask(f"{host}/health")).get("error") or not _has_all_shards(host):
                 if time.time() > deadline:
                     raise SystemExit(f"FAILED: {cluster} does not serve: {answer}")
@@ -201,7 +202,7 @@ class Machine:
 
     def _trace(self, play: Play) -> None:
         hosts = self._hosts() if self.serves else []
-        whole = trace.follow(hosts, self.lab if self.serves else self.out, play)
+        whole = trace.follow(hosts, self.lab if self.serves else self.out, play, self.plan)
         whole["machine"] = self.name
         whole["logs"] = [logs.read(host) for host in self._hosts()] if self.serves else []
         self._save(f"{play.name}.trace", whole)

@@ -188,7 +188,8 @@ def write(args: argparse.Namespace) -> int:
     (args.out / "lab.json").write_text(json.dumps(lab))
     listing = [TENURE, "lab", "plan", args.out / "lab.json", "--json"]
     hosts = json.loads(subprocess.run(listing, stdout=subprocess.PIPE, check=True).stdout)
-    seeds = {name: [host for host in hosts if host["cluster"] == name][::-1] for name in sized}
+    seeds = {name: [host for host in hosts if host["cluster"] == name] for name in sized}
+    # The last of each rack, since a cluster's first host leads it and should not be polled.
     for name, members in seeds.items():
         seeds[name] = list({host["rack"]: host for host in members}.values())
     workload = {

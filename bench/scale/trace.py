@@ -26,11 +26,17 @@ PROFILE_SECONDS = 8
 FRAMES_KEPT = 16
 
 
-def follow(hosts: Any, folder: Path, play: Play) -> dict[str, Any]:
+def follow(hosts: Any, folder: Path, play: Play, plan: Any) -> dict[str, Any]:
     span = range(play.time_of(0), play.time_of(play.seconds) + 1)
     with ThreadPoolExecutor(2 * len(hosts) + 1) as pool:
         readings = {costs.host_id(host): pool.submit(_readings, host, play) for host in hosts}
-        shards = {h["cluster"]: pool.submit(_shards, h, span) for h in hosts if h["name"] == "h1"}
+        # Counting the shards of hundreds of hosts is work in itself.
+        polls = span[:: 1 + len(plan["hosts"]) // 1000]
+        shards = {
+            host["cluster"]: pool.submit(_shards, host, polls)
+            for host in hosts
+            if host["http"] == f"http://{plan['http'][host['cluster']]['r1']}"
+        }
         return {
             "seconds": [_machine(folder, second) for second in span if second > time.time() - 1],
             "hosts": {host: each.result() for host, each in readings.items()},

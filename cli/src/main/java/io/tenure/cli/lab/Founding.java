@@ -13,6 +13,7 @@ import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.host.status.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,14 +38,16 @@ record Founding(
     firsts.parallelStream().forEach(host -> await(host, () -> formCluster(host)));
 
     progress.accept("Joining " + String.join(", ", topology.joined()));
-    firsts.stream()
-        .filter(host -> host.cluster().equals(topology.joined().getFirst()))
-        .forEach(host -> await(host, () -> foundGroup(host)));
+    Optional<LabHost> founder =
+        firsts.stream()
+            .filter(host -> host.cluster().equals(topology.joined().getFirst()))
+            .findAny();
+    founder.ifPresent(host -> await(host, () -> foundGroup(host)));
 
     progress.accept("Waiting until the group serves");
     // A host answers this by itself, where a status from every machine would keep the leaders busy.
     hosts.forEach(host -> await(host, () -> unhealthy(host)));
-    hosts.stream().limit(1).forEach(host -> await(host, () -> unready(status(host))));
+    founder.ifPresent(host -> await(host, () -> unready(status(host))));
   }
 
   /** Waits for every host, since shards placed on the first to arrive would have to move again. */

@@ -7,6 +7,7 @@ import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterDescription;
@@ -23,6 +24,7 @@ import tools.jackson.core.JacksonException;
 final class Describer {
   private static final long LEADER_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CLUSTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** What only a cluster's own hosts know. {@code notes} says why a part is missing. */
   record Inside(
@@ -38,6 +40,7 @@ final class Describer {
   }
 
   private final Node node;
+  private @Nullable Async<Inside> next;
 
   Describer(Node node) {
     this.node = node;
@@ -77,7 +80,19 @@ final class Describer {
         .map(Describer::decode);
   }
 
+  /**
+   * Counting every shard takes the thread that renews leases, so callers share a count. None gets
+   * one that began before it asked.
+   */
   private Async<Inside> asKnownHere() {
+    if (next == null) {
+      next = Delays.after(node.ports().scheduler(), GATHER_NANOS).then(_ -> count());
+    }
+    return next;
+  }
+
+  private Async<Inside> count() {
+    next = null;
     return Async.attempt(() -> node.layout().status())
         .handle(
             layout -> inside(layout, List.of()),
