@@ -1,5 +1,7 @@
 package io.tenure.core.store;
 
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.port.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -60,14 +62,15 @@ final class Bookmark {
    * Has other threads read about so many of the next bytes. A larger record would take too much of
    * the heap, and is only brought into the page cache.
    */
-  void readAhead(Log log, int bytes) {
+  Async<Done> readAhead(Log log, int bytes) {
     var unread = new ArrayList<Row>();
+    Async<Done> large = Async.DONE;
     int left = bytes;
     for (Row row : rows) {
       if (row.position() > aheadThrough && row.bodyBytes() <= bytes) {
         unread.add(row);
       } else if (row.position() > aheadThrough && log.readsAreCold()) {
-        var _ = log.fetch(row.bodyAt(), row.bodyBytes());
+        large = log.fetch(row.bodyAt(), row.bodyBytes());
       }
       aheadThrough = Math.max(aheadThrough, row.position());
       left -= Math.max(row.bodyBytes(), row.headBytes());
@@ -76,7 +79,9 @@ final class Bookmark {
       }
     }
     readAhead = readAhead == null ? new ReadAhead(log) : readAhead;
-    readAhead.begin(unread);
+    readAhead.begin(unread, true);
+    Async<Done> small = readAhead.latest();
+    return large.then(_ -> small);
   }
 
   /** Null unless a copy is under way. */

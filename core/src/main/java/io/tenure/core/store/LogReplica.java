@@ -147,6 +147,11 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
+  public Async<Done> fetchPage(long after, long through, int maxBytes) {
+    return log.readsAreCold() ? records.fetchPage(after, through, maxBytes) : Async.DONE;
+  }
+
+  @Override
   public void forgetTombstones(long through) {
     if (state.index().mayHaveTombstonesThrough(through)) {
       write(Op.FORGET, through, ByteString.EMPTY);
@@ -163,6 +168,10 @@ final class LogReplica implements Store.Replica {
   @Override
   public Async<Done> fetch(ByteString key) {
     return log.readsAreCold() ? records.fetch(key) : Async.DONE;
+  }
+
+  Async<Done> fetch(Row row) {
+    return log.readsAreCold() ? records.fetch(row) : Async.DONE;
   }
 
   @Override

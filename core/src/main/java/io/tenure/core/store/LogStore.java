@@ -171,6 +171,11 @@ public final class LogStore implements Store {
   }
 
   @Override
+  public long unsyncedBytes() {
+    return log.unsyncedBytes();
+  }
+
+  @Override
   public boolean isSwamped() {
     return log.unsyncedBytes() > mostUnsyncedBytes;
   }

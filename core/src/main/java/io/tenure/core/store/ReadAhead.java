@@ -1,5 +1,7 @@
 package io.tenure.core.store;
 
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.port.Disk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -10,26 +12,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the log as {@link Log} does, but first from what other threads were asked to read. */
 final class ReadAhead {
+  /** More have piled up only if they came too late, or their records changed. */
+  private static final int MOST_KEPT = 2048;
+
   private final Log log;
   private final Long2ObjectMap<ByteBuffer> byAddress = new Long2ObjectOpenHashMap<>(0);
+  private Async<Done> latest = Async.DONE;
 
   ReadAhead(Log log) {
     this.log = log;
   }
 
-  void begin(List<Row> rows) {
+  void begin(List<Row> rows, boolean withBodies) {
     var buffers = new Long2ObjectOpenHashMap<ByteBuffer>(2 * rows.size());
     for (Row row : rows) {
-      buffers.put(row.bodyAt(), ByteBuffer.allocate(row.bodyBytes()));
-      if (!row.isOneFrame()) {
+      if (withBodies) {
+        buffers.put(row.bodyAt(), ByteBuffer.allocate(row.bodyBytes()));
+      }
+      if (!withBodies || !row.isOneFrame()) {
         buffers.put(row.headAt(), ByteBuffer.allocate(row.headBytes()));
       }
     }
     var reads = new ArrayList<Disk.Read>();
     buffers.forEach((address, buffer) -> log.addRead(reads, address, buffer.duplicate()));
     if (!reads.isEmpty()) {
-      log.readElsewhere(reads).always(() -> byAddress.putAll(buffers));
+      latest = log.readElsewhere(reads);
+      latest.always(
+          () -> {
+            if (byAddress.size() > MOST_KEPT) {
+              byAddress.clear();
+            }
+            byAddress.putAll(buffers);
+          });
     }
+  }
+
+  /** The reads that were begun last. */
+  Async<Done> latest() {
+    return latest;
   }
 
   @Nullable ByteBuffer front(long address, int bytes) {

@@ -1,5 +1,6 @@
 package io.tenure.core.store;
 
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's committed records from the log, and marks in the index what is damaged. */
 final class Records {
+  private static final int KEYS_AHEAD = 256;
+
   final Bookmark bookmark;
   private final KeyHash hash;
   private final ReplicaState state;
@@ -35,6 +38,10 @@ final class Records {
     if (row == null || row.isTombstone() || state.recentHeads().get(hash, row.headAt()) != null) {
       return Async.DONE;
     }
+    return fetch(row);
+  }
+
+  Async<Done> fetch(Row row) {
     Async<Done> body = log.fetch(row.bodyAt(), row.bodyBytes());
     Async<Done> head = row.isOneFrame() ? Async.DONE : log.fetch(row.headAt(), row.headBytes());
     return body.then(_ -> head);
@@ -102,7 +109,10 @@ final class Records {
 
   /** The latest change without its body; null if that is damaged. */
   @Nullable ShardEntry front(Row row) {
-    ReadAhead ahead = bookmark.readAhead();
+    return front(row, bookmark.readAhead());
+  }
+
+  private @Nullable ShardEntry front(Row row, @Nullable ReadAhead ahead) {
     ByteBuffer in =
         ahead == null
             ? log.front(row.headAt(), row.headBytes())
@@ -196,6 +206,11 @@ final class Records {
     return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
   }
 
+  Async<Done> fetchPage(long after, long through, int maxBytes) {
+    boolean empty = bookmark.next(after, Math.min(through, state.committed())) == null;
+    return empty ? Async.DONE : bookmark.readAhead(log, maxBytes);
+  }
+
   Store.Page copy(long after, long through, int maxBytes) {
     var page = new ArrayList<ShardEntry>();
     long limit = Math.min(through, state.committed());
@@ -204,7 +219,7 @@ final class Records {
     for (; row != null; row = bookmark.next(row.position(), limit)) {
       ShardEntry entry = page.isEmpty() || budget.isLeft() ? whole(row) : null;
       if (entry == null) {
-        bookmark.readAhead(log, Math.min(maxBytes, Budget.MOST_BYTES));
+        var _ = bookmark.readAhead(log, Math.min(maxBytes, Budget.MOST_BYTES));
         return new Store.Page(page, row.position() - 1);
       }
       page.add(entry);
@@ -216,7 +231,9 @@ final class Records {
 
   Store.Keys keys() {
     return new Store.Keys() {
+      private final ReadAhead ahead = new ReadAhead(log);
       private int left = state.index().size();
+      private int unread = left;
 
       @Override
       public List<Store.Front> fronts(int limit) {
@@ -225,7 +242,7 @@ final class Records {
         while (number > 0 && keys.size() < Math.max(limit, 1)) {
           Row row = state.index().get(--number);
           if (!row.isTombstone()) {
-            ShardEntry front = front(row);
+            ShardEntry front = front(row, ahead);
             if (front == null) {
               throw Store.damage();
             }
@@ -234,6 +251,11 @@ final class Records {
         }
         // Only now, so that a call that meets damage can be made again and miss nothing.
         left = number;
+        if (left - unread < KEYS_AHEAD && ahead.latest().isDone()) {
+          int to = Math.min(unread, left);
+          unread = Math.max(0, to - KEYS_AHEAD);
+          ahead.begin(IntStream.range(unread, to).mapToObj(state.index()::get).toList(), false);
+        }
         return keys;
       }
     };

@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 final class Scrub {
   private static final long LEAST_ROUND_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Handing a read to another thread costs about as much as so many bytes do. */
+  private static final int FETCH_BYTES = 4 << 10;
+
   private final Scheduler scheduler;
   private final WorkScheduler work;
   private final Collection<LogReplica> replicas;
@@ -52,10 +55,17 @@ final class Scrub {
         rowsLeft = Integer.MAX_VALUE;
       } else {
         Row row = replica.state.index().get(--rowsLeft);
-        replica.records.whole(row);
-        budget.spendOnRead(row.bodyBytes());
+        Async<Done> fetched = replica.fetch(row);
+        fetched.always(() -> check(replica, row));
+        budget.spendOnRead(row.bodyBytes() + (fetched.isDone() ? 0 : FETCH_BYTES));
       }
     }
     return Async.DONE;
+  }
+
+  private static void check(LogReplica replica, Row row) {
+    if (row.equals(replica.state.index().find(row.key()))) {
+      replica.records.whole(row);
+    }
   }
 }

@@ -108,6 +108,11 @@ public interface Store {
     return 0;
   }
 
+  /** What has been appended, and may not show in the disk's free space yet. */
+  default long unsyncedBytes() {
+    return 0;
+  }
+
   /** Whether so much waits in the heap for the disk that other hosts' states had better not. */
   boolean isSwamped();
 
@@ -214,6 +219,11 @@ public interface Store {
      * maxBytes}; or sooner, if the records are small or slow to read.
      */
     Page copy(long after, long through, int maxBytes);
+
+    /** Completes once that {@link #copy} is unlikely to wait for the device. */
+    default Async<Done> fetchPage(long after, long through, int maxBytes) {
+      return Async.DONE;
+    }
 
     /** Frees the tombstones at or below a position. A crash may bring them back. */
     void forgetTombstones(long through);

@@ -1,5 +1,8 @@
 package io.tenure.core.shard.copying;
 
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.PositionRange;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PageSource;
@@ -34,7 +37,17 @@ public final class DiskService {
     messenger.serve(
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
-        (from, asked) -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked)));
+        (from, asked) -> fetch(asked).then(_ -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked))));
+  }
+
+  /** The first stretch that is asked for is as a rule the one that is sent. */
+  private Async<Done> fetch(CopyRequest request) {
+    Replica replica = replicas.find(request.getShard());
+    if (replica == null || request.getMissingCount() == 0) {
+      return Async.DONE;
+    }
+    PositionRange first = request.getMissing(0);
+    return replica.disk().fetchPage(first.getAfter(), first.getThrough(), PAGE_BYTES);
   }
 
   private CopyPage page(CopyRequest request) {
