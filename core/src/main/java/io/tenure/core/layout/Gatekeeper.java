@@ -135,6 +135,11 @@ public final class Gatekeeper implements HostPolicy {
   }
 
   @Override
+  public boolean putsOff(int table, long bytes, boolean isNew) {
+    return lender.putsOff(table, bytes, isNew);
+  }
+
+  @Override
   public long wantedFreeBytes(long reachableBytes) {
     return disk.wantedFreeBytes(reachableBytes);
   }
@@ -277,6 +282,7 @@ public final class Gatekeeper implements HostPolicy {
               .setWary(wary)
               .addAllShortTables(lender.shortTables())
               .addAllShortTables(toldToSpare)
+              .addAllCrampedTables(lender.crampedTables())
               .addAllFullTables(refusedBytes.keySet())
               .build());
     }

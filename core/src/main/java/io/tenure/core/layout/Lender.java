@@ -11,6 +11,7 @@ import io.tenure.core.wire.RoomLent;
 import io.tenure.core.wire.RoomRecall;
 import io.tenure.core.wire.RoomRequest;
 import io.tenure.placement.Rule;
+import io.tenure.placement.Site;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -33,6 +35,14 @@ final class Lender {
 
   private static final long SHORTAGE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** Time for the planner to take a replica away, but not for its shard to count as stalled. */
+  private static final long PUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Between two such waits, at least so long passes in which everything fits. */
+  private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Misfits(long firstNanos, long lastNanos) {}
+
   private record Denial(long bytes, long atNanos) {}
 
   private record Borrower(Peer process, int table) {}
@@ -47,6 +57,8 @@ final class Lender {
   private final Map<Borrower, Lent> loans = new LinkedHashMap<>();
   private final Runnable onShortage;
   private final Map<Integer, Denial> denials = new TreeMap<>();
+  private final Map<Integer, Misfits> misfits = new TreeMap<>();
+  private final Set<Integer> cramped = new TreeSet<>();
   private final Set<Borrower> recalled = new HashSet<>();
 
   /**
@@ -97,16 +109,41 @@ final class Lender {
     RoomLent.Builder lent = RoomLent.newBuilder().setBytes(bytes);
     Rule rule = disk.excluding(table, reserved + room + 1, 0);
     if (rule != null && bytes < wanted && request.getWantedBytes() > room / 2) {
-      if (denials.put(table, new Denial(request.getWantedBytes(), ports.scheduler().nowNanos()))
-          == null) {
-        onShortage.run();
-      }
+      deny(table, request.getWantedBytes());
       lent.setMostBytes(room / 2)
           .setShortage(
               "%s is too near to breaking '%s' (%s)"
                   .formatted(ports.self(), rule, rule.reading(disk.site(reserved))));
     }
     return lent.build();
+  }
+
+  /** See {@link HostPolicy#putsOff}. */
+  boolean putsOff(int table, long bytes, boolean isNew) {
+    Rule rule = disk.excluding(table, bytes, 0);
+    if (rule == null || !rule.tag().equals(Site.FREEDISK)) {
+      return false;
+    }
+    deny(table, bytes);
+    if (isNew && cramped.add(table)) {
+      onShortage.run();
+    }
+    long now = ports.scheduler().nowNanos();
+    Misfits last = misfits.get(table);
+    long first = last == null || now - last.lastNanos() > CALM_NANOS ? now : last.firstNanos();
+    misfits.put(table, new Misfits(first, now));
+    return now - first < PUT_OFF_NANOS;
+  }
+
+  Set<Integer> crampedTables() {
+    cramped.retainAll(shortTables());
+    return cramped;
+  }
+
+  private void deny(int table, long bytes) {
+    if (denials.put(table, new Denial(bytes, ports.scheduler().nowNanos())) == null) {
+      onShortage.run();
+    }
   }
 
   /**

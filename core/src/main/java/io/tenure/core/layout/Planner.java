@@ -504,6 +504,7 @@ final class Planner {
       verdicts.add(host.getDisk().getExhausted());
       verdicts.add(host.getDisk().getFullTablesList());
       verdicts.add(host.getDisk().getShortTablesList());
+      verdicts.add(host.getDisk().getCrampedTablesList());
       Site site = Terrain.withDisk(Site.of(host.getName(), Map.of()), host);
       for (Rule rule : rules) {
         for (double margin : Terrain.MARGINS) {

@@ -299,6 +299,9 @@ final class TablePlan {
     if (best == null && onlySlow(shard)) {
       return null;
     }
+    if (leavesOutCramped(shard, best == null ? usable : best)) {
+      return null;
+    }
     if (best == null) {
       List<String> allowed = makeshift(copies, usable);
       boolean vacant = isVacant(shard, allowed);
@@ -316,6 +319,28 @@ final class TablePlan {
     }
     placer.move(placed, best);
     return new Draft(shard, usable, copies, best);
+  }
+
+  /**
+   * A new member is sent a state with each grant. If it has no room for them, the shard does
+   * without it, as long as two others are complete. Saves would be refused either way.
+   */
+  private boolean leavesOutCramped(ShardState shard, List<String> hosts) {
+    Predicate<String> complete = shard.getCompleteList()::contains;
+    List<String> cramped =
+        hosts.stream()
+            .filter(host -> terrain.isCramped(host, table.number()) && !complete.test(host))
+            .toList();
+    if (cramped.isEmpty() || hosts.stream().filter(complete).count() < 2) {
+      return false;
+    }
+    List<String> others = hosts.stream().filter(host -> !cramped.contains(host)).toList();
+    placer.move(placed(shard), others);
+    String why =
+        "%s: the disk of %s is too near its freedisk bound for another replica"
+            .formatted(table.name(), String.join(" and ", cramped));
+    record(shard, primaries.order(shard, others), why, false);
+    return true;
   }
 
   /**
@@ -474,6 +499,10 @@ final class TablePlan {
   }
 
   private void record(ShardState shard, List<String> hosts, boolean met, boolean vacant) {
+    record(shard, hosts, met ? "" : unmet(shard.getPlacement()), vacant);
+  }
+
+  private void record(ShardState shard, List<String> hosts, String whyUnmet, boolean vacant) {
     ShardPlacement now = shard.getPlacement();
     ShardPlacement.Builder next =
         ShardPlacement.newBuilder()
@@ -482,8 +511,8 @@ final class TablePlan {
             .addAllHosts(hosts)
             .setVacant(vacant)
             .setReplicas(policy.replicas());
-    if (!met) {
-      next.setUnmet(unmet(now));
+    if (!whyUnmet.isEmpty()) {
+      next.setUnmet(whyUnmet);
     } else if (racks.refuses(hosts)) {
       next.setUnmet(table.name() + ": " + Terms.NEEDS_TWO_RACKS);
     } else if (vacant) {

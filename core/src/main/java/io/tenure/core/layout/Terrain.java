@@ -210,6 +210,12 @@ public final class Terrain {
             .formatted(String.join(" and ", tight));
   }
 
+  /** Whether a new replica there has no room for the states that come with its entries. */
+  boolean isCramped(String name, int table) {
+    Host host = hosts.get(name);
+    return host != null && host.surveyed().getDisk().getCrampedTablesList().contains(table);
+  }
+
   private boolean isShort(String name, int table) {
     Host host = hosts.get(name);
     return host != null && host.surveyed().getDisk().getShortTablesList().contains(table);

@@ -18,6 +18,18 @@ public interface HostPolicy {
   }
 
   /**
+   * Whether an incomplete replica should put off entries, as so much more would pass a strict
+   * {@code freedisk} bound. No loan covers the states that it is sent to catch up. The host then
+   * asks to be relieved, and since the shard waits meanwhile, gives in if that takes long.
+   *
+   * @param isNew whether it has copied nothing yet, so that it may go though no host takes its
+   *     place
+   */
+  default boolean putsOff(int table, long bytes, boolean isNew) {
+    return false;
+  }
+
+  /**
    * The strict rule of the table that this host breaks right now, in words; null if none. While
    * there is one, the host's copy does not count toward a saved write. Asked for every batch.
    */

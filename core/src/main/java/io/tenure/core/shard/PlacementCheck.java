@@ -46,6 +46,11 @@ public final class PlacementCheck {
     return policy().hasDiskBound(table);
   }
 
+  public boolean putsOff(Replica replica, int bytes) {
+    boolean isNew = replica.coverage().gaps().contains(1);
+    return policy().putsOff(replica.id.table(), store.unsyncedBytes() + bytes, isNew);
+  }
+
   public boolean isOvergrown() {
     return store.isOvergrown();
   }

@@ -1,6 +1,5 @@
 package io.tenure.core.store;
 
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's committed records from the log, and marks in the index what is damaged. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three hosts has 24 MiB of room above its bound, and no other can relieve it. */
 class DiskBurstTest {
@@ -70,9 +69,6 @@ class DiskBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies-pass-freedisk: a new member takes its starting tail whatever its room",
-      withExceptions = AssertionError.class)
   void andSoDoesOneThatIsUnderWayWhenASubstituteJoins() {
     Rig spared = withUnusedH4(10);
     var small = spared.host("h4");
@@ -98,9 +94,6 @@ class DiskBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies-pass-freedisk: an incomplete member takes a grant's state whatever its room",
-      withExceptions = AssertionError.class)
   void andOneOfGrantsWhileASubstituteIsIncomplete() {
     Rig spared = withUnusedH4(1 << 20);
     var small = spared.host("h4");
@@ -114,12 +107,20 @@ class DiskBurstTest {
     spared.world.runUntil(() -> spared.loads().containsKey("h4"));
     spared.world.runFor(ofSeconds(1).dividedBy(5));
 
-    for (int object = 0; object < 60; object++) {
-      clients.get(object).activate(Rig.CLASS, spared.id(object), Claim.WAIT).always(() -> {});
-    }
+    List<Async<Holding>> claims =
+        IntStream.range(0, 60)
+            .mapToObj(n -> clients.get(n).activate(Rig.CLASS, spared.id(n), Claim.WAIT))
+            .toList();
     spared.world.runFor(ofSeconds(10));
 
+    assertThat(Async.all(claims).now()).hasSize(60);
     assertThat(free.getMin()).isGreaterThan(BOUND);
+    assertThat(spared.status().classes().getLast().reasons().getFirst()).contains("h4", "freedisk");
+
+    spared.world.network().heal();
+    small.disk().unfill();
+    spared.world.runFor(ofSeconds(5));
+    spared.world.await(clients.getFirst().write(claims.getFirst().now(), "it has room again"));
   }
 
   /** Sixty objects are on the other three hosts. */

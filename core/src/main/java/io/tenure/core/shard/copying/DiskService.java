@@ -1,9 +1,8 @@
 package io.tenure.core.shard.copying;
 
+import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.PositionRange;
-import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PageSource;
 import io.tenure.core.shard.Replica;
@@ -15,6 +14,7 @@ import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.DiskReports;
+import io.tenure.core.wire.PositionRange;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public final class DiskService {
@@ -37,7 +37,10 @@ public final class DiskService {
     messenger.serve(
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
-        (from, asked) -> fetch(asked).then(_ -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked))));
+        (from, asked) ->
+            fetch(asked)
+                .then(
+                    _ -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked))));
   }
 
   /** The first stretch that is asked for is as a rule the one that is sent. */

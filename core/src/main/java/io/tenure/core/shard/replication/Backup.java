@@ -29,6 +29,9 @@ public final class Backup {
   /** A run of up to this size is taken however much waits for the disk. */
   private static final int SMALL_RUN_BYTES = 64 << 10;
 
+  /** A run of up to this size is taken however full the disk is. */
+  private static final int HEADS_BYTES = 512;
+
   private final Ports ports;
 
   private final Store store;
@@ -36,6 +39,7 @@ public final class Backup {
   private final Replicas replicas;
   private final ShardLookahead lookahead = new ShardLookahead();
   private final Primaries primaries;
+  private final PlacementCheck placementCheck;
 
   private final Consumer<Replica> onJoined;
   private final Answers answers;
@@ -56,6 +60,7 @@ public final class Backup {
     this.views = views;
     this.replicas = replicas;
     this.primaries = primaries;
+    this.placementCheck = placementCheck;
 
     this.onJoined = onJoined;
     answers = new Answers(ports, messenger, store, placementCheck, primaries.outbox()::shareSync);
@@ -140,8 +145,7 @@ public final class Backup {
     if (run.hasEntries() && Frames.position(in, run.framesAt()) > disk.last() + 1) {
       return turnAway(Verdict.EARLY);
     }
-    if (run.end() - run.framesAt() > SMALL_RUN_BYTES && store.isSwamped()) {
-      // Each other host has its own window, so together they could fill this one's heap.
+    if (run.hasEntries() && mustPutOff(replica, run.end() - run.framesAt())) {
       ports.probe().count("shard_run_put_off");
       return RunRemark.newBuilder().setVerdict(Verdict.EARLY).build();
     }
@@ -171,6 +175,12 @@ public final class Backup {
     return has == 0 && replica.complete()
         ? PLAIN
         : RunRemark.newBuilder().setIncomplete(!replica.complete()).setLast(has).build();
+  }
+
+  private boolean mustPutOff(Replica replica, int bytes) {
+    // Each other host has its own window, so together they could fill this one's heap.
+    return (bytes > SMALL_RUN_BYTES && store.isSwamped())
+        || (bytes > HEADS_BYTES && !replica.complete() && placementCheck.putsOff(replica, bytes));
   }
 
   /** A disk with no gaps has the body that a head belongs to. Any other may have an older one. */
