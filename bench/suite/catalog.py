@@ -21,6 +21,7 @@ from suite.sections import (
     sick,
     sizes,
     spread,
+    trouble,
 )
 
 SECTIONS: dict[str, Callable[[Bench], Json]] = {
@@ -68,6 +69,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "repair-at-peak": repair.at_peak,
     "frozen-readings": repair.frozen_readings,
     "host-at-peak": repair.host_at_peak,
+    "trouble": trouble.at_peak,
     "sick-late": sick.late,
     "sick-late-leader": sick.late_leader,
     "sick-disk": sick.disk,
