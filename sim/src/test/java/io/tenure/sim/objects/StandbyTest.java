@@ -2,6 +2,15 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.HashSet;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardRun;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.core.shard.ShardId;
+import io.tenure.protocol.Ids;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
@@ -29,19 +38,44 @@ class StandbyTest {
 
   @Test
   void aRetiredHolderThatStillReachesItsStandbysIsRefusedOnceTheHeirHasReadThem() {
-    Hold proof = stage.holdDeaf("a", "escrow", "e");
-    stage.drop(ClusterRequest.KindCase.RECALL, (from, to) -> true);
-    stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> true);
-    // One that answers at its retirement is waited for until its sessions have ended.
-    var cut = stage.darken("a");
-    stage.retire("b", "a", "b");
-    cut.heal();
+    Hold proof = retireHolderUnheard();
     stage.run(23);
     stage.hold("c", "escrow", "e");
     assertThat(stage.group.node("a").sessions().live(proof.getSession())).isNotNull();
 
     assertThat(stage.raw("a", Request.newBuilder().setRead(proof)).hasFailure()).isTrue();
     assertThat(stage.raw("a", Stage.write(proof, 1, "late")).hasFailure()).isTrue();
+  }
+
+  @Test
+  void soItIsIfItsCopyComesWhileTheirSealsCommit() {
+    Hold proof = retireHolderUnheard();
+    var sealing = new HashSet<String>();
+    var slow =
+        stage.world.network().hold(
+            flight -> {
+              if (!(flight.body() instanceof ShardBatch batch)) {
+                return false;
+              }
+              if (batch.getRunsList().stream().anyMatch(StandbyTest::seals)) {
+                sealing.add(flight.from().cluster());
+              }
+              return sealing.contains(flight.from().cluster());
+            });
+    stage.world.runUntil(() -> sealing.containsAll(List.of(first, second)));
+    stage.world.after(Duration.ofMillis(100), slow::heal);
+
+    assertThat(stage.raw("a", Stage.write(proof, 1, "late")).getFailure().getMessage())
+        .contains("handed over");
+  }
+
+  private static boolean seals(ShardRun run) {
+    ShardId shard = ShardId.unpack(run.getShard());
+    return shard.table() != ShardId.DIRECTORY
+        && shard.index() == Ids.shard(Ids.hash("e"), 2)
+        && run.getEntriesList().stream()
+            .filter(entry -> Key.parse(entry.getKey()).kind() == Key.Kind.MARK)
+            .anyMatch(entry -> ServedShard.parse(entry.getHead(), ShardMark.getDefaultInstance()).getOpenFrom() > 0);
   }
 
   @Test
@@ -109,6 +143,17 @@ class StandbyTest {
         .map(owner -> stage.client("a").write(owner, "on two disks"))
         .toList()
         .forEach(stage::refusal);
+  }
+
+  private Hold retireHolderUnheard() {
+    Hold proof = stage.holdDeaf("a", "escrow", "e");
+    stage.drop(ClusterRequest.KindCase.RECALL, (from, to) -> true);
+    stage.drop(ClusterRequest.KindCase.ADOPT, (from, to) -> true);
+    // One that answers at its retirement is waited for until its sessions have ended.
+    var cut = stage.darken("a");
+    stage.retire("b", "a", "b");
+    cut.heal();
+    return proof;
   }
 
   private List<String> safeToSwitchOff() {
