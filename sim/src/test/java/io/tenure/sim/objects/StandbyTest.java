@@ -2,23 +2,23 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.util.HashSet;
-import io.tenure.core.wire.ShardBatch;
-import io.tenure.core.wire.ShardRun;
-import io.tenure.core.wire.ShardMark;
-import io.tenure.core.shard.ShardId;
-import io.tenure.protocol.Ids;
-import io.tenure.core.record.Key;
-import io.tenure.core.record.ServedShard;
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardMark;
+import io.tenure.core.wire.ShardRun;
 import io.tenure.core.wire.ShardsDrained;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.world.Machine;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -52,16 +52,19 @@ class StandbyTest {
     Hold proof = retireHolderUnheard();
     var sealing = new HashSet<String>();
     var slow =
-        stage.world.network().hold(
-            flight -> {
-              if (!(flight.body() instanceof ShardBatch batch)) {
-                return false;
-              }
-              if (batch.getRunsList().stream().anyMatch(StandbyTest::seals)) {
-                sealing.add(flight.from().cluster());
-              }
-              return sealing.contains(flight.from().cluster());
-            });
+        stage
+            .world
+            .network()
+            .hold(
+                flight -> {
+                  if (!(flight.body() instanceof ShardBatch batch)) {
+                    return false;
+                  }
+                  if (batch.getRunsList().stream().anyMatch(StandbyTest::seals)) {
+                    sealing.add(flight.from().cluster());
+                  }
+                  return sealing.contains(flight.from().cluster());
+                });
     stage.world.runUntil(() -> sealing.containsAll(List.of(first, second)));
     stage.world.after(Duration.ofMillis(100), slow::heal);
 
@@ -75,7 +78,10 @@ class StandbyTest {
         && shard.index() == Ids.shard(Ids.hash("e"), 2)
         && run.getEntriesList().stream()
             .filter(entry -> Key.parse(entry.getKey()).kind() == Key.Kind.MARK)
-            .anyMatch(entry -> ServedShard.parse(entry.getHead(), ShardMark.getDefaultInstance()).getOpenFrom() > 0);
+            .anyMatch(
+                entry ->
+                    ServedShard.parse(entry.getHead(), ShardMark.getDefaultInstance()).getOpenFrom()
+                        > 0);
   }
 
   @Test
