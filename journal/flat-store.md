@@ -68,7 +68,7 @@ The store alone took 16 µs a cycle of its thread, and a replay 1.1 s of CPU. Th
 
 **A wrong guess.** There, logs grew from 4.7 GB to as much as 13, and the first touch of fresh pages was 5% of all CPU. We blamed the rule that lets a roomy disk keep twice the garbage, and ended it for logs larger than the heap.
 At 400,000 records that gave 373 files for 485, but 5.5 KB written a cycle for 4.4, and 13 µs for 11. And those disks were never roomy, so the rule had not applied. It is back.
-How much of their growth was records that they inherited, and how much garbage and spare files, is not known.
+The cause was that [compactions fell behind](dense-log.md).
 
 ## What lost
 

@@ -88,7 +88,7 @@ final class Compaction {
     this.rollCall = rollCall;
     this.writer = writer;
     this.segments = segments;
-    mover = new Mover(log, segments);
+    mover = new Mover(log, condemned);
     this.replicas = new ArrayDeque<>(replicas);
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
     unmoved = new ArrayDeque<>(moves ? replicas : List.of());
@@ -97,7 +97,6 @@ final class Compaction {
     this.done = done;
     firstSegment = Segment.numberOf(log.end());
     appendedAtRest = log.appendedBytes();
-    condemned.forEach(segment -> segment.condemned = true);
   }
 
   /** The room that a hurried compaction of so many bytes takes, with what clients add meanwhile. */

@@ -210,6 +210,11 @@ public final class LogStore implements Store {
     damageListeners.add(listener);
   }
 
+  /** What the committed records take of the log. */
+  public long liveBytes() {
+    return segments.liveBytes();
+  }
+
   public void observe(ReplicaObserver next) {
     observer = next;
     replicas.values().forEach(replica -> replica.observer = next);

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Done;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 
@@ -36,15 +37,20 @@ final class Mover {
   }
 
   private final Log log;
-  private final Segments segments;
+
+  /** By number, from the first. Every row is looked up here, so it must stay in the cache. */
+  private final BitSet condemned = new BitSet();
+
+  private final long firstCondemned;
   private final Queue<Move> moves = new ArrayDeque<>();
   private List<Disk.Read> reads = new ArrayList<>();
   private ByteBuffer space = ByteBuffer.allocate(0);
   private long gatheredBytes;
 
-  Mover(Log log, Segments segments) {
+  Mover(Log log, List<Segment> segments) {
     this.log = log;
-    this.segments = segments;
+    firstCondemned = segments.stream().mapToLong(Segment::number).min().orElse(0);
+    segments.forEach(segment -> condemned.set(Math.toIntExact(segment.number() - firstCondemned)));
   }
 
   boolean mustMove(RowTable rows, int number) {
@@ -149,7 +155,7 @@ final class Mover {
   }
 
   private boolean isCondemned(long address) {
-    Segment segment = segments.at(address);
-    return segment != null && segment.condemned;
+    long bit = Segment.numberOf(address) - firstCondemned;
+    return bit >= 0 && bit <= Integer.MAX_VALUE && condemned.get((int) bit);
   }
 }

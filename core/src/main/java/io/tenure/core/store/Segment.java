@@ -20,9 +20,6 @@ final class Segment {
   /** What committed records still need of it. */
   long liveBytes;
 
-  /** The compaction under way is emptying it. */
-  boolean condemned;
-
   /** Some of it was restored from an {@link Echo}, which is not read once replay starts later. */
   boolean restored;
 

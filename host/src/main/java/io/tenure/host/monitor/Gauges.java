@@ -93,6 +93,10 @@ final class Gauges {
     add("primaries", "Shards that this host serves", loop.shards().primaries().size());
     add("disk_free_bytes", "What is left of the disk or quota", (double) disk.freeBytes());
     add("disk_capacity_bytes", "The size of the disk or quota", (double) disk.capacityBytes());
+    add(
+        "disk_live_bytes",
+        "What the records take, without garbage",
+        (double) loop.store().liveBytes());
     flag("disk_full", "Whether the disk is too full to save on", !loop.shards().hasRoom());
     Feeds.Backlog backlog = loop.objects().feeds().backlog();
     add(

@@ -3,9 +3,13 @@ package io.tenure.sim.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardEntry.Kind;
 import io.tenure.sim.world.SimDisk;
+import java.util.HashMap;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -21,6 +25,7 @@ class DenseLogTest {
 
   private final Rig rig = new Rig(1, 320L << 20);
   private final SimDisk disk = rig.machine.disk();
+  private final Map<Integer, ShardEntry> saved = new HashMap<>();
   private final long liveBytes;
 
   DenseLogTest() {
@@ -35,6 +40,14 @@ class DenseLogTest {
       }
     }
     liveBytes = rig.store().replicas().stream().mapToLong(Store.Replica::bytes).sum();
+  }
+
+  @AfterEach
+  void noMoveLostAnything() {
+    assertThat(rig.store().replicas()).flatMap(Store.Replica::damaged).isEmpty();
+    saved.forEach(
+        (object, save) ->
+            assertThat(rig.replica(object % 64).body(save.getKey())).isEqualTo(save.getBody()));
   }
 
   @Test
@@ -66,7 +79,7 @@ class DenseLogTest {
       int rank = (int) (OBJECTS * Math.pow(rig.random.nextDouble(), 2.5));
       int object = rank * 7919 % OBJECTS;
       rig.commit(object % 64, Kind.HEAD, object, 0);
-      rig.put(object % 64, object, BODY_BYTES);
+      saved.put(object, rig.put(object % 64, object, BODY_BYTES));
       rig.commit(object % 64, Kind.HEAD, object, 0);
     }
     rig.sync();
