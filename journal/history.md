@@ -53,6 +53,32 @@ An archiver has no lease. It creates file N+1 only if that is absent, and whoeve
 Hybrid clocks on every step of a transfer would make any time a consistent cut, but one clock that is a year ahead would spread to the whole group. So the cut is mended offline, in `Causes`.
 `CausesTest` cuts real feeds at 3,000 random places. More than a tenth split a transfer as they are, and none once mended.
 
+## Erased objects came back
+
+A restore went by the erased name's tombstone. But a minted id's tombstone is forgotten, and another group has none, so a backup from outside the archive brought those objects back.
+
+| Who tells a restore | Verdict |
+|---|---|
+| A tombstone that is kept for ever | Says nothing to another group, and is lost with its cluster |
+| The configuration, of every erased id | Every host holds it, so it must not grow with the players |
+| The archive's list, asked for if a class has history | Misses a class without history, and takes a new group's empty archive for the right one |
+| The list, asked for by every restore into another group | Stops each script for disasters that was written for 0.3 |
+| **The list, with the archive's id in the configuration and in each backup** | Built. Another group's backup with history needs that group's archive in any case |
+
+A name can be used again after its erasure, and that object must be restored. The backup's time cannot decide it, since a cut precedes its time stamp.
+So each object carries the time of its name's last erasure as a mark, and the list has the mark of the one that was erased. A time is used only to believe backups from over a day later, since the mark can be lost with a cluster.
+What no restore can know is that a backup with no history, from before any erasure, needs a list in another group. `ErasureTest` has the rest.
+
+## Safe to switch off
+
+A retired cluster was called safe once its objects were handed over, and its unarchived changes became a gap.
+
+| Design | Verdict |
+|---|---|
+| Finish the handover only after the feed | A dead archiver would then hold up restores, and leave objects to be stranded |
+| Ask the cluster at each `status` | It would be called safe whenever it did not answer, or never once it was off |
+| **A flag on its card, which archivers clear** | Built. Cards are gossiped and saved. Archivers pull from every host, so the leader hears from them directly |
+
 ## What went wrong
 
 | Bug | Found by |
