@@ -6,7 +6,6 @@ import io.tenure.host.disk.OwnerOnly;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
@@ -24,6 +23,9 @@ import java.util.UUID;
 
 /** A file gets its name by a hard link, which unlike a rename fails if the name is taken. */
 record FolderBucket(Path root) implements Bucket {
+  /** A host on the same disk then never syncs behind the gigabytes of a merged file. */
+  private static final int SYNC_BYTES = 4 << 20;
+
   @Override
   public List<Item> list(String prefix) throws IOException {
     var items = new ArrayList<Item>();
@@ -58,10 +60,13 @@ record FolderBucket(Path root) implements Bucket {
   public boolean create(String name, Path contents) throws IOException {
     Path file = root.resolve(name);
     Path partial = folder(root.resolve(PARTIAL)).resolve(UUID.randomUUID().toString());
-    try (var out =
-        OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      Files.copy(contents, Channels.newOutputStream(out));
-      out.force(true);
+    try (var in = FileChannel.open(contents);
+        var out =
+            OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      do {
+        in.transferTo(out.position(), SYNC_BYTES, out);
+        out.force(true);
+      } while (out.position() < in.size());
       Path parent = folder(requireNonNull(file.getParent()));
       try {
         Files.createLink(file, partial);

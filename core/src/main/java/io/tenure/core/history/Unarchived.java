@@ -32,9 +32,12 @@ final class Unarchived {
   }
 
   void add(long serial, ByteString key) {
-    if (serial > limit || keys.putIfAbsent(serial, key) != null) {
+    // A new change comes last, and so needs no search for an earlier entry.
+    if (serial > limit
+        || (!keys.isEmpty() && serial <= keys.lastLongKey() && keys.containsKey(serial))) {
       return;
     }
+    keys.put(serial, key);
     if (allowance.mayList() || keys.size() <= ALWAYS_LISTED) {
       allowance.listed(1);
     } else {
