@@ -41,6 +41,32 @@ The run with a file each 200 ms had a p99 of 471 ms too. Neither is traced. The 
 What is left is the archiver as a fourth reader of each change. In a profile of the second row of cycles, as shares of a host's Java samples without history, reading changes back took 13%, copying them 10%, and the check before each save 5%.
 Handing the feed the bytes that the save had in hand would remove most of the first and last.
 
+### A second look
+
+The machine's load was 60 to 200. Shares of a profile bear that better than rates do.
+
+| Share of a host's samples | Standard workload | Cycles |
+|---|---|---|
+| Reading changes back, with two reads of the log for each | 1.8% | 5.8% |
+| Before each save: reading the old head, and listing the change | 0.9% | 4.6% |
+| Copying replaced changes, without their replication | 1.9% | Under 0.4% |
+| Pulls and their confirmations | 0.7% | 0.4% |
+| The stamp | 0.6% | 0.9% |
+
+In a class without history the stamp took 0.2%, and the sampling for `tenure top` 0.2%. That leaves out the stamp's bytes in each head.
+
+So the feed's own code costs 6 to 12%. Yet `bench/run` gave 14,500 cycles a second against 30,600, with the hosts on 2.1 cores against 2.8: they were waiting.
+**For what is not shown.** The disk was the first guess, but a pair of runs on tmpfs gave 7,900 against 17,700. In both pairs the archiver shared busy cores with the load's generator.
+In that run the archiver took 50 µs a change, with its compiling and merging. Two thirds of its profile is writing Parquet, and a fifth of the whole is compression.
+
+| Change | Gain by itself |
+|---|---|
+| `history show` with only the first compiler, and no huge pages | 4.0 to 2.4 s of processor time, and 2.2 to 1.7 s in all, on 2 GB. `tenure --version` took 1.9 and 1.1 s beside it |
+| Skipping through the other columns only once an id matches; not kept | None |
+| A class archive of its own for `history show`; not kept | 1.9 to 1.3 s of user time, but it is a second cache to make |
+| Listing a change with one search of the tree, and not three | The other two were 1.4% of a host's samples in cycles |
+| Syncing a folder's files every 4 MiB, as a backup does | Not measured |
+
 ## Parquet without DuckDB
 
 DuckDB is 80 MB, and reads S3 only through an extension that it downloads. Apache's Parquet library reads any range that it is given, and `parquet-floor` stands in for Hadoop.

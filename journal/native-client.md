@@ -68,3 +68,18 @@ So it adds under 50 µs to a small call, and about 95 µs with states of 1 MiB. 
 
 The last row guessed that the threads waited for each other, since the client's used only two thirds of a core. That was wrong, or not enough. Over a quarter of the samples are in the C library, mostly its allocator.
 With less load on the machine Java gained and the library did not, so the gap is two to three times, and wider than the first table shows.
+
+### Each layer
+
+By `native/tools/compare`, in one run under a load of 100 to 150. The game's thread sleeps while it polls.
+
+| Against the stub | Bare socket | C | C++ | C# | Java |
+|---|---|---|---|---|---|
+| One at a time, 1 KiB: median µs | 15 | 36 | 35 | 139 | 102 (mean) |
+| One at a time, 1 MiB: median µs | 404 | 637 | 681 | 636 | 1,009 (mean) |
+| 1,000 at once, 1 KiB: calls a second | | 133,000 | 128,000 | 148,000 | 301,000 |
+| Their processor time, µs | | 9.8 | 11.0 | 10.7 | 3.9 |
+| 16 at once, 1 MiB: calls a second | | 3,140 | 3,330 | 3,000 | 2,490 |
+
+At full rate the layers cost about a microsecond, so the gap to Java is the library's. Its threads wait on glibc's arena locks, since each frees what the other has made.
+Handing freed grants back to the client's thread gained nothing: 92,000 to 132,000 calls a second, against 107,000 to 127,000. What is left is one arena for each call's messages and closures, which means rewriting the core.

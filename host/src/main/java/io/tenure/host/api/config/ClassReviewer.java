@@ -57,6 +57,7 @@ final class ClassReviewer {
     ClassEntry was = ClassEntry.of(old);
     differ(name, "replicas", old.getReplicas(), type.getReplicas());
     differ(name, "survive", was.survive(), next.survive());
+    differ(name, "history", old.getHistory(), type.getHistory());
     differ(name, "rules", old.getRulesList(), type.getRulesList());
     differ(
         name,
