@@ -17,7 +17,8 @@ In that run's profile compaction was about 6% of the thread, and reads and quest
 | Cold reads | It fetched 32 records and then waited for a turn of the thread, even in a hurry | Other threads read up to 8 MiB at once, into the buffer that the moves are made from |
 | Steps | A step ended by the clock, or after 256 KiB in which each read counted as 1 KiB. Among records of 130 bytes it wrote a ninth of its budget | Once 4 MiB are owed, or any in a hurry, a step writes them |
 | Pace | It wrote one byte for each of the clients'. Unless the segments were under 40% full, they added more than it freed | The pace follows from what it will free, up to three to one |
-| Allowance | As much garbage as records, whatever the memory | Records and garbage get half of the memory that the heap leaves, but garbage always gets half of the records' size |
+
+The rules allow as much garbage as records. [Half of that](../experiments/less-garbage/README.md), for a log that would outgrow the page cache, was built too, and lost.
 
 ## What each gains
 
@@ -25,9 +26,9 @@ In that run's profile compaction was about 6% of the thread, and reads and quest
 
 | | Files at most | Written a cycle, KB |
 |---|---|---|
-| The old allowance, at the new pace | 3.03 | 6.8 |
-| The new allowance, at the old pace | 3.16 | 6.8 |
-| **Both** | 2.74 | 9.1 |
+| **The new pace** | 3.03 | 6.8 |
+| Half the garbage, at the old pace | 3.16 | 6.8 |
+| Both | 2.74 | 9.1 |
 | Both, and always three to one | 2.65 | 9.0 |
 | Both, and old segments first | 2.75 | 9.1 |
 
@@ -39,10 +40,16 @@ So a smaller allowance does nothing by itself. Near a bound of 32 MiB, the old b
 |---|---|---|---|---|
 | Before | 22.2 | 9.0 | 7.5 | 2.55 |
 | Reads on other threads | 17.4 | 15.0 | 7.5 | 2.55 |
-| And a cache of twice the records | 18.6 | 19.1 | 11.3 | 1.93 |
+| And half the garbage | 18.6 | 19.1 | 11.3 | 1.93 |
 
-The reads moved, and got no cheaper. A quarter less disk costs half as many bytes again, so it is paid only where memory is short.
+The reads moved, and got no cheaper. A quarter less disk costs half as many bytes again.
 A small log, flat out, is unchanged on the shards' thread (9.8 and 9.9 µs before, 10.3 and 9.9 after) and takes 0.4 µs more on the others.
+
+## On 60 machines
+
+The first run had half the garbage too, and mostly a fifth of the load. Files levelled off at 10 to 12.7 GB, and the least free disk was 11.6 GB.
+But compactions hardly paused. Each host ended one every 10 to 25 s, and its reading threads took 0.06 to 0.15 cores on machines that were short of them. Many reads went to the device even with 8 GB of files; why is not known.
+With two saves a cycle and garbage spread evenly by an import, the small host shows the trade: compactions write 10.4 KB a cycle against 5.4, for a tenth less disk. So the old allowance is back.
 
 ## Other reads
 
@@ -61,4 +68,5 @@ None of these was timed by itself.
 | Mapping every file | 21.1 µs against 26.1 in one pair of runs, but mostly in compaction's reads, which have left that thread. The whole log would count as resident, and each miss would stop the thread |
 | Reading condemned segments in order | It must hash and look up every dead frame. Moving by rows also joins a head to its body, and keeps a replica's records together. Not built |
 | Moves that a replay applies, so that each segment is freed at once | About 1.3 GB less of 12 *(est.)*, for a change in what recovery relies on. It is the next step: a checkpoint is a quarter of what a dense host's compaction writes |
+| Taking every segment that is under half full | A third fewer checkpoints, but only 6% fewer bytes, for 7% more disk |
 | Always three to one | 3% less disk, for bursts that are not needed |

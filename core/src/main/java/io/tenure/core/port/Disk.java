@@ -51,9 +51,6 @@ public interface Disk {
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();
 
-  /** About how much of the files the system can keep in memory, if no other host shares it. */
-  long cacheBytes();
-
   /**
    * Tries the reads on other threads, and calls back later. The buffers are the disk's until then.
    * One that fails, or whose file has changed meanwhile, may leave anything in its buffer.

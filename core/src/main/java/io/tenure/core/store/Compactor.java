@@ -25,9 +25,6 @@ final class Compactor {
   /** One part in this many of the free space may go to making compactions cheaper. */
   private static final int SPARE_ROOM_PARTS = 16;
 
-  /** Beyond what the page cache holds, a log has a byte of garbage for so many of records. */
-  private static final int LIVE_PER_GARBAGE = 2;
-
   /** Short of a hurry, a compaction writes at most this many bytes for each of the clients'. */
   private static final int MOST_PACE = 3;
 
@@ -212,9 +209,6 @@ final class Compactor {
     long generous = Math.min(2 * live, spareRoom);
     long unreserved = Math.min(usable, room - reserveBytes());
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
-    // Garbage would push records out of the cache. The other half is for a compaction under way.
-    long cached = Math.max(live / LIVE_PER_GARBAGE, ports.disk().cacheBytes() / 2 - live);
-    allowed = Math.min(allowed, Math.max(stride, cached));
     usefulSpareBytes = allowed + slack;
     if (ports.disk().freeBytes() < reserveBytes() + kept) {
       segments.spares.drop();

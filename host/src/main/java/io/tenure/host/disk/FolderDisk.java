@@ -1,11 +1,9 @@
 package io.tenure.host.disk;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import io.tenure.core.port.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,11 +31,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   /** Several times the reads of the store's scrub, which is all that an idle host makes. */
   private static final int BUSY_READS = 1_000;
-
-  /** In a container, its limit stands for the machine's memory. */
-  private static final long CACHE_BYTES =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-          - Runtime.getRuntime().maxMemory();
 
   private record Reading(long atNanos, long usableBytes, long totalBytes) {}
 
@@ -210,11 +203,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public boolean readsAreCold() {
     return coldReads.areWorthFetching();
-  }
-
-  @Override
-  public long cacheBytes() {
-    return CACHE_BYTES;
   }
 
   @Override

@@ -77,11 +77,6 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
-  public long cacheBytes() {
-    return real.cacheBytes();
-  }
-
-  @Override
   public void readElsewhere(List<Read> reads, Runnable done) {
     real.readElsewhere(reads.stream().map(SlowDisk::toReal).toList(), done);
   }

@@ -70,7 +70,6 @@ public final class SimDisk {
   private long bytesPerSecond = Long.MAX_VALUE;
   private long capacityBytes = 1L << 40;
   private long quotaBytes = Long.MAX_VALUE;
-  private long cacheBytes = 1L << 40;
   private long foreignBytes;
   private long lock = 1;
   private long copiedAtMillis = 1;
@@ -108,11 +107,6 @@ public final class SimDisk {
   /** The host is told of no more room than this leaves, but can write past it. */
   public void quota(long bytes) {
     quotaBytes = bytes;
-  }
-
-  /** What the host is told that its page cache holds; 1 TiB unless set. */
-  public void cache(long bytes) {
-    cacheBytes = bytes;
   }
 
   /** Something else fills the disk until this much is left. A write past that waits for room. */
@@ -512,11 +506,6 @@ public final class SimDisk {
     @Override
     public boolean readsAreCold() {
       return latencyNanos > USUAL_LATENCY.toNanos();
-    }
-
-    @Override
-    public long cacheBytes() {
-      return cacheBytes;
     }
 
     /** Some fail, which the caller must make up for. */

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * A dense host in small. Its records take half of its cache, most of them are tiny and at rest, and
- * its thread is so busy that the clients add 250 KB at each sync.
+ * A dense host in small. Most of its records are tiny and at rest, and its thread is so busy that
+ * the clients add 250 KB at each sync.
  */
 class DenseLogTest {
   private static final int OBJECTS = 20_000;
@@ -51,15 +51,13 @@ class DenseLogTest {
   }
 
   @Test
-  void theFilesThatItUsesFitInItsCache() {
-    disk.cache(2 * liveBytes);
+  void itsFilesStayWithinThreeTimesItsRecords() {
     var used = new LongSummaryStatistics();
     for (int turn = 0; turn < TURNS; turn++) {
       turn();
       used.accept(disk.usedBytes());
     }
-    // So small a store holds files of 0.7 times its records, which it never reads.
-    assertThat(used.getMax() / (double) liveBytes).isLessThan(2 + 0.7);
+    assertThat(used.getMax()).isLessThan(3 * liveBytes);
   }
 
   @Test
