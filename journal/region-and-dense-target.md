@@ -45,3 +45,6 @@ Starting 336 machines takes about 100 core-hours, so the last three use one set,
 **Asking for the status could unseat a leader.** Each machine's `lab up` polled `/v1/status`, and each call had every leader count all its shards on the thread that renews leases.
 A hundred callers for 10 s, on three hosts with 12,288 shards, stalled that thread for 6.9 s, and cost a lease and two elections. With callers sharing one count, it was 1.5 s and none.
 That is one run each, on a busy machine with the first compiler tier only. What is left was not profiled, and `/v1/repair` still counts for each call. Now only the founding machine polls.
+
+**One more race.** On the third fifth, serving threads took about 1,000 turns a second at any load, and waited a quarter of the time for a core, of which the tunnel had one.
+Does sending only every 2, 4 or 8 ms cut packets enough to shorten waits? One machine has no tunnel, so 17 hosts take each interval in turn, for 12 s at a time.
