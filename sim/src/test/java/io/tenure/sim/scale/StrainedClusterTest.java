@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The judge in a cluster whose copies take long, so that verdicts could come quicker than they are
@@ -76,12 +77,19 @@ class StrainedClusterTest {
     }
 
     assertThat(shortShare.getAverage()).isLessThan(0.05);
+    assertThat(world.probe("shard_host_demoted")).isLessThan(5);
     assertThat(shards()).allMatch(shard -> shard.getCompleteCount() >= 3);
   }
 
-  @Test
-  void duringAnImportTheyMoveNothing() {
-    keepImporting();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void duringAnImportOrOnFullThreadsTheyMoveNothing(boolean imports) {
+    if (imports) {
+      keepImporting();
+    } else {
+      group.hosts().forEach(host -> host.spaceWork(ofMillis(1)));
+      play(ofSeconds(2));
+    }
 
     for (Machine<Node> host : group.hosts()) {
       trouble(host);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -26,6 +27,12 @@ public final class Lookout {
 
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
+  /** The weight of one tick in the share of full ones, which is so of about three seconds. */
+  private static final double TICK_WEIGHT = 1.0 / 128;
+
+  /** A thread that is full so often would be late itself, if it took on another host's shards. */
+  private static final double BUSY_SHARE = 0.1;
+
   private final Ports ports;
   private final Views views;
   private final LongSupplier ownGraceNanos;
@@ -35,16 +42,26 @@ public final class Lookout {
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
 
   private final OwnDisk ownDisk;
+  private double fullShare;
   private long ticks;
   private long tickDueNanos;
   private boolean ticking;
 
   public Lookout(
-      Ports ports, Views views, LongSupplier ownGraceNanos, Consumer<PeerComplaint> complain) {
+      Ports ports,
+      Views views,
+      LongSupplier ownGraceNanos,
+      BooleanSupplier overloaded,
+      Consumer<PeerComplaint> complain) {
     this.ports = ports;
     this.views = views;
     this.ownGraceNanos = ownGraceNanos;
-    this.complain = complain;
+    this.complain =
+        said ->
+            complain.accept(
+                said.toBuilder()
+                    .setOverloaded(fullShare > BUSY_SHARE || overloaded.getAsBoolean())
+                    .build());
     ownDisk = new OwnDisk(ports.scheduler());
     slowPeers = new SlowPeers(ports, ownGraceNanos, timers, ownDisk);
   }
@@ -87,6 +104,7 @@ public final class Lookout {
     noteOwnStall();
     ticking = false;
     ticks++;
+    fullShare += TICK_WEIGHT * ((ports.scheduler().spacingNanos() > 0 ? 1 : 0) - fullShare);
     ownDisk.tick();
     timers.removeIf(PeerTimer::closed);
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);

@@ -22,6 +22,8 @@ final class Restraint {
 
   private static final long WORD_LASTS_NANOS = SECONDS.toNanos(5);
 
+  private static final long BETWEEN_DEMOTIONS_NANOS = SECONDS.toNanos(60);
+
   private record Word(long atNanos, boolean overloaded) {}
 
   private record Spell(long beganNanos, long lapsesNanos) {}
@@ -31,9 +33,12 @@ final class Restraint {
   private final Map<String, Word> words = new HashMap<>();
   private final Map<String, Spell> spells = new HashMap<>();
 
+  private long demotedAtNanos;
+
   Restraint(Scheduler scheduler, ShardMap map) {
     this.scheduler = scheduler;
     budget = new CopyBudget(scheduler, map);
+    demotedAtNanos = scheduler.nowNanos() - BETWEEN_DEMOTIONS_NANOS;
   }
 
   /** What a witness says of itself. */
@@ -56,6 +61,22 @@ final class Restraint {
   /** Whether a needless verdict would cost more than to wait for a host that stands still. */
   boolean isStrained() {
     return budget.isFarBehind() || isOverloaded();
+  }
+
+  /**
+   * Whether a host may be demoted now, which is then counted. Under strain its changes of term make
+   * the next host late, and so on without end.
+   *
+   * @param newInOffice whether another leader may just have demoted one
+   */
+  boolean allowsDemotion(boolean newInOffice) {
+    long now = scheduler.nowNanos();
+    if (isOverloaded()
+        || (isStrained() && (newInOffice || now - demotedAtNanos < BETWEEN_DEMOTIONS_NANOS))) {
+      return false;
+    }
+    demotedAtNanos = now;
+    return true;
   }
 
   /** Whether some shard that is short already would have one complete copy without the host. */

@@ -125,7 +125,8 @@ final class SlowHosts {
     } else if (restraint.hasLasted(name, 2 * (RETRIAL_NANOS + charge.getSlowNanos()))) {
       quarantine.setAside(process, finding.setGradual(!isGross(charge)));
     } else {
-      if (!restraint.isOverloaded() && !quarantine.demoted().contains(name)) {
+      if (!quarantine.demoted().contains(name)
+          && restraint.allowsDemotion(quarantine.newInOffice())) {
         quarantine.demote(process, finding);
       }
       retrySoon(process, charge);

@@ -23,12 +23,10 @@ import io.tenure.core.store.Store;
 import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.DiskInquiry;
-import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -82,11 +80,7 @@ public final class ShardControl {
       Store store,
       LongSupplier ownGraceNanos) {
     Hop back = toLoop.back();
-    Consumer<PeerComplaint> complain =
-        said -> {
-          PeerComplaint whole = said.toBuilder().setOverloaded(work.isOverloaded()).build();
-          back.tell(() -> complainant.send(whole));
-        };
+
     var service =
         new ShardService(
             loop,
@@ -94,7 +88,12 @@ public final class ShardControl {
             work,
             seen,
             store,
-            new Lookout(loop, seen, ownGraceNanos, complain),
+            new Lookout(
+                loop,
+                seen,
+                ownGraceNanos,
+                work::isOverloaded,
+                said -> back.tell(() -> complainant.send(said))),
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
