@@ -65,7 +65,10 @@ In that run the archiver took 50 µs a change, with its compiling and merging. T
 | Skipping through the other columns only once an id matches; not kept | None |
 | A class archive of its own for `history show`; not kept | 1.9 to 1.3 s of user time, but it is a second cache to make |
 | Listing a change with one search of the tree, and not three | The other two were 1.4% of a host's samples in cycles |
-| Syncing a folder's files every 4 MiB, as a backup does | Not measured |
+| Syncing a folder's files every 4 MiB, as a backup does | Not measured by itself |
+
+With these and other changes, a second run gave 21,100 cycles a second against 25,400, at 112 µs of the hosts' time against 107, and 22 µs of the archiver's.
+On the standard workload the p99 was 87 ms against 23, and the archiver took a whole core. It may have been merging the cycles' files; that is not traced.
 
 ## Parquet without DuckDB
 

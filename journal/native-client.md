@@ -81,5 +81,7 @@ By `native/tools/compare`, in one run under a load of 100 to 150. The game's thr
 | Their processor time, µs | | 9.8 | 11.0 | 10.7 | 3.9 |
 | 16 at once, 1 MiB: calls a second | | 3,140 | 3,330 | 3,000 | 2,490 |
 
+In six more runs of C# and three of C, the first row was about 40 µs or else 140 to 200, for both. So the slow figure is not the layer's.
+
 At full rate the layers cost about a microsecond, so the gap to Java is the library's. Its threads wait on glibc's arena locks, since each frees what the other has made.
 Handing freed grants back to the client's thread gained nothing: 92,000 to 132,000 calls a second, against 107,000 to 127,000. What is left is one arena for each call's messages and closures, which means rewriting the core.
