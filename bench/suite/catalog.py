@@ -29,6 +29,8 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "two-calls": cycles.write_and_release,
     "tls": cycles.with_tls,
     "one-thread": cycles.one_thread,
+    "survive": cycles.survive,
+    "one-host": cycles.one_host,
     "history": history.cost,
     "profile": profile.flat_out,
     "profile-nine": profile.nine_hosts,

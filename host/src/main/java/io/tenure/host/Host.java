@@ -34,7 +34,6 @@ import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.ProtocolDetector;
-import io.tenure.host.net.Sender;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
@@ -230,7 +229,7 @@ public final class Host implements AutoCloseable {
     var controlsTcp = new TcpNetwork(control, Side.CONTROL, self, guard, counters);
     tcp.pairWith(controlsTcp);
     if (clients != loop) {
-      tcp.sendStatesBy(new Sender(loop, loop::isBusy, counters));
+      tcp.useSender();
     }
     var lab = new LabFaults(spec.lab(), self, List.of(control, loop, clients), router);
     // The heap's limit is the one sign of how much memory this host may count on.

@@ -28,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -109,9 +110,8 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     return gathering.spacingNanos();
   }
 
-  /** On this loop: whether work would wait for it longer than for another thread to wake. */
-  public boolean isBusy() {
-    return gathering.isBusy();
+  void gatherSoonerWhile(BooleanSupplier hasManyPeers) {
+    gathering.gatherSoonerWhile(hasManyPeers);
   }
 
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */

@@ -45,6 +45,9 @@ public final class TcpNetwork implements Network {
   private static final long NAME_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int CONNECT_MS = 2_500;
 
+  /** With fewer, writes are few and large, and a sender costs more than it saves. */
+  private static final int MANY_PEERS = 4;
+
   private final Loop loop;
   private final Peer self;
   private final Guard guard;
@@ -52,6 +55,7 @@ public final class TcpNetwork implements Network {
   private final Outbox.Pool outboxes;
   private final Side side;
   private final Map<Way, Map<Address, Link>> ways = new HashMap<>();
+  private final Map<Address, Link> states = routes(Way.OF_STATES);
 
   /** Peers of 0.3.1, to which a link for each far side would be of no use. */
   private final Set<Address> oneThreaded = new HashSet<>();
@@ -85,8 +89,13 @@ public final class TcpNetwork implements Network {
   }
 
   /** Before any link is made. What keeps leases alive never waits for that thread. */
-  public void sendStatesBy(Sender thread) {
-    sender = thread;
+  public void useSender() {
+    sender = new Sender(loop, () -> loop.spacingNanos() > 0 && hasManyPeers(), probe);
+    loop.gatherSoonerWhile(this::hasManyPeers);
+  }
+
+  private boolean hasManyPeers() {
+    return states.size() >= MANY_PEERS;
   }
 
   /** Takes a connection from the loop that accepted it. {@code ready} runs once it can be read. */
