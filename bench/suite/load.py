@@ -117,6 +117,9 @@ class Load:
     def report(self, *clusters: str) -> Report:
         """Of all clusters, unless some are named."""
         self.finish()
+        if not (self.lab.bench.tree / "CHANGELOG.md").exists():
+            # What a version before the first release saves can no longer be merged.
+            return Report(json.loads((self.folder / "report.json").read_text()))
         # By this checkout, so that an older product's report has the same keys.
         merge: list[Word] = [ROOT / "bin/tenure", "load", "--merge", self.folder / "saved.json"]
         return Report(json.loads(run([*merge, "--json", *(f"--clusters={c}" for c in clusters)])))
