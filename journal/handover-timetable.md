@@ -47,6 +47,27 @@ Only the second pair had the machine's processors to itself. In the first row be
 
 The large run's first 8 s had up to 73 ms at the heir, since cold code ran at the full rate. So the rate now starts at a fifth, which these runs did not have.
 
+## The seconds in which every cluster stalls
+
+Those made the heir's 10.5, so the large run was repeated with a bystander: a thread outside Tenure that syncs one page of the same disk every 10 ms. One run each, on `4ec21e6d`:
+
+| All 18 hosts' data on | Steady, ms | Heir's worst 5 s over that: with no event; in the retirement | The others' | The machine's own processors waited, core-seconds |
+|---|---|---|---|---|
+| One disk | 14 | 1.7; 18.9 | 1.5; 11.3 | 885 |
+| Memory | 11 | 2.4; 2.6 | 2.9; 1.7 | 164 |
+
+In the first, each second in which the others' p99 passed 30 ms had a bystander's sync of 10 to 63 ms, where 3 to 8 was usual, and the hosts got no more CPU than before.
+So **those stalls are the machine's**: its one disk, or its virtual processors, which these two runs do not tell apart. A handover that writes 120 MB a second to that disk may well provoke them.
+
+What is Tenure's shows in the calm seconds. The others stayed at their steady p99, and the heir's was about twice theirs, with half as much work again on its shard loops. So 1.2 is missed there by about that factor.
+
+## What bounds a large one
+
+On 60 machines with 19 million objects, a live cluster of three hosts took 184 s to retire, though it had only half a million. It also kept directory slots, which are dealt by distance and not by size, and shipped over 6 million entries.
+Its hosts sent about 18,000 a second each, which is two minutes for those alone. That they were at their quarter of the thread is inferred. Another cluster went dark meanwhile.
+
+A new primary also sweeps its shard from the start, even if the leader has counted it already, and some 600 primaries a second moved in that run. Neither was changed.
+
 ## Under overload
 
 On 60 machines whose hosts refused 8% of their claims, an earlier build's handovers dragged on for minutes. Two things were changed for that, and neither has been timed there.
