@@ -41,8 +41,10 @@ def row(name: str, value: float, most: float | None = None, least: float | None 
         verdict = f"at most {figure(most)}: {'met' if value <= most else 'MISSED'}"
     elif least is not None:
         verdict = f"at least {figure(least)}: {'met' if value >= least else 'MISSED'}"
-    shown = "unknown" if math.isnan(value) else "never" if math.isinf(value) else figure(value)
-    print(f"  {name:58}{shown:>9}  {verdict}")
+    shown = (
+        "unknown" if math.isnan(value) else "not in play" if math.isinf(value) else figure(value)
+    )
+    print(f"  {name:60}{shown:>11}  {verdict}")
 
 
 def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> None:
@@ -102,7 +104,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     repeats = _calls(results, phase) / _calls(results, steady)
     row("calls for an activation, over steady", repeats, None if mixed else 1.2)
     done = (second for second, left in seen.get("unfinished", []) if left == 0)
-    row("all that is not stranded is handed over, s", next(done, math.inf))
+    row("the group has nothing left to hand over but the stranded, s", next(done, math.inf))
     for off in results.run["events"]:
         if event.kind == "retire" and (off["kind"], off["what"]) == ("off", event.what):
             row("safe to switch off, s", off["safeSAfterRetiring"] or math.inf)

@@ -161,4 +161,6 @@ def _check(results: Results) -> int:
     files = [file for _, file in results.unpack("*.jsonl")]
     command = [TENURE, "check", "--steady", ",".join(stayed), *map(str, files)]
     broken = subprocess.run(command, check=False).returncode
+    if broken and len(results.drivers()) < len(results.plan["drivers"]):
+        print("Some drivers' histories are missing, so their writes look as if never sent.")
     return broken or int(bool(wrong or lost or any(each["status"] for each in read)))
