@@ -137,6 +137,23 @@ class StrainedClusterTest {
     play(ofSeconds(2));
   }
 
+  /** Those that turn slow first cannot be told from sick ones. */
+  @Test
+  void whenHalfTheDisksTurnSlowNoOtherHostIsSetAside() {
+    List<Machine<Node>> sound = group.hosts().subList(0, 6);
+    for (Machine<Node> host : group.hosts().subList(6, 12)) {
+      host.disk().latency(ofMillis(250));
+      play(ofMillis(300));
+    }
+
+    for (int second = 0; second < 15; second++) {
+      play(ofSeconds(1));
+      assertThat(sound)
+          .allMatch(host -> group.node("use").shards().health().verdict(host.name()) == null);
+    }
+    assertThat(world.probe("shard_host_blamed")).isZero();
+  }
+
   private void troubleSomeHost() {
     trouble(group.hosts().get(dice.nextInt(group.hosts().size())));
   }

@@ -91,6 +91,7 @@ public final class Judge {
         () -> {
           if (controller.leading()) {
             quarantine.tookOffice();
+            restraint.tookOffice();
             hearings.callRoll();
           }
         });

@@ -22,23 +22,28 @@ final class Restraint {
 
   private static final long WORD_LASTS_NANOS = SECONDS.toNanos(5);
 
-  private static final long BETWEEN_DEMOTIONS_NANOS = SECONDS.toNanos(60);
+  /** The rest after a demotion, for each primary that it gives every other host. */
+  private static final long REST_NANOS = SECONDS.toNanos(5);
+
+  private static final int RESTS_UNDER_STRAIN = 10;
 
   private record Word(long atNanos, boolean overloaded) {}
 
   private record Spell(long beganNanos, long lapsesNanos) {}
 
   private final Scheduler scheduler;
+  private final ShardMap map;
   private final CopyBudget budget;
   private final Map<String, Word> words = new HashMap<>();
   private final Map<String, Spell> spells = new HashMap<>();
 
-  private long demotedAtNanos;
+  private long tookOfficeNanos;
+  private long restsUntilNanos;
 
   Restraint(Scheduler scheduler, ShardMap map) {
     this.scheduler = scheduler;
     budget = new CopyBudget(scheduler, map);
-    demotedAtNanos = scheduler.nowNanos() - BETWEEN_DEMOTIONS_NANOS;
+    this.map = map;
   }
 
   /** What a witness says of itself. */
@@ -63,19 +68,23 @@ final class Restraint {
     return budget.isFarBehind() || isOverloaded();
   }
 
+  /** The last leader may just have demoted a host. */
+  void tookOffice() {
+    tookOfficeNanos = scheduler.nowNanos();
+    restsUntilNanos = tookOfficeNanos;
+  }
+
   /**
-   * Whether a host may be demoted now, which is then counted. Under strain its changes of term make
-   * the next host late, and so on without end.
-   *
-   * @param newInOffice whether another leader may just have demoted one
+   * Whether one of so many hosts may be demoted now, which is then counted. Where few hosts have
+   * many shards, its changes of term make the next host late, and so on without end.
    */
-  boolean allowsDemotion(boolean newInOffice) {
+  boolean allowsDemotion(long hosts) {
     long now = scheduler.nowNanos();
-    if (isOverloaded()
-        || (isStrained() && (newInOffice || now - demotedAtNanos < BETWEEN_DEMOTIONS_NANOS))) {
+    long restNanos = REST_NANOS * map.states().size() / Math.max(1, hosts * hosts);
+    if (isOverloaded() || now - restsUntilNanos < 0 || now - tookOfficeNanos < restNanos) {
       return false;
     }
-    demotedAtNanos = now;
+    restsUntilNanos = now + restNanos * (isStrained() ? RESTS_UNDER_STRAIN : 1);
     return true;
   }
 

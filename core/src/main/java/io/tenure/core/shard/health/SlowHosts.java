@@ -125,8 +125,7 @@ final class SlowHosts {
     } else if (restraint.hasLasted(name, 2 * (RETRIAL_NANOS + charge.getSlowNanos()))) {
       quarantine.setAside(process, finding.setGradual(!isGross(charge)));
     } else {
-      if (!quarantine.demoted().contains(name)
-          && restraint.allowsDemotion(quarantine.newInOffice())) {
+      if (!quarantine.demoted().contains(name) && restraint.allowsDemotion(wellHosts)) {
         quarantine.demote(process, finding);
       }
       retrySoon(process, charge);
