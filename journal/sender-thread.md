@@ -45,9 +45,22 @@ In `profile-dense`, at 1,430 activations a second on each of ten hosts, the send
 ## Gathering sends
 
 On virtual machines the thread ran 55 to 62% of the time at two fifths of the load, and waited for a core for 24 to 31% more, behind their network's tunnel. It made about 1,000 turns a second at any load, so packets never grew.
-With four peers, [gathering](gathering.md) therefore begins at 60% and reaches 4 ms at 85%, and the sender keeps to it too.
+We guessed that sending only every few milliseconds would cut packets to a half or a third. So [gathering](gathering.md) began at 60% and was whole at 85%, and the sender kept to it too.
+Seventeen hosts of four cores took each interval in turn, for 12 s at a time. Each figure is one round.
 
-Callers who wait for each answer pay for that. In one noisy pair of runs, six hosts with TLS and 1,200 cycles in flight did 11,400 a second with it and 15,700 without.
+| Activations a second for a host | Interval, ms | 0 | 2 | 4 | 8 |
+|---|---|---|---|---|---|
+| 570 | Local p99, ms | 33, 51, 39 | 37, 39, 39 | 39, 46, 58 | 54, 30, 59 |
+| | Thousands of packets a second | 57, 62, 60 | 60, 55, 58 | 54, 55, 55 | 53, 56, 58 |
+| 1,430 | Local p99, ms | 51, 70, 46 | 67, 44, 66 | 68, 41, 47 | 84, 59, 69 |
+| | Thousands of packets a second | 74, 78, 82 | 69, 74, 73 | 68, 74, 71 | 69, 72, 71 |
+| 2,500 | Local p99, ms | 72, 71 | 80, 72 | 67, 52 | 70, 55 |
+| | Thousands of packets a second | 99, 91 | 90, 82 | 80, 80 | 79, 79 |
+
+Packets are summed over a machine's three interfaces. Even 8 ms spared at most a sixth of them, and no wait was clearly shorter. We did not find out why so few. It is in [experiments](../experiments/README.md), as `gathered-sends`.
+Raising the serving thread's priority to nice -10 on one host changed neither its share nor its wait for a core.
+
+Callers who wait for each answer also paid for it. In one noisy pair of runs, six hosts with TLS and 1,200 cycles in flight did 11,400 a second with it and 15,700 without.
 
 ## Wrong guesses
 

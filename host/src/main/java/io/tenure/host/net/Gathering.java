@@ -1,7 +1,6 @@
 package io.tenure.host.net;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * How long a host lets work gather. A wake-up or a sync costs the same for one change as for
@@ -12,24 +11,21 @@ import java.util.function.BooleanSupplier;
  * again, so they do not become what limits the host. See journal/gathering.md.
  */
 final class Gathering {
-  /** The spacing grows from nothing to its most between two shares of the thread's time. */
-  private record Ramp(double busy, double full, long mostNanos) {
-    long nanosAt(double share) {
-      return (long) (mostNanos * Math.clamp((share - busy) / (full - busy), 0, 1));
-    }
-  }
+  private static final long MOST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private static final Ramp FEW_PEERS = new Ramp(0.8, 0.95, TimeUnit.MILLISECONDS.toNanos(3));
+  /** The spacing grows from nothing to its most between these shares of the thread's time. */
+  private static final double BUSY = 0.8;
 
-  /** Batches then never fill by themselves, and the machine pays for each packet besides. */
-  private static final Ramp MANY_PEERS = new Ramp(0.6, 0.85, TimeUnit.MILLISECONDS.toNanos(4));
+  private static final double FULL = 0.95;
+
+  /** From this share on, the thread leaves what it can to others. */
+  private static final double SHARING = 0.7;
 
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The weight of the last period in the share. A pause is one period, so it starts nothing. */
   private static final double WEIGHT = 0.5;
 
-  private BooleanSupplier manyPeers = () -> false;
   private long periodBeganNanos;
   private long idleSinceNanos;
   private long idleNanos;
@@ -51,7 +47,8 @@ final class Gathering {
     long period = nowNanos - periodBeganNanos;
     if (period >= PERIOD_NANOS) {
       busyShare += WEIGHT * (1 - (double) idleNanos / period - busyShare);
-      spacingNanos = (manyPeers.getAsBoolean() ? MANY_PEERS : FEW_PEERS).nanosAt(busyShare);
+      spacingNanos =
+          (long) (MOST_SPACING_NANOS * Math.clamp((busyShare - BUSY) / (FULL - BUSY), 0, 1));
       periodBeganNanos = nowNanos;
       idleNanos = 0;
     }
@@ -65,8 +62,8 @@ final class Gathering {
     }
   }
 
-  void gatherSoonerWhile(BooleanSupplier hasManyPeers) {
-    manyPeers = hasManyPeers;
+  boolean isBusy() {
+    return busyShare > SHARING;
   }
 
   /** How far apart the work of the host's other threads should start. From any thread. */

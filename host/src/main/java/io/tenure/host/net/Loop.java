@@ -28,7 +28,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -110,8 +109,9 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     return gathering.spacingNanos();
   }
 
-  void gatherSoonerWhile(BooleanSupplier hasManyPeers) {
-    gathering.gatherSoonerWhile(hasManyPeers);
+  /** On this loop: whether work would wait for it longer than for another thread to wake. */
+  boolean isBusy() {
+    return gathering.isBusy();
   }
 
   /** Runs on while the machine is suspended, so that to the core a suspension is just a pause. */

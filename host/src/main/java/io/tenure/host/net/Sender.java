@@ -13,16 +13,12 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
 /**
- * A thread that writes to a busy loop's sockets, all at once, and no more often than the loop's
- * {@link Gathering} says. Each write runs the kernel's whole path to the wire. See
- * journal/sender-thread.md.
+ * A thread that writes to a busy loop's sockets, with one wake-up for all of a turn's. Each write
+ * runs the kernel's whole path to the wire. See journal/sender-thread.md.
  */
 final class Sender {
   /** One socket's bytes. */
   interface Errand {
-    /** On the loop: takes what has gathered. */
-    void pack();
-
     /** On the sender's thread. It never blocks. */
     void send();
 
@@ -37,13 +33,11 @@ final class Sender {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("sender", true));
   private final Queue<List<Errand>> away = new ArrayDeque<>();
   private List<Errand> gathered = new ArrayList<>();
-  private long dispatchedNanos;
 
   Sender(Loop loop, BooleanSupplier wanted, Probe probe) {
     this.loop = loop;
     this.wanted = wanted;
     this.probe = probe;
-    dispatchedNanos = loop.nowNanos();
     loop.afterClose(
         () -> {
           thread.close();
@@ -65,12 +59,7 @@ final class Sender {
 
   void take(Errand errand) {
     if (gathered.isEmpty()) {
-      long early = loop.spacingNanos() - (loop.nowNanos() - dispatchedNanos);
-      if (early > 0) {
-        loop.after(early, () -> loop.flushAtEndOfTurn(this::dispatch));
-      } else {
-        loop.flushAtEndOfTurn(this::dispatch);
-      }
+      loop.flushAtEndOfTurn(this::dispatch);
     }
     gathered.add(errand);
   }
@@ -79,8 +68,6 @@ final class Sender {
     List<Errand> errands = gathered;
     gathered = new ArrayList<>();
     away.add(errands);
-    errands.forEach(Errand::pack);
-    dispatchedNanos = loop.nowNanos();
     probe.count("turn_left_to_sender");
     thread.execute(
         () -> {

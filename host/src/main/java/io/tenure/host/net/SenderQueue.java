@@ -126,20 +126,14 @@ final class SenderQueue extends ChannelOutboundHandlerAdapter {
   private final class Trip implements Sender.Errand {
     private final ChannelHandlerContext context;
     private final FileDescriptor to;
-    private ByteBuf[] held = {};
-    private ByteBuffer[] views = {};
+    private final ByteBuf[] held = new ByteBuf[Math.min(queue.size(), BUFFERS_AT_ONCE)];
+    private final ByteBuffer[] views = new ByteBuffer[held.length];
     private long offered;
     private long taken;
 
     Trip(ChannelHandlerContext context, FileDescriptor to) {
       this.context = context;
       this.to = to;
-    }
-
-    @Override
-    public void pack() {
-      held = new ByteBuf[Math.min(queue.size(), BUFFERS_AT_ONCE)];
-      views = new ByteBuffer[held.length];
       var writes = queue.iterator();
       for (int i = 0; i < held.length; i++) {
         held[i] = writes.next().bytes.retain();

@@ -90,12 +90,7 @@ public final class TcpNetwork implements Network {
 
   /** Before any link is made. What keeps leases alive never waits for that thread. */
   public void useSender() {
-    sender = new Sender(loop, () -> loop.spacingNanos() > 0 && hasManyPeers(), probe);
-    loop.gatherSoonerWhile(this::hasManyPeers);
-  }
-
-  private boolean hasManyPeers() {
-    return states.size() >= MANY_PEERS;
+    sender = new Sender(loop, () -> loop.isBusy() && states.size() >= MANY_PEERS, probe);
   }
 
   /** Takes a connection from the loop that accepted it. {@code ready} runs once it can be read. */

@@ -34,14 +34,6 @@ class GatheringTest {
     assertThat(spacingAfter(2, 100, 50_000)).isZero();
   }
 
-  @Test
-  void withManyPeersWorkGathersSoonerButNotAtHalfLoad() {
-    gathering.gatherSoonerWhile(() -> true);
-    assertThat(spacingAfter(2_000, 55, 45)).isZero();
-    assertThat(spacingAfter(2_000, 75, 25)).isBetween(2_300 * MICROS, 2_500 * MICROS);
-    assertThat(spacingAfter(2_000, 90, 10)).isEqualTo(4_000 * MICROS);
-  }
-
   private long spacingAfter(int tasks, long taskMicros, long idleMicros) {
     for (int i = 0; i < tasks; i++) {
       gathering.work(now);
