@@ -96,6 +96,10 @@ A restore went by the erased name's tombstone. But a minted id's tombstone is fo
 
 A name can be used again after its erasure, and that object must be restored. The backup's time cannot decide it, since a cut precedes its time stamp.
 So each object carries the time of its name's last erasure as a mark, and the list has the mark of the one that was erased. A time is used only to believe backups from over a day later, since the mark can be lost with a cluster.
+That day of grace at first left objects out silently. A tester made a name anew in a restored group, and after an abandonment, where it had no mark. The next day's restore dropped it, which is a loss.
+Marking every new object with its time was rejected, since all backups would need envelopes. Now such a restore is refused, with the object's name and the way out.
+The same tester found that erasing failed for any object with an envelope, so also when repeated: it asked for the state in the form that is reserved for 0.3.1's export.
+
 What no restore can know is that a backup with no history, from before any erasure, needs a list in another group. `ErasureTest` has the rest.
 
 ## Safe to switch off

@@ -43,6 +43,7 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("with-history") + here);
       history(false, here);
       run(0, "history erase inventory/bob inventory/" + minted + here + archive);
+      run(0, "history erase inventory/bob" + here + archive);
       create(first, "bob");
       run(0, "backup " + folder.resolve("later") + here);
 
@@ -58,6 +59,14 @@ class ErasureTest {
         assertThat(run(1, "object show inventory/bob" + group)).contains("NOT_FOUND");
         assertThat(run(1, "object show inventory/" + minted + group)).contains("NOT_FOUND");
       }
+
+      // The second group has no tombstone to mark a new Bob with.
+      create(second, "bob");
+      run(0, "backup " + folder.resolve("anew") + there);
+      assertThat(restore(1, "anew", there + archive)).contains("inventory/bob", "--revive-erased");
+      run(0, "object show inventory/bob" + there);
+      restore(0, "anew", there + archive + " --revive-erased");
+      run(0, "object show inventory/bob" + there);
     }
   }
 

@@ -85,11 +85,12 @@ public final class Erasures implements Erased {
   }
 
   @Override
-  public boolean covers(String className, String id, long mark, long savedMs) {
+  public Fate fateOf(String className, String id, long mark, long savedMs) {
     Erasure erasure = byHash.isEmpty() ? null : byHash.get(hash(archive, className, id));
-    return erasure != null
-        && mark <= erasure.mark()
-        && savedMs <= erasure.timeMs() + CLOCK_ERROR_MS;
+    if (erasure == null || mark > erasure.mark() || savedMs > erasure.timeMs() + CLOCK_ERROR_MS) {
+      return Fate.KEPT;
+    }
+    return savedMs > erasure.timeMs() ? Fate.UNSURE : Fate.ERASED;
   }
 
   /** Whether the object was erased at that time or later. */

@@ -25,6 +25,13 @@ public interface Erased {
 
   String group();
 
-  /** Whether the object that had this {@linkplain #markIn mark} at that time was erased since. */
-  boolean covers(String className, String id, long mark, long savedMs);
+  enum Fate {
+    KEPT,
+    /** Erased just before the backup, by the clocks. Either they are wrong, or a mark was lost. */
+    UNSURE,
+    ERASED
+  }
+
+  /** What has become of the object that had this {@linkplain #markIn mark} at that time. */
+  Fate fateOf(String className, String id, long mark, long savedMs);
 }

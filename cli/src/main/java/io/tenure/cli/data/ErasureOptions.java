@@ -14,6 +14,9 @@ import picocli.CommandLine.Option;
 
 /** The mixin by which a restore learns what has been erased since its backup. */
 final class ErasureOptions {
+  private static final String UNSURE =
+      " is in this backup, though it was erased in the day before. Either it was made anew, or the backup's time is wrong. Give --revive-erased to restore such objects, and in the second case erase them again";
+
   @Option(
       names = "--archive",
       paramLabel = "PLACE",
@@ -24,7 +27,8 @@ final class ErasureOptions {
 
   @Option(
       names = "--revive-erased",
-      description = "Go on without an archive that is needed, though erased objects may come back.")
+      description =
+          "Go on though erased objects may come back. Those that a named archive shows to be erased are still left out.")
   boolean revive;
 
   boolean nameAny() {
@@ -46,7 +50,13 @@ final class ErasureOptions {
     long savedMs = Instant.parse(backup.taken()).toEpochMilli();
     return (className, line) -> {
       long mark = Erased.markIn(line.envelope());
-      return lists.stream().anyMatch(list -> list.covers(className, line.id(), mark, savedMs));
+      List<Erased.Fate> fates =
+          lists.stream().map(list -> list.fateOf(className, line.id(), mark, savedMs)).toList();
+      boolean erased = fates.contains(Erased.Fate.ERASED);
+      if (!erased && !revive && fates.contains(Erased.Fate.UNSURE)) {
+        throw CommandFailure.refused(className + "/" + line.id() + UNSURE);
+      }
+      return erased;
     };
   }
 

@@ -79,7 +79,7 @@ public final class Visit implements AutoCloseable {
       return new Reach(Epochs.generationOf(Long.MAX_VALUE), 0);
     }
     String envelope =
-        Backoff.retrying(() -> host.get(object.path() + "?state=true", ObjectInfo.class))
+        Backoff.retrying(() -> host.get(object.path() + "?state&envelopes", ObjectInfo.class))
             .envelope();
     call("delete", Map.of("discard", true, "erase", true));
     return new Reach(
