@@ -57,7 +57,7 @@ Seventeen hosts of four cores took each interval in turn, for 12 s at a time. Ea
 | 2,500 | Local p99, ms | 72, 71 | 80, 72 | 67, 52 | 70, 55 |
 | | Thousands of packets a second | 99, 91 | 90, 82 | 80, 80 | 79, 79 |
 
-Packets are summed over a machine's three interfaces. Even 8 ms spared at most a sixth of them, and no wait was clearly shorter. We did not find out why so few. It is in [experiments](../experiments/README.md), as `gathered-sends`.
+Even 8 ms spared at most a sixth of them, and no wait was clearly shorter. We did not find out why so few. It is in [experiments](../experiments/README.md), as `gathered-sends`.
 Raising the serving thread's priority to nice -10 on one host changed neither its share nor its wait for a core.
 
 Callers who wait for each answer also paid for it. In one noisy pair of runs, six hosts with TLS and 1,200 cycles in flight did 11,400 a second with it and 15,700 without.
