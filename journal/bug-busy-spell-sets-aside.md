@@ -1,6 +1,6 @@
 # A healthy host is set aside for a busy spell
 
-**The verdict remains, since no judge can tell the two runs below apart. It now [costs little, and has a budget](hiding-slow-hosts.md).** Known as K23, and found by the audit's `repair`, which then also refuses about 0.1% of its activations.
+**The verdict remains, since no judge can tell the two runs below apart. It now [costs little, and has a budget](hiding-slow-hosts.md). A busy cluster [sits such spells out](verdicts-under-strain.md).** Known as K23, and found by the audit's `repair`, which then also refuses about 0.1% of its activations.
 
 **How it shows.** In one run on a shared machine five hosts were set aside, each as `slow` at 24 to 56 ms against 3 to 10. The four whose probation was seen passed it in the least time allowed.
 
@@ -31,5 +31,5 @@ The worlds' fingerprints are equal at 350 and 498 ms, and differ at 600. It is t
 
 A wrong verdict loses nothing and refuses no write. But moving the shards is work, and under heavy load it can begin a rush.
 
-**Test.** `NoisyHostsTest.aHostThatIsBusyForHalfASecondLeavesNoShardShort`, in place of one that demanded no verdict and was expected to fail. The audit's `repair` now demands that no activation is refused.
+**Test.** `NoisyHostsTest.aHostThatIsBusyForHalfASecondLeavesNoShardShort`, beside one that demands no verdict and is expected to fail. The audit's `repair` now demands that no activation is refused.
 With the budget it refused none of 1.6 million in one run on a crowded machine, in which five hosts were set aside, and none during the repair.

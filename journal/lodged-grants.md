@@ -63,7 +63,7 @@ One run each, on a 32-core machine from which other tenants took two to six core
 | 20 noisy hosts | 0.3% of shards short, and none with one copy. **p99 34 ms against 8.1 in calm**, and 99 at worst. Release 0.3.1 had 8.0, 3.1 and 122 on a quieter machine |
 | 15 and 214 hosts on that one machine | Local p99 6 and 403 ms. With 214 no core was idle, and about 200 threads waited for the one disk |
 
-So the noisy hosts miss the goal of twice calm, which the simulator meets, and the cause is not known. 34 ms is about what demotion gives without lodging.
+So the noisy hosts miss the goal of twice calm, which the simulator meets, and the cause was [traced later](verdicts-under-strain.md#why-twenty-noisy-hosts-miss-their-p99). 34 ms is about what demotion gives without lodging.
 In one run of `sick-late` on a crowded machine, 211 grants were lodged where about 200 met the slow backup, yet those two seconds had a p99 of 61 and 75 ms, against 13.
 So the budget was not the limit there. Cold code is the likelier cause, in the controller's commit or in the two changes of terms. Racing the four designs on real hosts would tell.
 
