@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the log as {@link Log} does, but first from what other threads were asked to read. */
 final class ReadAhead {
-  /** More have piled up only if they came too late, or their records changed. */
-  private static final int MOST_KEPT = 2048;
+  /** More piles up only if reads came too late, or their records changed. */
+  private static final int MOST_KEPT_BYTES = 1 << 20;
 
   private final Log log;
   private final Long2ObjectMap<ByteBuffer> byAddress = new Long2ObjectOpenHashMap<>(0);
@@ -39,7 +39,8 @@ final class ReadAhead {
       latest = log.readElsewhere(reads);
       latest.always(
           () -> {
-            if (byAddress.size() > MOST_KEPT) {
+            if (byAddress.values().stream().mapToInt(ByteBuffer::capacity).sum()
+                > MOST_KEPT_BYTES) {
               byAddress.clear();
             }
             byAddress.putAll(buffers);

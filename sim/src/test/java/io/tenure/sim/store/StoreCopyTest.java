@@ -46,4 +46,19 @@ class StoreCopyTest {
       rig.replica(1).merge(rig.entry(ShardEntry.Kind.PUT, position, Rig.key(key), 10));
     }
   }
+
+  @Test
+  void whatIsReadAheadTooLateDoesNotPileUp() {
+    var large = new Rig(1, 1L << 30);
+    for (int key = 0; key < 100; key++) {
+      large.put(1, key, 200_000);
+    }
+    large.rest();
+    long before = large.machine.reachableBytes();
+    for (long after = 0; after < 90; ) {
+      after = large.replica(1).copy(after, 100, 256 << 10).through();
+    }
+    large.world.runFor(Duration.ofMillis(10));
+    assertThat(large.machine.reachableBytes() - before).isLessThan(2 << 20);
+  }
 }
