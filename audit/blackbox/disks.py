@@ -20,13 +20,16 @@ def unfit(lab: Lab) -> set[str]:
     return {group.BANNED, group.SMALL} if full else {group.BANNED}
 
 
-def search(lab: Lab, home: str, write: Call, unfit_before: set[str]) -> Search:
-    """The home is read first, so that a late copy has as little time as possible to arrive."""
+def search(lab: Lab, home: str, write: Call, began: float, unfit_before: set[str]) -> Search:
+    """The home is read first, so that a late copy has as little time as possible to arrive.
+
+    `began` is the time of the write's first attempt, which may be the one that saved it.
+    """
     excluded = unfit_before & unfit(lab)
     standbys = STANDBYS[write.key.split("/")[0]]
     hosts = lab.of(home) + [host for host in lab.hosts if standbys and host.cluster != home]
     needle = states.content(write.state)
-    since = time.time() - (now() - write.start) - MTIME_TICK
+    since = time.time() - (now() - began) - MTIME_TICK
     copies = tuple(
         Copy(host.cluster, host.rack, host.name)
         for host in hosts

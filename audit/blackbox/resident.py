@@ -49,9 +49,11 @@ class Resident:
             self._kept[key] = held(grant)
         holding = self._kept[key]
         unfit = disks.unfit(self._lab) if search else set()
+        began = now()
         write = self.session.save(holding)
         if write.ok and search:
-            self._record.searches.append(disks.search(self._lab, self._cluster, write, unfit))
+            found = disks.search(self._lab, self._cluster, write, began, unfit)
+            self._record.searches.append(found)
         elif write.outcome == "STALE_EPOCH":
             self.session.close()
         elif not write.ok:
