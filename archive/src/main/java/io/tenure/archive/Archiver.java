@@ -93,16 +93,35 @@ final class Archiver {
           .map(Status.Cluster::name)
           .filter(job::covers)
           .forEach(cluster -> follow(cluster, classes));
+      keepContactJoined(status);
     } catch (CommandFailure failure) {
-      List<HostClient> known =
-          Stream.concat(Stream.of(named), hosts.values().stream().flatMap(List::stream)).toList();
-      contact = known.get(ThreadLocalRandom.current().nextInt(known.size()));
+      contactOneOf(
+          Stream.concat(Stream.of(named), hosts.values().stream().flatMap(List::stream)).toList());
       throw failure;
     }
     if (job.part() == 1) {
       keepGoing("bases", new BaseTaker(archive, () -> contact, job, log));
     }
     return LOOK_AROUND;
+  }
+
+  /** Only a joined cluster makes a cut for a base. */
+  private void keepContactJoined(Status status) {
+    List<String> joined =
+        status.clusters().stream()
+            .filter(cluster -> cluster.state().equals("joined") && !cluster.dark())
+            .map(Status.Cluster::name)
+            .toList();
+    if (joined.stream().noneMatch(name -> status.host().startsWith(name + "/"))) {
+      contactOneOf(
+          joined.stream().flatMap(name -> hosts.getOrDefault(name, List.of()).stream()).toList());
+    }
+  }
+
+  private void contactOneOf(List<HostClient> known) {
+    if (!known.isEmpty()) {
+      contact = known.get(ThreadLocalRandom.current().nextInt(known.size()));
+    }
   }
 
   static Set<String> withHistory(Map<String, ClassEntry> classes) {

@@ -3,6 +3,7 @@ package io.tenure.archive;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tenure.archive.bucket.Bucket;
 import io.tenure.archive.files.Archive;
@@ -62,7 +63,13 @@ class HistoryTest {
       assertThat(run(2, "history show inventory/ann" + archive)).contains("not an archive");
       Thread archiver =
           Thread.startVirtualThread(
-              () -> run(0, "archive " + s3.place() + " --every 200ms" + host));
+              () ->
+                  run(
+                      0,
+                      "archive "
+                          + s3.place()
+                          + " --every 200ms --host "
+                          + lab.host("deu/h1").http()));
       try {
         Await.until(
             () ->
@@ -71,11 +78,22 @@ class HistoryTest {
         play();
         erase(Archive.open(s3.place()));
         assertThat(run(0, "config retire deu --wait" + host)).contains("deu is safe to switch off");
+        assertANewClassBringsABase(new Bases(Archive.open(s3.place())));
       } finally {
         archiver.interrupt();
         archiver.join();
       }
     }
+  }
+
+  private void assertANewClassBringsABase(Bases bases) throws IOException, InterruptedException {
+    Path more =
+        Files.writeString(folder.resolve("more.yaml"), "guild: {replicas: 1, survive: rack}");
+    run(0, "class apply " + more + host);
+    Await.until(
+        () ->
+            assertThat(assertDoesNotThrow(() -> bases.latest()))
+                .matches(base -> base != null && base.classCount() == 2));
   }
 
   private void play() throws IOException, InterruptedException {
