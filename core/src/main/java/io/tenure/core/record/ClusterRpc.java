@@ -176,8 +176,9 @@ public final class ClusterRpc {
     if (configView.isOurs(seat)) {
       return receive(request);
     }
-    // A scout that came late could only fetch an object that nobody is waiting for.
-    return request.hasScout()
+    // A scout that came late could only fetch an object that nobody is waiting for. A post's sender
+    // must learn of each silent try.
+    return request.hasScout() || request.getStep().hasPost()
         ? send(configView.seat(seat), request, null, null)
         : memory.keepIfRoom(request, kept -> send(configView.seat(seat), request, kept, null));
   }

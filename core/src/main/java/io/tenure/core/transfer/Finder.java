@@ -68,6 +68,9 @@ final class Finder {
     private final int table;
     private int near;
 
+    /** A try got no answer, so it may have been made, or be made yet. */
+    private boolean unanswered;
+
     Trip(ObjectRef to, TransferStep step, EraFence fence) {
       this.to = to;
       this.step = step;
@@ -83,7 +86,9 @@ final class Finder {
               refusal ->
                   mayBeElsewhere(refusal) ? Async.of(ClusterRpc.DONE) : Async.refused(refusal))
           .then(led -> led.hasStep() ? Async.of(led) : bySurvey())
-          .map(ClusterAnswer::getStep);
+          .map(ClusterAnswer::getStep)
+          .recover(
+              refusal -> Async.refused(unanswered && step.hasPost() ? unsure(refusal) : refusal));
     }
 
     private Async<ClusterAnswer> byDirectory() {
@@ -135,8 +140,16 @@ final class Finder {
       return Async.attempt(
           () ->
               Steps.mayStillOwn(configView, table, seat) && !rpc.seemsDark(seat)
-                  ? rpc.ask(seat, request).recover(_ -> rpc.askHolder(request))
-                  : rpc.askHolder(request));
+                  ? noted(rpc.ask(seat, request)).recover(_ -> noted(rpc.askHolder(request)))
+                  : noted(rpc.askHolder(request)));
+    }
+
+    private Async<ClusterAnswer> noted(Async<ClusterAnswer> attempt) {
+      return attempt.recover(
+          refusal -> {
+            unanswered |= refusal.code() == ErrorCode.UNAVAILABLE;
+            return Async.refused(refusal);
+          });
     }
 
     private void remember(int seat) {
@@ -149,6 +162,11 @@ final class Finder {
         hints.pollFirstEntry();
       }
     }
+  }
+
+  /** Unlike the other steps, a post has no ticket that would stop a late copy. */
+  private static Refusal unsure(Refusal last) {
+    return Refusals.unavailable("a try went unanswered; " + last.failure().getMessage());
   }
 
   /** A seat that cannot be reached may have only a pointer. */

@@ -84,6 +84,20 @@ class LetterTest {
   }
 
   @Test
+  void aPostIsNotRefusedWhileATryOfItMayYetArrive() {
+    long issued = stage.world.wallMillis() + 60_000;
+    stage.await(stage.client("b").delete(bob));
+    SimNetwork.Fault late =
+        story.holdFirst(step(KindCase.POST).and(flight -> flight.to().cluster().equals("b")));
+    assertThat(story.post("a", RACK, "bob", "coins", issued)).isEqualTo("UNKNOWN");
+    assertThat(story.post("a", RACK, "bob", "gems", issued)).isEqualTo("NOT_FOUND");
+    Holding again = story.holding("b", RACK, "bob", "");
+    late.heal();
+    stage.run(2);
+    assertThat(story.inbox("b", again)).containsExactly("coins");
+  }
+
+  @Test
   void oneThatWasDeliveredDoesNotReturnWhenItsReceiverIsDeleted() {
     SimNetwork.Fault slow = story.holdFirst(step(KindCase.DELIVER));
     stage.await(story.give("a", ann, "bob"));
