@@ -5,7 +5,8 @@ figures are those of the code and the machine on which the decision was made; th
 [Performance](../docs/performance.md) and [Scale](../docs/scale.md). Losers that were built are in
 [experiments](../experiments/README.md).
 
-A "model" is a small simulation of one layer, made for the first design before there was any code. The
+The code, the tests and these entries were written by language models, and "a tester, a model" means one of those.
+Elsewhere a "model" is a small simulation of one layer, made for the first design before there was any code. The
 models are not in this repository.
 
 ## Bugs

@@ -1,6 +1,6 @@
 # A post that was refused arrived
 
-**Found** in the [final check](final-check-0-4-0.md), once in a storm's record, as a dark retired cluster came back. A post was answered `STRANDED`, which says that it wrote nothing, and its letter was in the inbox. A shop would have refunded it.
+**Found** in the final check of 0.4.0, once in a storm's record, as a dark retired cluster came back. A post was answered `STRANDED`, which says that it wrote nothing, and its letter was in the inbox. A shop would have refunded it.
 Pausing a retired cluster that still had owners repeated that for 30 and 27 posts of 30.
 
 **Cause.** A step is tried at several places: the retired cluster, its heir, a second contact, and wherever a survey points. Silence at one was swallowed, and the last place's refusal was passed on as certain.
