@@ -48,6 +48,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 | [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
 | [history](history.md) | A record is its own entry in the feed, until an archiver has stored it |
+| [standby-costs](standby-costs.md) | A protected save is one entry at home, and its copies skip the contact |
 
 ## Inside a cluster
 
@@ -83,6 +84,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [stopping-and-starting](stopping-and-starting.md) | A host gives its work up, and takes it back, a little at a time; clients are told |
 | [repair-at-peak](repair-at-peak.md) | Copying takes a share of the thread, which falls as work waits longer |
 | [stale-disk-readings](stale-disk-readings.md) | A host has the last word on its disk, for copies and for writes |
+| [verdicts-under-strain](verdicts-under-strain.md) | Verdicts may not outrun repair; why twenty noisy hosts miss their p99 |
 
 ## One host
 
@@ -121,6 +123,8 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
 | [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |
+| [dense-log](dense-log.md) | Compaction keeps pace with the clients, and other threads read for it |
+| [sender-thread](sender-thread.md) | A busy host leaves socket writes to another thread; sending less often gained nothing |
 
 ## Clients
 
@@ -144,3 +148,5 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [checker](checker.md) | Epochs and versions state the order, so a history needs no search |
 | [lab-faults](lab-faults.md) | A lab delays and cuts inside each host's network port |
 | [library-assumptions](library-assumptions.md) | What the code assumes of libraries and the system, and what did not hold |
+| [audit-runs](audit-runs.md) | What each run of the audit showed |
+| [faults-that-others-met](faults-that-others-met.md) | Other systems' bugs, and the test for each |
