@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
@@ -15,9 +16,11 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.ShardBatch;
+import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.TermProgress;
 import io.tenure.protocol.Ids;
@@ -150,8 +153,9 @@ class LodgedGrantTest {
   }
 
   /** The test lodges the grant itself, since any primary that can read the record restores it. */
-  @Test
-  void oneWhoseRecordIsRuinedHoldsUpOnlyItsObjectUntilItIsRestored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWhoseRecordIsRuinedHoldsUpOnlyItsObjectUntilItIsRestored(boolean stateIsLostAgain) {
     holdBackItsBatches();
     lodgedGrant();
     LodgedGrant grant = state().getLodged(0);
@@ -179,6 +183,17 @@ class LodgedGrantTest {
     assertThat(handles()).singleElement().matches(handle -> !canRead(handle, grant));
 
     members.getLast().start();
+    if (stateIsLostAgain) {
+      Machine<Node> primary = group.host("use/" + state().getOpen().getMembers(0).getHost());
+      Store.Replica disk = primary.get().store().replica(shard.packed());
+      world.runUntil(() -> disk.position(grant.getKey()) == position);
+      world.runUntil(() -> primary.get().store().unsyncedBytes() == 0);
+      primary.disk().corrupt(ByteString.copyFromUtf8("saved"));
+      assertThatThrownBy(() -> disk.body(grant.getKey())).isInstanceOf(Refusal.class);
+      assertThat(disk.headsOfDamaged()).extracting(ShardEntry::getPosition).contains(position);
+      // A repair from a standby would commit that head, and so outdate the grant.
+      assertThat(handles().getFirst().headsOfDamaged()).isEmpty();
+    }
     world.runUntil(() -> handles().stream().anyMatch(handle -> canRead(handle, grant)));
     assertThat(world.probe("shard_lodged_grant_restored")).isOne();
   }

@@ -261,7 +261,7 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public List<ShardEntry> headsOfDamaged() {
-    return disk().headsOfDamaged();
+    return disk().headsOfDamaged().stream().filter(head -> !lacksItsGrant(head.getKey())).toList();
   }
 
   @Override
@@ -311,10 +311,14 @@ final class LiveHandle implements PrimaryHandle {
   private Store.Replica diskFor(ByteString key) {
     Store.Replica served = disk();
     damage.requireKnown(key);
-    if (hasPostponedGrants) {
-      primary.lodgings.requireRestored(key);
+    if (lacksItsGrant(key)) {
+      throw Store.damage();
     }
     return served;
+  }
+
+  private boolean lacksItsGrant(ByteString key) {
+    return hasPostponedGrants && primary.lodgings.isPostponed(key);
   }
 
   /** After the handle the disk may belong to another term, or be gone. */

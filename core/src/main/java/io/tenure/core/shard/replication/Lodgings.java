@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.Need;
-import io.tenure.core.store.Store;
 import io.tenure.core.wire.LodgedGrant;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.TermProgress;
@@ -78,10 +77,8 @@ final class Lodgings {
   }
 
   /** A ruined record may be mended at any moment, and must not be read without its grant. */
-  void requireRestored(ByteString key) {
-    if (postponed.stream().anyMatch(grant -> grant.getKey().equals(key))) {
-      throw Store.damage();
-    }
+  boolean isPostponed(ByteString key) {
+    return postponed.stream().anyMatch(grant -> grant.getKey().equals(key));
   }
 
   boolean hasPostponed() {
