@@ -267,6 +267,22 @@ class SickHostsTest {
   }
 
   @Test
+  void soDoesOneThatStarvesOnlyOnceItIsSetAside() {
+    start(12, 4);
+    Machine<Node> leader = leader();
+    leader.sendLate(Duration.ofMillis(9));
+    playUntil(() -> verdicts().containsKey(leader.name()) && shardsOn(leader) == 0);
+    assertThat(leader()).isEqualTo(leader);
+
+    leader.sendLate(Duration.ZERO);
+    leader.stutter(Duration.ofMillis(95), Duration.ofMillis(100));
+    world.runFor(Duration.ofSeconds(8));
+
+    assertThat(leader()).isNotEqualTo(leader);
+    assertThat(verdicts()).containsKey(leader.name());
+  }
+
+  @Test
   void hostsThatRelapsedKeepNoSickOneInItsShards() {
     start(8, 4);
     List<Machine<Node>> hosts = group.hosts().subList(1, 4);
