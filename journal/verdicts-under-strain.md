@@ -66,6 +66,16 @@ Each changed hundreds of terms, which made the next host late a second or two af
 A witness now counts as overloaded if its thread is full in a tenth of its ticks. In the next run, one cluster under such loads had one demotion and eight verdicts in seven minutes. It had little data, and other machines.
 Since then the judge also rests after a demotion: 5 s for each primary that it gives every other host, and ten times that under strain. With 3,072 shards that is 53 s among 17 hosts, and 0.3 s among 214.
 
+## With all of it
+
+| One run each | Result |
+|---|---|
+| Six hosts on a crowded machine, at 4,000 activations a second. One in turn sends late, has a slow disk, stalls, or is starved | Set aside after 6.1, 6.7, 6.3 and 5.4 s, and no other host was |
+| 276 machines at 400,000 a second | 68 verdicts and two demotions in six minutes. No shard had one copy until three racks were killed; then 56 had, for 4 s |
+| The repair of those racks, with a launch in the middle | From 5,135 short shards to 182 in 105 s. So it gains steadily, but misses the goal of 60 s |
+
+The restraint had a price there. A busy cluster demotes nobody, and twenty hosts turned away 83% of the calls that were shed, while 149 shed none. Moving a few primaries at a time off such hosts is the next thing to try.
+
 ## Why twenty noisy hosts miss their p99
 
 That benchmark wants twice the calm p99, and [had four times](lodged-grants.md#on-real-hosts). The guesses were a slow judge, and lodging that does not work on real hosts. Both were wrong.
