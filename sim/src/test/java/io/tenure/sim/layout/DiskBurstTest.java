@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.Keeper;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three hosts has 24 MiB of room above its bound, and no other can relieve it. */
 class DiskBurstTest {
@@ -99,6 +102,36 @@ class DiskBurstTest {
     var small = spared.host("h4");
     List<SimClient> clients =
         IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList();
+    List<Async<Holding>> claims = claimAllOnceH4ReplacesH3(spared, clients);
+
+    assertThat(Async.all(claims).now()).hasSize(60);
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+    assertThat(spared.status().classes().getLast().reasons().getFirst()).contains("h4", "freedisk");
+
+    spared.world.network().heal();
+    small.disk().unfill();
+    spared.world.runFor(ofSeconds(5));
+    spared.world.await(clients.getFirst().write(claims.getFirst().now(), "it has room again"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: a member that its shard cannot do without takes every state",
+      withExceptions = AssertionError.class)
+  void evenIfItsShardHasOnlyOneCompleteCopy() {
+    Rig spared = withUnusedH4(2 << 20);
+    var twoReplicas = new ClassSpec(Rig.CLASS, 2, false, List.of(BY_RACK, RULE));
+    spared.group.change("use", new ConfigChange.ApplyClasses(List.of(twoReplicas)));
+    spared.settle().host("h2").disk().fillUntilFree(BOUND / 2);
+    spared.world.runFor(ofSeconds(30));
+    claimAllOnceH4ReplacesH3(
+        spared.settle(), IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList());
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  private List<Async<Holding>> claimAllOnceH4ReplacesH3(Rig spared, List<SimClient> clients) {
+    var small = spared.host("h4");
     spared.world.network().drop(flight -> flight.body() instanceof CopyRequest);
     small.disk().fillUntilFree(BOUND + 30 * MIB);
     spared.world.runFor(ofSeconds(3));
@@ -112,15 +145,7 @@ class DiskBurstTest {
             .mapToObj(n -> clients.get(n).activate(Rig.CLASS, spared.id(n), Claim.WAIT))
             .toList();
     spared.world.runFor(ofSeconds(10));
-
-    assertThat(Async.all(claims).now()).hasSize(60);
-    assertThat(free.getMin()).isGreaterThan(BOUND);
-    assertThat(spared.status().classes().getLast().reasons().getFirst()).contains("h4", "freedisk");
-
-    spared.world.network().heal();
-    small.disk().unfill();
-    spared.world.runFor(ofSeconds(5));
-    spared.world.await(clients.getFirst().write(claims.getFirst().now(), "it has room again"));
+    return claims;
   }
 
   /** Sixty objects are on the other three hosts. */
