@@ -66,7 +66,9 @@ class OvertakingGrantTest {
 
   @Test
   void theGrantDoesNotWaitAndIsGivenOnlyOnce() {
+    long lodged = stage.world.probe("shard_grant_lodged");
     Holding owner = overtake();
+    assertThat(stage.world.probe("shard_grant_lodged")).isEqualTo(lodged);
     Async<Holding> second = rival.activate("inventory", FREE, Claim.FAIL);
     Async<?> write = first.write(owner, "shield");
     stage.world.runFor(ofMillis(20));
