@@ -45,11 +45,14 @@ So a smaller allowance does nothing by itself. Near a bound of 32 MiB, the old b
 The reads moved, and got no cheaper. A quarter less disk costs half as many bytes again.
 A small log, flat out, is unchanged on the shards' thread (9.8 and 9.9 µs before, 10.3 and 9.9 after) and takes 0.4 µs more on the others.
 
-## On 60 machines
+## On real machines
 
-The first run had half the garbage too, and mostly a fifth of the load. Files levelled off at 10 to 12.7 GB, and the least free disk was 11.6 GB.
+A run on 60 had half the garbage too, and mostly a fifth of the load. Files levelled off at 10 to 12.7 GB, and the least free disk was 11.6 GB.
 But compactions hardly paused. Each host ended one every 10 to 25 s, and its reading threads took 0.06 to 0.15 cores on machines that were short of them. Many reads went to the device even with 8 GB of files; why is not known.
 With two saves a cycle and garbage spread evenly by an import, the small host shows the trade: compactions write 10.4 KB a cycle against 5.4, for a tenth less disk. So the old allowance is back.
+
+With that, 276 hosts were offered the whole target for six minutes. The median host's files went from 8.9 to 14.1 GB and the largest reached 19, with what retirements and lost racks added.
+The least free disk was 5,342 MiB, so no bound was passed. But the files still outgrow the page cache, and the reading threads take about 0.1 cores.
 
 ## Other reads
 
