@@ -89,10 +89,12 @@ These runs of the first fix shared twelve cores with much other work, one run ea
 | The median of all activations, in the seconds after a verdict | 20 to 55 ms, against 2 |
 | Cores for all hosts, calm and noisy | Compiling 1.0 and 1.7; control 0.5 and 0.8; serving 1.7 and 1.7 |
 
-A late host cannot raise the median, so the remedy does. A verdict brings 460 terms, as many copies, and their return. Every process applies them all and compiles that code, and here they share one machine.
+A late host cannot raise the median, so the remedy is the likely cause, though other work raised it too at times. A verdict brings 460 terms, as many copies, and their return. Every process applies them all and compiles that code, and here they share one machine.
 
 **Roofline.** The p99 of 5 s allows 50 ms in which every call waits. A spell costs a twentieth of the calls 0.2 s, and three twentieths a change of term, which is put at 0.1 to 0.3 s. That is 25 to 55 ms, and there is about one spell in each 5 s.
-So no tuning of the judge passes reliably. A cheaper change of term might: one command that names the host, from which every member works out its own terms. That was not built.
+So by this estimate no tuning of the judge passes reliably. A cheaper change of term might: one command that names the host, from which every member works out its own terms. That was not built.
+
+The final judge has had no quiet run. Its only one had a p99 of 76 ms against 75 in calm, so the machine hid the fault. It failed with 1.7% of shards not conforming, which also counts those that move with all their copies. None had one copy.
 
 ## Costs, and what is left
 
