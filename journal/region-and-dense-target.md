@@ -48,3 +48,25 @@ That is one run each, on a busy machine with the first compiler tier only. What 
 
 **One more race.** On the third fifth, serving threads took about 1,000 turns a second at any load, and waited a quarter of the time for a core, of which the tunnel had one.
 Does sending only every 2, 4 or 8 ms cut packets enough to shorten waits? One machine has no tunnel, so 17 hosts take each interval in turn, for 12 s at a time.
+
+## Dense: the slowest hosts set the limit
+
+`90641ab7` ran on 276 hosts and 52 generators; eight machines were left out for stolen time. It had no ramp, and every event came at 400,000 a second. [Scale](../docs/scale.md#the-whole-target) has its table.
+
+| | Steady | Add | Live retirement | Dark one | Mixed views | Three racks | Launch | After it |
+|---|---|---|---|---|---|---|---|---|
+| Thousands served a second | 396 | 395 | 379 | 363 | 374 | 355 | 546 | 395 |
+| Median local activation, ms | 66 | 62 | 87 | 93 | 75 | 86 | 866 | 59 |
+| Median write, ms | 147 | 131 | 180 | 197 | 172 | 164 | 197 | 139 |
+
+**The group had room, and a few hosts did not.** When steady, 20 hosts shed 83% of all calls that were shed, and 149 shed next to none. In the launch the same hosts served 38% more.
+The worst two had their usual share of primaries, and served 2,900 and 4,500 calls a second, where their clusters' medians were 8,800 and 7,400. Their threads were about as busy.
+Stolen time was the first guess, and was wrong: 4% on the worst thirty, and 3% on the rest. Slower processors are the likely cause, but were not measured. Twelve of those thirty also had a busy control thread, as voters do, against 15% of the rest.
+
+Primaries are shared out equally, whatever a host's speed. Taking all of them from a slow host [overloaded the others](dense-runs.md#a-third-sixty-copies-kept-and-a-restless-judge), so a busy cluster no longer does that: this run had two demotions.
+What lies between is untried: moving a few at a time, from a host that sheds calls to one that has room. Hosts were still set aside 30 times before the play and 68 times in it.
+
+**A retirement is mostly the directory.** The heir had 6.3 million of the live cluster's records within 80 s. That cluster shipped 27 million directory entries meanwhile, and was safe only after 201 s.
+
+The generators were part of the tail. Their lag had a p99 of 123 ms in the median steady second, and of 5.8 s in the worst second of the live retirement.
+The median host's files grew from 8.7 to 13.7 GiB in the 345 s, and were still growing.

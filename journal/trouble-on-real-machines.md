@@ -115,5 +115,5 @@ A second power loss, on `e8732f39`, was read back whole. `check` reports its 73 
 The script was rehearsed on 160 hosts (`93cafe6d`), which showed three things. One load machine cannot carry over 6,000 activations a second, and gave the two largest clusters a p99 of 200 ms by itself.
 Slow machines passed probation and were set aside again, up to seven times in three minutes. And a burst stops a rebuild, so it must come after it.
 
-The run of 360 is in [Scale](../docs/scale.md#fourteen-clusters). Of the dark cluster's own claims, 47,519 ended as `STRANDED` and 474 as `UNAVAILABLE`, so listing travellers works at that size.
+The run of 360 is in [Scale of 0.3](scale-of-0.3.md#fourteen-clusters). Of the dark cluster's own claims, 47,519 ended as `STRANDED` and 474 as `UNAVAILABLE`, so listing travellers works at that size.
 Why its steady p99 is well over twice that of 40 hosts was not traced. Each of its machines ran two hosts, and the labs' delays between regions.

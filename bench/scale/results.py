@@ -48,7 +48,9 @@ class Results:
         bounds = sorted({0, *(event.second for event in self.events), self.run["seconds"]})
         self.phases = [self._phase(number, *each) for number, each in enumerate(pairwise(bounds))]
         self._merged: dict[tuple[str, ...], Any] = {}
-        self.everyone = merge(self.waits.values(), ())
+        # Fifty drivers' files are slow to read, so that is done once.
+        self._sum = scratch / "sum"
+        self.everyone = merge(self.waits.values(), (), "--save", str(self._sum))
         self.prefetch({phase.stayed for phase in self.phases})
 
     def unpack(self, pattern: str) -> list[tuple[str, Path]]:
@@ -66,7 +68,7 @@ class Results:
     def series(self, clusters: tuple[str, ...]) -> Any:
         if clusters not in self._merged:
             driven = tuple(each for each in clusters if each in self.everyone["clusters"])
-            self._merged[clusters] = merge(self.waits.values(), driven)["series"] if driven else []
+            self._merged[clusters] = merge([self._sum], driven)["series"] if driven else []
         return self._merged[clusters]
 
     def values(self, key: str, span: range, clusters: tuple[str, ...]) -> list[float]:
@@ -135,8 +137,8 @@ class Results:
         )
 
 
-def merge(files: Iterable[Path], clusters: tuple[str, ...]) -> Any:
-    command = [TENURE, "load", "--json", "--merge", *map(str, files)]
+def merge(files: Iterable[Path], clusters: tuple[str, ...], *options: str) -> Any:
+    command = [TENURE, "load", *options, "--json", "--merge", *map(str, files)]
     command += ["--clusters", ",".join(clusters)] if clusters else []
     said = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     if not said:
