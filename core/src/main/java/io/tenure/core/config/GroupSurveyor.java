@@ -43,6 +43,8 @@ final class GroupSurveyor {
   private boolean caughtUp;
 
   private Function<List<ObjectClass>, Async<List<Integer>>> savingTables = _ -> Async.of(List.of());
+  private final List<Async<List<Integer>>> uncounted = new ArrayList<>();
+  private boolean counting;
 
   GroupSurveyor(
       Parts parts,
@@ -74,6 +76,13 @@ final class GroupSurveyor {
 
   /** The same, and whether each could save these classes, unless one is too old to tell. */
   Async<GroupSurvey> survey(List<String> named, List<ObjectClass> planned) {
+    Set<Long> asked = worthAsking(named);
+    Cards cards = parts.knowledge().cards();
+    boolean allTell = asked.stream().allMatch(id -> cards.release(id).atLeast(Release.V0_4));
+    return askAll(asked, SurveyRequest.newBuilder().addAllPlanned(allTell ? planned : List.of()));
+  }
+
+  private Set<Long> worthAsking(List<String> named) {
     var asked = new TreeSet<Long>();
     Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).forEach(asked::add);
     for (ClusterCard card : parts.knowledge().cards().all()) {
@@ -81,9 +90,7 @@ final class GroupSurveyor {
         asked.add(card.getId());
       }
     }
-    Cards cards = parts.knowledge().cards();
-    boolean allTell = asked.stream().allMatch(id -> cards.release(id).atLeast(Release.V0_4));
-    return askAll(asked, allTell ? planned : List.of());
+    return asked;
   }
 
   /** This host's configuration, once it is known to be no earlier than any that it had before. */
@@ -95,9 +102,10 @@ final class GroupSurveyor {
       return Async.refused(unformed());
     }
     // A first configuration comes from the host's own cluster, whatever the others have.
-    return (parts.held().version() == 0
-            ? askAll(Set.of(parts.clusterId()), List.of())
-            : survey(List.of()))
+    Set<Long> asked =
+        parts.held().version() == 0 ? Set.of(parts.clusterId()) : worthAsking(List.of());
+    // Every host of the group may ask this at once.
+    return askAll(asked, SurveyRequest.newBuilder().setWithoutEvidence(true))
         .map(
             survey -> {
               if (!survey.caughtUp()) {
@@ -143,8 +151,7 @@ final class GroupSurveyor {
         1_000);
   }
 
-  private Async<GroupSurvey> askAll(Set<Long> asked, List<ObjectClass> planned) {
-    var request = SurveyRequest.newBuilder().addAllPlanned(planned);
+  private Async<GroupSurvey> askAll(Set<Long> asked, SurveyRequest.Builder request) {
     Map<Long, SurveyReply> replies = new TreeMap<>();
     return Async.all(
             asked.stream().map(cluster -> ask(request.setTo(cluster).build(), replies)).toList())
@@ -196,9 +203,32 @@ final class GroupSurveyor {
   private Async<SurveyReply> answer(SurveyRequest request) {
     return request.getWithoutEvidence()
         ? Async.of(reply().setEvidence(SurveyReply.Evidence.getDefaultInstance()).build())
-        : savingTables
-            .apply(request.getPlannedList())
+        : (request.getPlannedCount() == 0 ? count() : savingTables.apply(request.getPlannedList()))
             .map(tables -> reply().setEvidence(evidence().addAllSavingTables(tables)).build());
+  }
+
+  /** It goes through every shard, so one runs at a time. All who ask meanwhile share the next. */
+  private Async<List<Integer>> count() {
+    var counted = new Async<List<Integer>>();
+    uncounted.add(counted);
+    countIfIdle();
+    return counted;
+  }
+
+  private void countIfIdle() {
+    if (counting || uncounted.isEmpty()) {
+      return;
+    }
+    counting = true;
+    List<Async<List<Integer>>> askers = List.copyOf(uncounted);
+    uncounted.clear();
+    Async<List<Integer>> tables = Async.attempt(() -> savingTables.apply(List.of()));
+    askers.forEach(tables::forwardTo);
+    tables.always(
+        () -> {
+          counting = false;
+          countIfIdle();
+        });
   }
 
   private SurveyReply.Builder reply() {
