@@ -48,6 +48,7 @@ public final class Layout {
 
   private final Previews previews;
   private final ShardRoom room;
+  private final Scheduler scheduler;
 
   public Layout(
       Ports ports,
@@ -60,6 +61,7 @@ public final class Layout {
     this.roster = roster;
     this.group = group;
     this.shards = shards;
+    scheduler = ports.scheduler();
     map = shards.map();
     HostHealth health = shards.health();
     cluster = ports.self().cluster();
@@ -73,7 +75,7 @@ public final class Layout {
     roster.domains().defineDrained(this::shedsVote);
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
-    group.reportSavingTables(planned -> savingTables(ports.scheduler(), room, planned));
+    group.reportSavingTables(this::savingTables);
     previews =
         new Previews(
             cluster,
@@ -91,18 +93,18 @@ public final class Layout {
   }
 
   public Async<LayoutStatus> status() {
-    return terrain()
-        .map(
-            now ->
-                new ShardTally(
-                        now,
-                        tables.all(),
-                        shards.unavailable(),
-                        room.withheld(now.survey(), tables.all()))
-                    .status(
-                        cluster,
-                        pace(),
-                        orders.drained().stream().map(target -> progress(now, target)).toList()));
+    return terrain().then(this::tally);
+  }
+
+  /** Off this thread, which keeps leases alive: a large cluster's shards take up to a second. */
+  private Async<LayoutStatus> tally(Terrain now) {
+    List<Table> all = List.copyOf(tables.all());
+    var outages = shards.unavailable();
+    var withheld = room.withheld(now.survey(), all);
+    RepairPace pace = pace();
+    var drains = orders.drained().stream().map(target -> progress(now, target)).toList();
+    return Delays.elsewhere(
+        scheduler, () -> new ShardTally(now, all, outages, withheld).status(cluster, pace, drains));
   }
 
   public Async<ShardExplanation> explain(ShardId shard) {
@@ -230,8 +232,7 @@ public final class Layout {
   }
 
   /** Off this thread, since `--wait` asks five times a second, and it goes through every shard. */
-  private Async<List<Integer>> savingTables(
-      Scheduler scheduler, ShardRoom room, List<ObjectClass> classes) {
+  private Async<List<Integer>> savingTables(List<ObjectClass> classes) {
     List<Tables.Table> planned = classes.stream().map(tables::read).toList();
     HostSurvey survey = surveyor.survey();
     Set<Integer> withheld = room.withheld(survey, tables.all()).keySet();
