@@ -98,7 +98,8 @@ A name can be used again after its erasure, and that object must be restored. Th
 So each object carries the time of its name's last erasure as a mark, and the list has the mark of the one that was erased. A time is used only to believe backups from over a day later, since the mark can be lost with a cluster.
 That day of grace at first left objects out silently. A tester made a name anew in a restored group, and after an abandonment, where it had no mark. The next day's restore dropped it, which is a loss.
 Marking every new object with its time was rejected, since all backups would need envelopes. Now such a restore is refused, with the object's name and the way out.
-The same tester found that erasing failed for any object with an envelope, so also when repeated: it asked for the state in the form that is reserved for 0.3.1's export.
+A reader found the mirror case: a name that was erased again after its mark was lost came back. So the mark and the clocks must now agree.
+The tester also found that erasing failed for any object with an envelope, so also when repeated: it asked for the state in the form that is reserved for 0.3.1's export.
 
 What no restore can know is that a backup with no history, from before any erasure, needs a list in another group. `ErasureTest` has the rest.
 

@@ -87,10 +87,12 @@ public final class Erasures implements Erased {
   @Override
   public Fate fateOf(String className, String id, long mark, long savedMs) {
     Erasure erasure = byHash.isEmpty() ? null : byHash.get(hash(archive, className, id));
-    if (erasure == null || mark > erasure.mark() || savedMs > erasure.timeMs() + CLOCK_ERROR_MS) {
+    if (erasure == null || savedMs > erasure.timeMs() + CLOCK_ERROR_MS) {
       return Fate.KEPT;
     }
-    return savedMs > erasure.timeMs() ? Fate.UNSURE : Fate.ERASED;
+    Fate byMark = mark > erasure.mark() ? Fate.KEPT : Fate.ERASED;
+    Fate byTime = savedMs > erasure.timeMs() ? Fate.KEPT : Fate.ERASED;
+    return byMark == byTime ? byMark : Fate.UNSURE;
   }
 
   /** Whether the object was erased at that time or later. */

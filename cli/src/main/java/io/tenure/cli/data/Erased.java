@@ -27,7 +27,7 @@ public interface Erased {
 
   enum Fate {
     KEPT,
-    /** Erased just before the backup, by the clocks. Either they are wrong, or a mark was lost. */
+    /** The mark and the clocks disagree. Either they are wrong, or a mark was lost. */
     UNSURE,
     ERASED
   }

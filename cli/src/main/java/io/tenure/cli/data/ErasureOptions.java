@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 /** The mixin by which a restore learns what has been erased since its backup. */
 final class ErasureOptions {
   private static final String UNSURE =
-      " is in this backup, though it was erased in the day before. Either it was made anew, or the backup's time is wrong. Give --revive-erased to restore such objects, and in the second case erase them again";
+      " has been erased, and nothing shows whether this backup has that object or one made afterwards. Give --revive-erased to restore such objects, and then erase again any that should stay erased";
 
   @Option(
       names = "--archive",
