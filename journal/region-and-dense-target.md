@@ -70,3 +70,34 @@ What lies between is untried: moving a few at a time, from a host that sheds cal
 
 The generators were part of the tail. Their lag had a p99 of 123 ms in the median steady second, and of 5.8 s in the worst second of the live retirement.
 The median host's files grew from 8.7 to 13.7 GiB in the 345 s, and were still growing.
+
+## Wide: leases gave way
+
+3,003 hosts ran on 273 of the same machines, in clusters of 66 to 451, with heaps of 512 MiB. They had the first compiler tier only, since we expected eleven second-tier compilers to take a machine for minutes. That choice was not raced.
+
+| Try | |
+|---|---|
+| `90641ab7` | The group did not form in three minutes: [surveys starved the leaders](bug-surveys-starve-leaders.md) |
+| With that fix, and up to 5,120 shards in a class | It formed in 75 s. But one `/v1/repair` took 0.8 to over 3 s of a control thread, and the 21 generators that polled it cost leases. It was given no load |
+| With 1,024 shards | It formed in a minute, and imported 9 million objects in another; one sender was refused and began again. The play was planned at 24,000 a second, with no ramp |
+
+Six generators could not activate their long-held objects before the start, so about 17,000 a second were offered. Before any change, 13,800 were served. [Scale](../docs/scale.md#three-thousand-hosts) has the table.
+
+- **Hosts logged a lost lease 60,868 times,** in the ends of their logs alone. 783 were set aside at some time, with 581 such verdicts before the play.
+- The median machine was 77% busy, at 58 ms for an activation, against 1.8 in the dense run. The median host took 0.17 of a core, 374 MiB and 326 descriptors. The busiest control thread took 0.71 of a core.
+- The clusters of 132 hosts or fewer had a p99 of 170 to 330 ms, but for one whose machines were 94% busy, and the spare. Nearly all refusals were in clusters of 220 to 451.
+- Two clusters' game servers lost their sessions, and 122,519 holds with them. The other lost holds followed clusters' losses of standing.
+- Gossip itself was quick: 99% of hosts had three of the changes within 0.41 to 0.51 s, though the fourth took 30 s. Why the last hosts took so long was not traced.
+- The retired clusters were safe after 131 to 152 s. The launch was served at 22,700 a second. Too few polls were answered to follow the shards.
+- Reading back failed on 11 generators of 21, nearly all for want of leases, and then on 8. Those passed when started 9 s apart.
+
+The run does not say how much of this is crowding, the slow compiler tier or the script's own polling, and how much a cluster of 451 would suffer on machines of its own.
+The rehearsals, on 99 and 110 hosts, refused nothing in the clusters that stayed. One of them did show a voter's control thread at 0.21 of a core. Give voters machines of their own next time, and begin with a ramp.
+
+## The region was not run
+
+This release's region waits as before, because its two benchmarks on one machine have not been shown to pass.
+
+Release 0.3.1 was started on 214 machines between the first two tries above, before that was known. **That run is void.** Its `lab up` polls the status from every machine, and on 143 of them it never saw every shard open.
+After three minutes those gave up and ended their hosts, about 50 s into the play. In the first 40 s, under that polling, it served 28,500 a second at a p99 of 94 ms and 4.7 ms of CPU each.
+Then owners lost 336,510 holds. No answer was wrong.
