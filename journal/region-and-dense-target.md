@@ -85,7 +85,7 @@ Six generators could not activate their long-held objects before the start, so a
 
 - **Hosts logged a lost lease 60,868 times,** in the ends of their logs alone. 783 were set aside at some time, with 581 such verdicts before the play.
 - The median machine was 77% busy, at 58 ms for an activation, against 1.8 in the dense run. The median host took 0.17 of a core, 374 MiB and 326 descriptors. The busiest control thread took 0.71 of a core.
-- The clusters of 132 hosts or fewer had a p99 of 170 to 330 ms, but for one whose machines were 94% busy, and the spare. Nearly all refusals were in clusters of 220 to 451.
+- When steady, the clusters of 132 hosts or fewer had a p99 of 170 to 330 ms, but for one whose machines were 94% busy, and the spare. Nearly all refusals were in clusters of 220 to 451.
 - Two clusters' game servers lost their sessions, and 122,519 holds with them. The other lost holds followed clusters' losses of standing.
 - Gossip itself was quick: 99% of hosts had three of the changes within 0.41 to 0.51 s, though the fourth took 30 s. Why the last hosts took so long was not traced.
 - The retired clusters were safe after 131 to 152 s. The launch was served at 22,700 a second. Too few polls were answered to follow the shards.
