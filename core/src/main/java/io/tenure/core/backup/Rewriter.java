@@ -66,6 +66,9 @@ final class Rewriter {
   /** Refuses unless that restore may still change objects. */
   void requireLoading(long restore) {
     Configuration configuration = configView.group().configuration();
+    if (configuration.getVersion() < restore) {
+      throw Refusals.unavailable("this host has yet to learn of the restore");
+    }
     if (configuration.getVersion() != restore || configuration.getRestore().getSince() != restore) {
       throw new Refusal(ErrorCode.CONFLICT, "the configuration changed during the restore");
     }

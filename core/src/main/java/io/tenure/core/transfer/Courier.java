@@ -101,24 +101,25 @@ final class Courier {
 
   /** Makes a call, and again for a while if an open ticket holds it up. */
   <T> Async<T> patiently(Place place, Supplier<Async<T>> call) {
-    return until(ports.scheduler().nowNanos() + PATIENCE_NANOS, place, call);
+    return until(ports.scheduler().nowNanos() + PATIENCE_NANOS, true, place, call);
   }
 
-  private <T> Async<T> until(long endNanos, Place place, Supplier<Async<T>> call) {
+  private <T> Async<T> until(long endNanos, boolean first, Place place, Supplier<Async<T>> call) {
     return Async.attempt(call)
         .recover(
             refusal ->
                 Tickets.isOpen(refusal) && endNanos - ports.scheduler().nowNanos() > 0
-                    ? progress(place).then(_ -> until(endNanos, place, call))
+                    ? progress(place, first).then(_ -> until(endNanos, false, place, call))
                     : Async.refused(refusal));
   }
 
   /** Completes when it is worth trying again. */
-  private Async<Done> progress(Place place) {
+  private Async<Done> progress(Place place, boolean first) {
     boolean known = rounds.containsKey(place);
     Round round = round(place);
     round.hurried |= !known;
-    round.reviewIn(known ? HURRY_NANOS : 0);
+    // A round that can do nothing ends at its first review, and the call must not spin on that.
+    round.reviewIn(first && !known ? 0 : HURRY_NANOS);
     var next = new Async<Done>();
     round.waiting.add(next);
     return next;
