@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The judge in a cluster whose copies take long, so that verdicts could come quicker than they are
@@ -137,6 +138,20 @@ class StrainedClusterTest {
     play(ofSeconds(2));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "slow-hosts-shed-most: primaries are shared equally, whatever a host can carry",
+      withExceptions = AssertionError.class)
+  void aHostWhoseThreadAloneIsFullLeadsFewerShards() {
+    Machine<Node> full = group.hosts().get(7);
+    long before = led(full);
+
+    full.spaceWork(ofMillis(1));
+    play(ofSeconds(30));
+
+    assertThat(led(full)).isLessThan(before);
+  }
+
   /** Those that turn slow first cannot be told from sick ones. */
   @Test
   void whenHalfTheDisksTurnSlowNoOtherHostIsSetAside() {
@@ -183,6 +198,10 @@ class StrainedClusterTest {
         mostAtOneCopy = Math.max(mostAtOneCopy, withFewerCopiesThan(2));
       }
     }
+  }
+
+  private long led(Machine<Node> host) {
+    return shards().stream().filter(shard -> members(shard).getFirst().equals(host.name())).count();
   }
 
   private long withFewerCopiesThan(int copies) {
