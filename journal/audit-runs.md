@@ -1,5 +1,22 @@
 # Runs of the audit
 
+## Release 0.4.0
+
+All 36 parts ran, with TLS and seed 840417, on 32 cores with a load of 40 to 200. They did not all run on one commit.
+
+| Commit | Parts | Result |
+|---|---|---|
+| ff3c09e1 | 31 | 29 passed. `main` and `repair` **failed** |
+| 77cfaff8 | `main`, `market`, `retirement` | Passed |
+| f2eca5d3, after the last fix | `main`, and the other five: `calls`, `last-write`, `parity`, `spread`, `native` | Passed |
+
+**`main`** did not find 2 of 809 writes on the disks. The audit was wrong: both had been saved unanswered and then repeated, and it skipped files that were older than the last attempt.
+The data folders had each on three racks, in files that were written before the answer. It now counts from the first attempt.
+
+**`repair`** refused about 181,000 of 1.5 million local activations, nearly all as `OVERLOADED`. It evicted nobody and lost nothing. The load was 140 to 200, but lack of CPU was not shown to be the only cause, and it was not run again.
+
+## Earlier runs
+
 Both runs had TLS and all 34 parts, on a machine with several times more work than cores. No call had a second owner, a lost write or a
 duplicated item. The counts leave out the calls of `tenure load`.
 

@@ -1,12 +1,12 @@
 # The final check of 0.4.0
 
-Real hosts were held to the promises by a checker that shares no code with Tenure or its audit. It is not part of the repository. It found four bugs, which are fixed.
+Real hosts were held to the promises by a checker that shares no code with Tenure or its audit. It is not part of the repository. With a few aimed scripts, it found four bugs, which are fixed.
 
 ## The method
 
 Fifteen hosts ran in four clusters, with wide-area delays and shortened leases (sessions 6 s, standing 10 s). HTTP clients owned, traded, sent letters, posted and repeated calls late, and recorded what they sent and got.
 
-Meanwhile hosts were killed, stopped, paused and cut off. A rack was lost, one disk wiped and another rolled back, and one cluster lost power.
+Meanwhile hosts were killed, stopped, paused and cut off. A rack was lost, one disk wiped and another rolled back, and every host of one cluster killed at once.
 A cluster was added. Another went dark under overload, was retired, returned and was added again. The first was then retired alive, and switched off as soon as that was called safe.
 At the end every object was read back and every item counted. The items were counted again after restoring a moment of the history, and again after restoring a backup.
 
@@ -21,10 +21,30 @@ The machine had 32 cores, and two to six times as much work.
 | ff3c09e1 | 67,112 | No wrong answer, but the checker failed to read the backups |
 | ff3c09e1 | 51,450 | **A refused post was delivered**, and no moment could be built |
 | d304042e | 80,415 | No wrong answer, and all 20 plants were caught. **One of 64 protected objects missed its 30 s** after the dark retirement, while the heir was overloaded and had faults of its own |
+| f2eca5d3, after the last fix | 68,624 | Every rule was kept, and all 20 plants were caught. The dark cluster was killed |
+| f2eca5d3 | 77,505 | The same, with the dark cluster cut off |
+
+The missed limit was not traced further, and no fix aimed at it. That object was granted later, with its write.
+
+## The promises
+
+The counts are of the first run on f2eca5d3.
+
+| Promise | What was held to it |
+|---|---|
+| 1. Saved means placed | 17,034 acknowledged writes, of which none was lost. Only [the audit](audit-runs.md) looks at where they lie |
+| 2. One owner | 11,431 grants, and 30,826 successful calls under their epochs |
+| 3. The owner sees everything | 14,443 grants and reads |
+| 4. Configuration only moves forward | 5,650 polls of the hosts, through four changes |
+| 5. Never duplicate | 8,473 changes of owner, 948 answers of `NOT_FOUND`, and 13,278 claims in clusters that were not joined |
+| 6. Faults stay local | Only the audit, since here no cluster is free of faults |
+| Transfers | 617 atomic writes, 55 of them unacknowledged; 1,707 letters and posts; 800 items |
+| History | 1,517 saves, all in the feed, and one restored moment |
+| Backups and restores | Two cuts, and 1,160 objects read after a restore |
 
 ## The bugs
 
-Each repeats in a small lab, passes without its trigger, and passed when it was tried again after its fix.
+Each showed in a small lab, did not show without its trigger, and was tried again after its fix.
 
 | Bug | Cause | Now |
 |---|---|---|
@@ -37,8 +57,8 @@ Each repeats in a small lab, passes without its trigger, and passed when it was 
 
 | What | Tried | Result |
 |---|---|---|
-| Posts to a `LOST` object that was begun anew | A move, a power cut, a second loss, a handover, deleting, erasing, and restores into the same group and a new one | No post was taken twice |
-| Safe to switch off | No archiver, half the archivers, a dead leader, a power cut, and three retirements | Never said early. The feed had all 288 saves |
+| Posts to a `LOST` object that was begun anew | A move, a killed cluster, a second loss, a handover, deleting, erasing, and restores into the same group and a new one | No post was taken twice |
+| Safe to switch off | No archiver, half the archivers, a dead leader, a killed cluster, and three retirements | Never said early. The feed had all 288 saves |
 | [Cheaper standby copies](standby-costs.md) | Three times, a loaded home lost sight of one standby, lost a host, went dark and was retired | No write was lost. Up to 1,031 objects were answered within 24 s |
 
 ## Where the checker was wrong
