@@ -18,3 +18,13 @@ So the later version is slower flat out. Between the two came shedding under ove
 the store, metering and input limits. Which of them costs the difference was not found, though
 [a later look](speed-cycles.md) blames chance and the collector. [The page of release 0.2](performance-of-0.2.md#against-earlier-versions)
 has today's comparison.
+
+## Beside release 0.4.0
+
+One run each, in turn, on a machine that other tenants slowed. The baseline has none of [the later fixes](cost-of-the-fixes.md) for lost writes.
+
+| | Baseline | `44517ebd` |
+|---|---|---|
+| Cycles per core-second | 12,700 | 10,100 |
+| Cycles a second | 41,800 | 44,700 |
+| Activation p99, ms | 51 | 38 |

@@ -27,6 +27,30 @@ The last row favours 0.4.0 a little: 40 s is a hundredth of a round's CPU time.
 
 `capacity` flatters a gain. An activation is cheaper the higher the rate, so a build whose p99 passes 20 ms early is judged where it is dearest. The search also stops rising at its first bad six seconds. Flat out the gain is 1.4 times.
 
+## At `b2db42ee`
+
+One quiet round, before the store's last changes.
+
+| | 0.3.1 | 0.4.0 |
+|---|---|---|
+| Java client, cycles a second: asynchronous; blocking | 32,200; 28,500 | 31,700; 28,200 |
+| A lone cycle, ms: blocking; HTTP; HTTP with 4 MiB | 4.95; 6.29; 145 | 4.17; 5.59; 129 |
+| Cycles per core-second: 64 B; 16 KiB; 256 KiB; 4 MiB | 13,100; 2,720; 206; 13.4 | 18,200; 3,760; 345; 21.7 |
+
+## At `44517ebd`
+
+This gave the manual's `regions` rows and all that it marks †. In the first two rounds the processors waited for other tenants for 1,667 and 1,192 s under 0.3.1, and for 829 and 849 s in 0.4.0's rounds, which were twice as long.
+So those comparisons favour 0.4.0. The third round was quiet.
+
+- **Large states no longer show the gain above.** They did 591 and 29.4 cycles a second at 256 KiB and 4 MiB, against 605 and 28.6. Whether the machine or a change since is the cause was not traced.
+- **A live retirement is felt more.** Its worst 5 s were 4.5, 6.2 and 2.6 times the steady p99 in the three runs, against 1.8 and 2.6. That was not traced either.
+- **[The first whole version](baseline.md) is still cheaper for each core.**
+- `capacity` gave 27,000 a second and 2,450 per core-second, at a p99 of 14.4 ms.
+- With prefetching, the p99 of free objects was 145 ms beside a local one of 45. Release 0.3.0 had 21 beside 17.
+- Among 20 hosts whose speed wanders, the local p99 was 10.2 ms against 6.4 in calm, and 65 at worst. A copy was lacking in 0.1% of the shards, and none fell to one.
+
+Imports, backups, repair and the other peers were not timed again, so the manual's page no longer gives them.
+
 ## The roofline, and what is left
 
 | CPU of three servers for a cycle | µs |
