@@ -11,7 +11,8 @@ public record Release(int number) implements Comparable<Release> {
   public static final Release V0_3 = new Release(300);
   public static final Release V0_3_1 = new Release(301);
   public static final Release V0_4 = new Release(400);
-  public static final Release CURRENT = V0_4;
+  public static final Release V0_4_1 = new Release(401);
+  public static final Release CURRENT = V0_4_1;
 
   /** The oldest release that this one runs beside. Data of every release opens. */
   public static final Release OLDEST_PEER = V0_3_1;
