@@ -27,6 +27,7 @@ class Owned:
         self._hold = session.hold(name, grant.epoch)
         self._turn = asyncio.Lock()
         self._unsettled: wire.Write | None = None
+        self._may_repeat = False  # Another call settled the last write, unknown to the game.
 
     def is_owned(self) -> bool:
         """Turns false, for good, before anyone else can be granted the object."""
@@ -40,7 +41,7 @@ class Owned:
     async def write_and_release(self, state: bytes) -> None:
         """Saves and lets go in one commit. Ownership ends even if the write fails."""
         async with self._turn:
-            if not self._unsettled:
+            if not self._unsettled and not self._is_settled_repeat(state):
                 write = wire.Write(hold=self._hold, version=self.version + 1, state=state)
                 write.release = True
                 await self._part(wire.Request(write=write))
@@ -74,7 +75,14 @@ class Owned:
         if not self.is_owned():
             raise TenureError(wire.STALE_EPOCH, f"{self.id} was released or lost")
 
+    def _is_settled_repeat(self, state: bytes) -> bool:
+        return self._may_repeat and not self._unsettled and state == self.state
+
     async def _write(self, state: bytes) -> None:
+        if self._is_settled_repeat(state):
+            self._require_owned()
+            self._may_repeat = False
+            return
         if not self._unsettled or self._unsettled.state != state:
             await self._settle()
         await self._save(wire.Write(hold=self._hold, version=self.version + 1, state=state))
@@ -99,6 +107,7 @@ class Owned:
         try:
             if self._unsettled:
                 await self._save(self._unsettled)
+                self._may_repeat = True
         except TenureError as error:
             self._slot.unattended = False
             code = error.last.code or wire.UNAVAILABLE
@@ -107,6 +116,7 @@ class Owned:
     async def _save(self, write: wire.Write) -> None:
         await self._use(wire.Request(write=write, unsure=self._unsettled is not None))
         self.version, self.state, self._unsettled = write.version, write.state, None
+        self._may_repeat = False
 
     async def _use(self, request: wire.Request) -> wire.Response:
         self._require_owned()

@@ -261,7 +261,8 @@ TENURE_API tenure_code tenure_describe(tenure_object object, tenure_object_info*
  * Saves a new state. It is done once every replica has synced it.
  *
  * After TENURE_UNKNOWN the object is still owned. Writing the same bytes repeats that write, and
- * success then means that it was saved, once. Any other write, or a read, settles it first. With no
+ * success then means that it was saved, once. Any other write, a read or tenure_inbox settles it
+ * first. The next write still counts as the repeat if it has the same bytes and letters. With no
  * further call, the object is given up as soon as someone else claims it. A later call that is
  * refused, even with the same bytes, says nothing of whether the unknown write was saved.
  */
@@ -349,7 +350,7 @@ TENURE_API tenure_code tenure_inbox(tenure_object object, uint64_t tag);
 /**
  * Puts a letter in the inbox of an object that this client need not own. It is safe to repeat with
  * the same key and time, from any process; the event then has TENURE_REPEAT. The time is when the
- * key was made, in milliseconds since 1970.
+ * key was made, in milliseconds since 1970. Every failure that may pass is TENURE_UNKNOWN.
  */
 TENURE_API tenure_code tenure_post(tenure_client client, tenure_bytes class_name, tenure_bytes id,
                                    tenure_bytes key, uint64_t issued_at_ms, tenure_bytes body,

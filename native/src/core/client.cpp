@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMaxOpenClaims = 100'000;
 
+Reply to_poster(const Reply& reply) {
+  return [reply](const Response& verdict) {
+    reply(verdict.has_failure() ? failed(of_post(verdict.failure())) : verdict);
+  };
+}
+
 }  // namespace
 
 Client::Client(Ports& ports, Options options)
@@ -67,7 +73,7 @@ void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
 
 void Client::ask(const std::shared_ptr<Request>& request, const Reply& reply) {
   const Time deadline = context_.deadline();
-  const Reply told = request->has_post() ? context_.saves.track(reply) : reply;
+  const Reply told = request->has_post() ? context_.saves.track(to_poster(reply)) : reply;
   const auto start = [request, told, deadline](Session& session) {
     const ObjectRef& about = request->has_post() ? request->post().to() : request->look();
     const auto finish = [told](Response verdict, const Failure&) { told(std::move(verdict)); };

@@ -51,6 +51,10 @@ Failure behind_unknown_write(Failure last) {
   return last;
 }
 
+Failure of_post(Failure last) {
+  return is_passing(last) || is_mending(last) ? after_unknown(std::move(last)) : last;
+}
+
 bool is_passing(const Failure& why) {
   return why.code() == UNKNOWN || why.code() == UNAVAILABLE || why.code() == OVERLOADED;
 }

@@ -26,6 +26,8 @@ bool failed_with(const Response& response, ErrorCode code);
 Failure after_unknown(Failure last);
 /// What a call is told that was not sent, because the repeat of an earlier write failed so.
 Failure behind_unknown_write(Failure last);
+/// Any post may repeat one that was delivered, even by another process.
+Failure of_post(Failure last);
 
 /// Whether the same request may soon fare better.
 bool is_passing(const Failure& why);

@@ -183,6 +183,12 @@ void Holding::run(Order order) {
     settle_then_run(std::move(order));
     return;
   }
+  if (settled_ && are_alike(request, *settled_->write)) {
+    release_separately(order);
+    const auto repeated = std::exchange(settled_, nullptr);
+    end_call(order.reply, std::move(repeated->result));
+    return;
+  }
   const uint64_t version = ownership_.saved().version;
   if (is_save(request.call_case())) write_in(request).set_version(version + 1);
   if (request.has_delete_() && saved_together_) request.mutable_delete_()->set_version(version);
@@ -195,24 +201,28 @@ void Holding::run(Order order) {
   }
 }
 
+// The save may be a repeat, which must not change, so its release is a call of its own. The game
+// hears how the save went once both are over.
+void Holding::release_separately(Order& order) {
+  if (!write_of(*order.request).release()) return;
+  write_in(*order.request).set_release(false);
+  auto saved = std::make_shared<Response>();
+  queued_.push_front(
+      release_order([saved, reply = order.reply](const Response&) { reply(*saved); }));
+  order.reply = [saved](Response verdict) { *saved = std::move(verdict); };
+}
+
 void Holding::settle_then_run(Order order) {
-  if (write_of(*order.request).release()) {
-    // The save may be a repeat, which must not change, so the release is a call of its own. The
-    // game hears how the save went once both are over.
-    write_in(*order.request).set_release(false);
-    auto saved = std::make_shared<Response>();
-    queued_.push_front(
-        release_order([saved, reply = order.reply](const Response&) { reply(*saved); }));
-    order.reply = [saved](Response verdict) { *saved = std::move(verdict); };
-  }
+  release_separately(order);
   if (are_alike(*order.request, *unsettled_)) {
     use(unsettled_, telling(std::move(order.reply)));
     return;
   }
-  use(unsettled_, [this, order](const Response& verdict, const Failure& last) {
+  use(unsettled_, [this, order, write = unsettled_](const Response& verdict, const Failure& last) {
     if (verdict.has_failure()) {
       end_call(order.reply, failed(behind_unknown_write(last)));
     } else {
+      settled_ = std::make_unique<Settled>(Settled{write, verdict});
       run(order);
     }
   });
@@ -229,6 +239,7 @@ void Holding::use(const std::shared_ptr<Request>& request, Then then) {
       lose(Loss::kTaken);
     } else if (unknown && (is_passing(last) || is_mending(last))) {
       unsettled_ = request;
+      settled_.reset();
     } else if (unknown || failed_with(verdict, WRONG_VERSION)) {
       lose(Loss::kWriteUnknown);
     }
@@ -266,8 +277,10 @@ Holding::Then Holding::telling(Reply reply) {
   return [this, reply = std::move(reply)](Response verdict, const Failure&) {
     unattended_ = failed_with(verdict, UNKNOWN);
     if (unattended_ && ownership_.is_wanted()) {
-      context().ports.after(kTimeToAttend,
-                            [self = shared_from_this()] { self->give_way_if_unattended(); });
+      // The cluster repeats its notice while a claimant waits. One on this client asks only once.
+      context().ports.after(kTimeToAttend, [self = shared_from_this()] {
+        if (self->slot_->has_queue()) self->give_way_if_unattended();
+      });
     }
     end_call(reply, std::move(verdict));
   };
@@ -296,6 +309,7 @@ void Holding::note_answer(const std::shared_ptr<Request>& request, const Respons
 void Holding::note_saved(const std::shared_ptr<const Write>& write) {
   ownership_.set_saved({write->version(), {write, &write->state()}});
   unsettled_.reset();
+  settled_.reset();
   unattended_ = false;
   saved_together_ = false;
 }

@@ -51,6 +51,10 @@ class Holding : public std::enable_shared_from_this<Holding> {
     std::shared_ptr<Request> request;
     Reply reply;
   };
+  struct Settled {
+    std::shared_ptr<Request> write;
+    Response result;
+  };
   using Then = std::function<void(Response, const Failure&)>;
 
   Context& context() const;
@@ -62,6 +66,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void enqueue(Order order);
   void advance();
   void run(Order order);
+  void release_separately(Order& order);
   void settle_then_run(Order order);
   void use(const std::shared_ptr<Request>& request, Then then);
   void part(Order order);
@@ -84,6 +89,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   bool saved_together_ = false;
   /// A write that ended unknown. Only a successful repeat settles it, so that comes first.
   std::shared_ptr<Request> unsettled_;
+  /// Such a write that another call has settled. The game may still repeat it.
+  std::unique_ptr<Settled> settled_;
   /// The game has made no call since a write's outcome was found to be unknown.
   bool unattended_ = false;
   /// The game was just told that the object is wanted, and may be about to save.

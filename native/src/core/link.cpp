@@ -13,6 +13,25 @@ constexpr Duration kPingTimeout = 30s;
 /// For how long a second connection is kept after its last use.
 constexpr Duration kBypassKept = 30s;
 
+bool has_small_answer(const Request& request) {
+  switch (request.call_case()) {
+    case Request::CALL_NOT_SET:
+    case Request::kOpenSession:
+    case Request::kRenew:
+    case Request::kCloseSession:
+    case Request::kRoutes:
+    case Request::kMint:
+    case Request::kReserve:
+    case Request::kPrefetch:
+    case Request::kWrite:
+    case Request::kRelease:
+    case Request::kDelete:
+      return true;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 Link::Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task on_quiet)
@@ -99,7 +118,7 @@ void Link::transmit(Outgoing call) {
   }
   const Time now = ports_.now();
   const size_t bytes = call.state_bytes();
-  const bool bulky = bytes > 0 || request.has_activate() || request.has_read();
+  const bool bulky = bytes > 0 || !has_small_answer(request);
   attempts_.emplace_hint(
       attempts_.end(), last_id_,
       Attempt{Expectation(request), now, now + call.timeout, request.activate().wait_ms() * 1ms,

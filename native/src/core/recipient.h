@@ -42,6 +42,7 @@ struct Outgoing {
 
   size_t state_bytes() const {
     if (request->has_transact()) return request->transact().ByteSizeLong();
+    if (request->has_post()) return request->post().ByteSizeLong();
     return request->mint().state().size() + request->write().state().size();
   }
 };

@@ -35,6 +35,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
   /// The same for an activation that ended unknown, and for any grant that it already has.
   void withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant);
   void vacate();
+  bool has_queue() const { return !queue_.empty(); }
 
   // What the session hears, in slot.cpp.
   void wanted(uint64_t epoch, Demand demand);

@@ -66,10 +66,11 @@ class Dispatcher {
     std::unique_lock lock(mutex_);
     const uint64_t last_tag_before = last_tag_;
     for (size_t left = due_.size(); left > 0 && !due_.empty(); left--) {
-      const auto task = std::move(due_.front());
+      auto task = std::exchange(due_.front(), nullptr);
       due_.pop_front();
       lock.unlock();
       task();
+      task = nullptr;
       lock.lock();
       wait_ms = 0;
     }
@@ -88,11 +89,12 @@ class Dispatcher {
   void end() {
     decltype(calls_) calls;
     decltype(objects_) objects;
+    decltype(due_) due;
     const std::lock_guard lock(mutex_);
     ended_ = true;
     calls.swap(calls_);
     objects.swap(objects_);
-    due_.clear();
+    due.swap(due_);
   }
 
  private:

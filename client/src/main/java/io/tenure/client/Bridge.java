@@ -18,11 +18,13 @@ final class Bridge {
   private static final int MAX_OPEN_CALLS = 200_000;
   private static final long THREAD_RETRY_NANOS = 100_000_000L;
   private static final int THREADS_FOR_LOSSES = 256;
+  private static final int THREADS_FOR_STEPS = 256;
 
   private final EventLoop loop;
   private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
   private final Listeners wanted;
   private final Listeners lost;
+  private final Listeners steps;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   Bridge(EventLoop loop) {
@@ -31,6 +33,7 @@ final class Bridge {
     Consumer<Runnable> later = again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again));
     wanted = new Listeners(Integer.MAX_VALUE, threads, later);
     lost = new Listeners(THREADS_FOR_LOSSES, threads, later);
+    steps = new Listeners(THREADS_FOR_STEPS, threads, later);
   }
 
   <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
@@ -126,6 +129,11 @@ final class Bridge {
   /** For a loss or a letter, which may concern every object at once, and have no deadline. */
   void tellUnhurried(Runnable listener) {
     lost.run(listener);
+  }
+
+  /** For a live object's work. Listeners wait for it, so it shares no bound with them. */
+  void runStep(Runnable step) {
+    steps.run(step);
   }
 
   /** Completes once the client is closed, and no call is open. */

@@ -122,7 +122,9 @@ public final class ClientCore {
         context.deadline(),
         to,
         Request.newBuilder().setPost(post),
-        callback.from(Response::getPosted));
+        Callback.of(
+            answer -> callback.done(answer.getPosted()),
+            failure -> callback.failed(Failures.ofPost(failure))));
   }
 
   /** An object's last saved state, wherever it is and whoever owns it. */

@@ -26,6 +26,12 @@ final class Copy<T> {
   private volatile T state;
   private long changes;
   private long savedChanges;
+
+  /** The application's own changes: those made, those that may be saved, and those it knows are. */
+  private long plays;
+
+  private long playsWritten;
+  private long playsConfirmed;
   private boolean frozen;
   private boolean ended;
 
@@ -36,11 +42,13 @@ final class Copy<T> {
   final class Snapshot {
     private final T saved;
     private final long count;
+    private final long playCount;
     private final List<Letter> consumed;
 
     private Snapshot(T saved) {
       this.saved = saved;
       count = changes;
+      playCount = plays;
       consumed = List.copyOf(taken.values());
     }
 
@@ -59,10 +67,18 @@ final class Copy<T> {
     void adopt() {
       state = saved;
       noteSaved();
+      confirm();
+    }
+
+    void noteMayBeSaved() {
+      synchronized (Copy.this) {
+        playsWritten = playCount;
+      }
     }
 
     private void noteSaved() {
       synchronized (Copy.this) {
+        noteMayBeSaved();
         savedChanges = count;
         consumed.forEach(letter -> taken.remove(letter.getId()));
         unsettled = null;
@@ -77,8 +93,12 @@ final class Copy<T> {
   }
 
   static boolean isUnknown(@Nullable Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof TenureException refusal && refusal.code() == ErrorCode.UNKNOWN;
+    return causeOf(failure) instanceof TenureException refusal
+        && refusal.code() == ErrorCode.UNKNOWN;
+  }
+
+  private static @Nullable Throwable causeOf(@Nullable Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 
   T get() {
@@ -86,6 +106,11 @@ final class Copy<T> {
   }
 
   synchronized void change(UnaryOperator<T> change) {
+    apply(change);
+    plays++;
+  }
+
+  private synchronized void apply(UnaryOperator<T> change) {
     boolean interrupted = false;
     while (frozen) {
       try {
@@ -107,7 +132,7 @@ final class Copy<T> {
   /** Once for each letter, however often the inbox shows it. */
   synchronized void take(Letter letter, BiFunction<T, Letter, T> take) {
     if (!ended && !taken.containsKey(letter.getId())) {
-      change(now -> take.apply(now, letter));
+      apply(now -> take.apply(now, letter));
       taken.put(letter.getId(), letter);
     }
   }
@@ -146,7 +171,8 @@ final class Copy<T> {
             settled -> {
               Snapshot next = unsaved();
               return next == null ? CompletableFuture.completedFuture(List.of()) : write(next);
-            });
+            },
+            owned::runStep);
   }
 
   CompletableFuture<@Nullable Void> saveLast() {
@@ -158,7 +184,33 @@ final class Copy<T> {
               return last == null
                   ? owned.releaseAsync().exceptionally(keepsTrying -> null)
                   : last.save().writeAndReleaseAsync().thenRun(last::noteSaved);
-            });
+            },
+            owned::runStep);
+  }
+
+  /**
+   * A save as the application hears of it. The write that consumes a letter carries its changes
+   * too, unheard, and a later refusal must not deny that.
+   */
+  CompletableFuture<@Nullable Void> reported(CompletableFuture<?> save) {
+    return save.<@Nullable Void>handle(
+        (saved, failure) -> {
+          if (failure != null) {
+            throw new CompletionException(asReported(causeOf(failure)));
+          }
+          confirm();
+          return null;
+        });
+  }
+
+  private synchronized void confirm() {
+    playsConfirmed = playsWritten;
+  }
+
+  private synchronized @Nullable Throwable asReported(@Nullable Throwable cause) {
+    return playsWritten > playsConfirmed && cause instanceof TenureException refusal
+        ? new TenureException(Failures.afterUnknown(refusal.failure()))
+        : cause;
   }
 
   private synchronized @Nullable Snapshot unsaved() {
@@ -174,6 +226,7 @@ final class Copy<T> {
               if (failure == null) {
                 snapshot.noteSaved();
               } else if (isUnknown(failure)) {
+                snapshot.noteMayBeSaved();
                 unsettled = snapshot;
               }
             })

@@ -65,6 +65,11 @@ final class Failures {
     return failure.getCode() == ErrorCode.RULES_UNMET && failure.getRetryAfterMs() > 0;
   }
 
+  /** Any post may repeat one that was delivered, even by another process. */
+  static Failure ofPost(Failure last) {
+    return passing(last) || mending(last) ? afterUnknown(last) : last;
+  }
+
   /** What a call is told that was not sent, because the repeat of an earlier write failed so. */
   static Failure behindUnknownWrite(Failure last) {
     return last.toBuilder()

@@ -46,6 +46,9 @@ public final class Holding {
   /** A write that ended unknown. Only a successful repeat settles it, so that comes first. */
   private @Nullable Request unsettled;
 
+  /** Such a write that another call has settled. The application may still repeat it. */
+  private @Nullable Settled settled;
+
   private @Nullable Runnable onMail;
 
   /** How many letters the inbox had when this was last told. */
@@ -230,6 +233,7 @@ public final class Holding {
 
   void savedTogether(Write write) {
     contents = contents(write.getVersion(), write.getState());
+    settled = null;
     savedTogether = true;
     letters = 0;
   }
@@ -262,6 +266,13 @@ public final class Holding {
   void giveWayIfUnattended() {
     if (unattended && !inTimeToSave) {
       lose(Loss.WRITE_UNKNOWN);
+    }
+  }
+
+  /** The cluster repeats its notice while a claimant waits. One on this client asks only once. */
+  private void giveWayToOwnClaimant() {
+    if (!slot.queued().isEmpty()) {
+      giveWayIfUnattended();
     }
   }
 
@@ -345,7 +356,12 @@ public final class Holding {
 
   private void save(NextWrite write, Callback<Written> callback) {
     Callback<Response> told = callback.from(Response::getWritten);
-    if (unsettled != null && unsettled.equals(write.request(false).build())) {
+    Settled earlier = settled;
+    if (earlier != null && write.repeats(earlier.write())) {
+      settled = null;
+      callback.done(earlier.result());
+      callEnded();
+    } else if (unsettled != null && write.repeats(unsettled)) {
       new Use(unsettled.toBuilder(), told).startAgain();
     } else {
       use(() -> write.request(false), told);
@@ -353,7 +369,7 @@ public final class Holding {
   }
 
   private void saveLast(NextWrite write, Callback<Written> callback) {
-    if (unsettled == null) {
+    if (unsettled == null && (settled == null || !write.repeats(settled.write()))) {
       new Parting(write.request(true), callback.from(Response::getWritten)).start();
     } else {
       save(
@@ -382,6 +398,7 @@ public final class Holding {
         request.hasWrite() ? request.getWrite() : request.getTransact().getParts(0).getWrite();
     contents = contents(write.getVersion(), write.getState());
     unsettled = null;
+    settled = null;
     unattended = false;
     savedTogether = false;
     if (written.hasInbox()) {
@@ -422,7 +439,7 @@ public final class Holding {
     if (unsettled == null) {
       next.run();
     } else {
-      new Settling(unsettled, Callback.of(settled -> next.run(), refused)).startAgain();
+      new Settling(unsettled, Callback.of(answer -> next.run(), refused)).startAgain();
     }
   }
 
@@ -477,7 +494,23 @@ public final class Holding {
   /** A write that gets its version when its turn comes. */
   private interface NextWrite {
     Request.Builder request(boolean release);
+
+    /** Whether it has the same state and letters, whatever version is next by now. */
+    default boolean repeats(Request earlier) {
+      return unnumbered(request(false)).equals(unnumbered(earlier.toBuilder()));
+    }
+
+    private static Request unnumbered(Request.Builder save) {
+      Write.Builder write =
+          save.hasWrite()
+              ? save.getWriteBuilder()
+              : save.getTransactBuilder().getPartsBuilder(0).getWriteBuilder();
+      write.clearVersion();
+      return save.build();
+    }
   }
+
+  private record Settled(Request write, Written result) {}
 
   /** A write or read. */
   private class Use extends Call {
@@ -516,6 +549,7 @@ public final class Holding {
         lose(Loss.TAKEN);
       } else if (unknown && mayYetSucceed()) {
         Request.Builder call = Request.newBuilder();
+        settled = null;
         unsettled =
             (request.hasWrite()
                     ? call.setWrite(request.getWrite())
@@ -536,7 +570,7 @@ public final class Holding {
     void failed(Failure failure) {
       unattended = failure.getCode() == ErrorCode.UNKNOWN;
       if (unattended && wanted) {
-        session.context().ports().after(TIME_TO_ATTEND_NANOS, Holding.this::giveWayIfUnattended);
+        session.context().ports().after(TIME_TO_ATTEND_NANOS, Holding.this::giveWayToOwnClaimant);
       }
       callback.failed(failure);
     }
@@ -544,12 +578,16 @@ public final class Holding {
 
   /** The repeat of an unsettled write, which goes before the call that the application made. */
   private final class Settling extends Use {
+    private final Request write;
+
     Settling(Request write, Callback<Response> next) {
       super(write.toBuilder(), next);
+      this.write = write;
     }
 
     @Override
     void succeeded(Response answer) {
+      settled = new Settled(write, answer.getWritten());
       callback.done(answer);
     }
 

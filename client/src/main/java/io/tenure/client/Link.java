@@ -227,7 +227,7 @@ final class Link implements Connection.Listener {
     }
     int bytes = Requests.stateBytes(request);
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
-    boolean bulky = bytes > 0 || request.hasActivate() || request.hasRead();
+    boolean bulky = bytes > 0 || !hasSmallAnswer(request);
     attempts.put(
         request.getId(),
         new Attempt(
@@ -241,6 +241,14 @@ final class Link implements Connection.Listener {
             answer));
     bulkyUnanswered += bulky ? 1 : 0;
     keepTicking();
+  }
+
+  private static boolean hasSmallAnswer(Request request) {
+    return switch (request.getCallCase()) {
+      case CALL_NOT_SET, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES -> true;
+      case MINT, RESERVE, PREFETCH, WRITE, RELEASE, DELETE -> true;
+      default -> false;
+    };
   }
 
   /** Hangs up if no call is lost by that, and the next connection would go to another address. */

@@ -35,17 +35,16 @@ import org.jspecify.annotations.Nullable;
  * effect, and may throw to change nothing.
  */
 public final class Live<T> implements AutoCloseable {
-  private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-
   private final Owned owned;
   private final Copy<T> copy;
-  private final Turns turns = new Turns();
+  private final Turns turns;
   private final CompletableFuture<Loss> lost = new CompletableFuture<>();
   private final Set<Long> unreadable = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean collectionWaits = new AtomicBoolean();
 
-  private volatile Runnable stopPlay = () -> {};
-  private volatile Consumer<TenureException> onUnsaved = this::warn;
+  private Runnable stopPlay = () -> {};
+  private Consumer<TenureException> onUnsaved = this::warn;
+  private @Nullable TenureException unsaved;
   private volatile boolean yieldsToWaiters;
   private volatile boolean wanted;
   private boolean handingOver;
@@ -94,6 +93,7 @@ public final class Live<T> implements AutoCloseable {
   Live(Owned owned, Codec<T> codec) {
     this.owned = owned;
     copy = new Copy<>(owned, codec);
+    turns = new Turns(owned::runStep);
     owned.onLost(lost::complete).onWantedBy(this::wanted);
   }
 
@@ -125,7 +125,12 @@ public final class Live<T> implements AutoCloseable {
     copy.change(change);
   }
 
-  /** Saves every change so far. After a failure they are still in the copy, for the next save. */
+  /**
+   * Saves every change so far. After a failure they are still in the copy, for the next save.
+   *
+   * @throws TenureException with {@code UNKNOWN} if any change since the last successful save may
+   *     be saved. Once the object is no longer owned, only its next grant can settle that
+   */
   public void save() {
     owned.await(this::saveAsync);
   }
@@ -139,7 +144,7 @@ public final class Live<T> implements AutoCloseable {
                 synchronized (this) {
                   nextSave = null;
                 }
-                return saveChanges();
+                return copy.reported(saveChanges());
               });
     }
     return nextSave.copy();
@@ -158,7 +163,9 @@ public final class Live<T> implements AutoCloseable {
       String className, String id, byte[] body, UnaryOperator<T> change) {
     byte[] letter = body.clone();
     return exclusively(
-        List.of(changing(change)), saves -> saves.get(0).send(className, id, letter).writeAsync());
+        List.of(changing(change)),
+        owned::runStep,
+        saves -> saves.get(0).send(className, id, letter).writeAsync());
   }
 
   /** For {@link Tenure#together}. Nothing changes yet. */
@@ -175,15 +182,24 @@ public final class Live<T> implements AutoCloseable {
     return this;
   }
 
-  /** Sets what stops play before the last save of a handover. It may block, for under 2 s. */
-  public Live<T> onHandover(Runnable listener) {
+  /**
+   * Sets what stops play before the last save of a handover. It may block, for under 2 s. If the
+   * handover has begun, it runs at once, and may be too late to change anything.
+   */
+  public synchronized Live<T> onHandover(Runnable listener) {
     stopPlay = listener;
+    if (handingOver) {
+      owned.tellWanted(listener);
+    }
     return this;
   }
 
   /** Sets what hears that a handover's last save failed, or may have. By default that is logged. */
-  public Live<T> onUnsaved(Consumer<TenureException> listener) {
+  public synchronized Live<T> onUnsaved(Consumer<TenureException> listener) {
     onUnsaved = listener;
+    if (unsaved != null) {
+      tellUnsaved(unsaved);
+    }
     return this;
   }
 
@@ -197,7 +213,7 @@ public final class Live<T> implements AutoCloseable {
   public Live<T> yieldingToWaiters() {
     yieldsToWaiters = true;
     if (wanted) {
-      owned.tell(this::handOver);
+      owned.tellWanted(this::handOver);
     }
     return this;
   }
@@ -214,7 +230,9 @@ public final class Live<T> implements AutoCloseable {
 
   public synchronized CompletableFuture<@Nullable Void> closeAsync() {
     if (closed == null) {
-      closed = turns.take(() -> copy.saveLast().whenComplete((saved, failure) -> letGo()));
+      closed =
+          turns.take(
+              () -> copy.reported(copy.saveLast()).whenComplete((saved, failure) -> letGo()));
     }
     return closed.copy();
   }
@@ -226,7 +244,7 @@ public final class Live<T> implements AutoCloseable {
 
   /** No other change is made meanwhile, so a refusal has nothing to undo. */
   static CompletableFuture<@Nullable Void> exclusively(
-      List<Change<?>> changes, Function<List<Save>, CompletableFuture<?>> write) {
+      List<Change<?>> changes, Executor steps, Function<List<Save>, CompletableFuture<?>> write) {
     List<Live<?>> all = changes.stream().<Live<?>>map(change -> change.live).distinct().toList();
     if (all.size() < changes.size()) {
       return CompletableFuture.failedFuture(
@@ -235,11 +253,12 @@ public final class Live<T> implements AutoCloseable {
     }
     return Turns.takeAll(
         all.stream().map(live -> live.turns).toList(),
+        steps,
         () ->
             CompletableFuture.allOf(
                     all.stream().map(live -> live.copy.settle()).toArray(CompletableFuture[]::new))
                 .handle(Live::requireSettled)
-                .thenComposeAsync(settled -> propose(all, changes, write))
+                .thenComposeAsync(settled -> propose(all, changes, write), steps)
                 .whenComplete((done, failure) -> all.forEach(live -> live.copy.thaw())));
   }
 
@@ -265,6 +284,7 @@ public final class Live<T> implements AutoCloseable {
         .whenComplete(
             (written, failure) -> {
               if (Copy.isUnknown(failure)) {
+                proposed.forEach(each -> each.noteMayBeSaved());
                 all.forEach(Live::giveUp);
               }
             })
@@ -292,12 +312,13 @@ public final class Live<T> implements AutoCloseable {
                               known.isEmpty()
                                   ? owned.inboxAsync()
                                   : CompletableFuture.completedFuture(known))
-                      .thenComposeAsync(letters -> takeAll(letters, take));
+                      .thenComposeAsync(letters -> takeAll(letters, take), owned::runStep);
                 })
             .whenComplete(
                 (done, failure) -> {
                   if (failure != null) {
-                    LATER.execute(() -> collect(take));
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, owned::runStep)
+                        .execute(() -> collect(take));
                   }
                 });
   }
@@ -337,17 +358,29 @@ public final class Live<T> implements AutoCloseable {
   }
 
   private void handOver() {
+    Runnable listener;
     synchronized (this) {
       if (handingOver || closed != null) {
         return;
       }
       handingOver = true;
+      listener = stopPlay;
     }
-    try (Live<T> last = this) {
-      last.stopPlay.run();
-    } catch (TenureException failure) {
-      onUnsaved.accept(failure);
+    try {
+      listener.run();
+    } finally {
+      try {
+        close();
+      } catch (TenureException failure) {
+        tellUnsaved(failure);
+      }
     }
+  }
+
+  private synchronized void tellUnsaved(TenureException failure) {
+    unsaved = failure;
+    Consumer<TenureException> listener = onUnsaved;
+    owned.tell(() -> listener.accept(failure));
   }
 
   private void giveUp() {

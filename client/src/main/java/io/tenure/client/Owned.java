@@ -209,6 +209,16 @@ public final class Owned implements AutoCloseable {
     bridge.tellUnhurried(listener);
   }
 
+  /** The same, for a listener that has only 2 s. */
+  void tellWanted(Runnable listener) {
+    bridge.tellWanted(listener);
+  }
+
+  /** Off the client's thread, and behind none of the application's own work. */
+  void runStep(Runnable step) {
+    bridge.runStep(step);
+  }
+
   @Override
   public String toString() {
     return className() + "/" + id() + " at epoch " + Long.toUnsignedString(epoch());

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -98,23 +99,36 @@ public final class Tenure implements AutoCloseable {
     return bridge.await(() -> activateAllAsync(className, ids, claim));
   }
 
-  /** If the future is given up, what is granted is released. */
+  /** If the future is given up, each claim is withdrawn, and what is granted is released. */
   public CompletableFuture<Party> activateAllAsync(
       String className, Collection<String> ids, Claim claim) {
     var claims = new LinkedHashMap<String, CompletableFuture<Owned>>();
     List.copyOf(ids)
         .forEach(id -> claims.computeIfAbsent(id, same -> activateAsync(className, id, claim)));
     var party = new CompletableFuture<Party>();
+    var gathered = new AtomicReference<Party>();
     var unused =
         CompletableFuture.allOf(claims.values().toArray(CompletableFuture[]::new))
             .whenComplete(
                 (all, someFailed) -> {
-                  Party result = Party.of(claims);
-                  if (!party.complete(result)) {
-                    result.close();
+                  if (!party.isDone()) {
+                    gathered.set(Party.of(claims));
+                    party.complete(gathered.get());
                   }
                 });
+    var unusedToo =
+        party.whenComplete(
+            (result, failure) -> {
+              if (result == null || !result.equals(gathered.get())) {
+                claims.values().forEach(Tenure::withdraw);
+              }
+            });
     return party;
+  }
+
+  private static void withdraw(CompletableFuture<Owned> claim) {
+    claim.cancel(false);
+    var unused = claim.thenCompose(Owned::releaseAsync);
   }
 
   /** Activates an object as the only copy of its state, which is the safe way to hold one. */
@@ -143,7 +157,7 @@ public final class Tenure implements AutoCloseable {
   }
 
   public CompletableFuture<@Nullable Void> togetherAsync(List<Live.Change<?>> changes) {
-    return Live.exclusively(List.copyOf(changes), this::writeAllAsync);
+    return Live.exclusively(List.copyOf(changes), bridge::runStep, this::writeAllAsync);
   }
 
   /** Creates and owns an object whose id Tenure chooses. It needs no other cluster's consent. */
@@ -217,6 +231,7 @@ public final class Tenure implements AutoCloseable {
    *
    * @param issuedAt when the key was made, such as the time of an order
    * @return false if it had been delivered before
+   * @throws TenureException with {@code UNKNOWN} for every failure that may pass, so repeat it
    */
   public boolean post(String className, String id, String key, Instant issuedAt, byte[] body) {
     return bridge.await(() -> postAsync(className, id, key, issuedAt, body));

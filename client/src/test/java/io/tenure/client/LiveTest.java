@@ -10,13 +10,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class LiveTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Live.Codec<Integer> COINS =
       Live.Codec.of(
           bytes -> bytes.length == 0 ? 0 : Integer.parseInt(new String(bytes, UTF_8)),
@@ -150,6 +153,69 @@ class LiveTest {
     assertThatThrownBy(ann::save).isInstanceOf(TenureException.class);
     assertThat(lost.join()).isEqualTo(Loss.SESSION_ENDED);
     assertThat(saved("ann")).isZero();
+  }
+
+  @Test
+  void aChangeThatALettersUnknownSaveCarriedIsNotDenied() {
+    var lost = new CompletableFuture<Loss>();
+    ann.onLost(lost::complete).change(coins -> 5);
+    there.post("purse", "ann", "order", Instant.now(), bytes(7));
+    cluster.failNextWrite(Fault.UNKNOWN_AND_SAVED);
+    collect(ann);
+    lost.join();
+    assertThat(saved("ann")).isEqualTo(12);
+    assertThatThrownBy(ann::save).hasMessageStartingWith("UNKNOWN");
+    assertThatThrownBy(ann::close).hasMessageStartingWith("UNKNOWN");
+  }
+
+  @Test
+  void aSaveIsRefusedOnlyIfNoChangeSinceTheLastOneIsSaved() throws InterruptedException {
+    ann.change(coins -> 5);
+    there.post("purse", "ann", "order", Instant.now(), bytes(7));
+    collect(ann);
+    while (saved("ann") == 0) {
+      Thread.sleep(5);
+    }
+    for (String code : List.of("UNKNOWN", "RULES_UNMET")) {
+      ann.change(coins -> coins + 1);
+      cluster.failNextWrite(Fault.REFUSED);
+      assertThatThrownBy(ann::save).hasMessageStartingWith(code);
+      ann.save();
+    }
+  }
+
+  @Test
+  void listenersThatAreSetAfterTheHandoverStillHearOfIt() {
+    ann.change(coins -> 5);
+    cluster.failNextWrite(Fault.REFUSED);
+    assertThat(open(there, "ann").get()).isZero();
+    var stopped = new CompletableFuture<Boolean>();
+    var unsaved = new CompletableFuture<TenureException>();
+    ann.onHandover(() -> stopped.complete(true)).onUnsaved(unsaved::complete);
+    assertThat(stopped).succeedsWithin(PATIENCE);
+    assertThat(unsaved).succeedsWithin(PATIENCE).asString().contains("RULES_UNMET");
+  }
+
+  @Test
+  void noStepRunsOnAPoolThatTheGameCanFill() throws InterruptedException {
+    Set<String> threads = ConcurrentHashMap.newKeySet();
+    Live.Codec<Integer> watched =
+        Live.Codec.of(
+            COINS::decode,
+            coins -> {
+              threads.add(Thread.currentThread().getName());
+              return bytes(coins);
+            });
+    Live<Integer> bob = collect(here.open("purse", "bob", Claim.FAIL.orCreate(), watched));
+    pay(ann, "bob");
+    while (saved("bob") == 0) {
+      Thread.sleep(5);
+    }
+    pay(bob, "ann");
+    here.together(ann.changing(coins -> 1), bob.changing(coins -> 2));
+    bob.change(coins -> 3);
+    assertThat(open(there, "bob").get()).isEqualTo(3);
+    assertThat(threads).isNotEmpty().allMatch(name -> name.startsWith("tenure-listener"));
   }
 
   private static Live<Integer> open(Tenure server, String id) {

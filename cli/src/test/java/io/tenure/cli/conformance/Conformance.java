@@ -89,6 +89,31 @@ abstract class Conformance {
     return lab;
   }
 
+  /** The save takes effect, and the client is left unsure of that. */
+  void saveUnknown(String line) {
+    leaveSavesUnknown();
+    assertThat(client.ask(line)).isEqualTo("error UNKNOWN");
+    tap.filter(Tap.Exchange::response);
+  }
+
+  private void leaveSavesUnknown() {
+    var attempts = new AtomicInteger();
+    tap.filter(
+        call -> {
+          if (!call.request().hasWrite() && !call.request().hasTransact()) {
+            return call.response();
+          }
+          return attempts.incrementAndGet() == 1
+              ? refuse(call, ErrorCode.UNKNOWN)
+              : refuseForAMinute(call, ErrorCode.RULES_UNMET);
+        });
+  }
+
+  static Response refuseForAMinute(Tap.Exchange call, ErrorCode code) {
+    var failure = Failure.newBuilder().setCode(code).setRetryAfterMs(60_000);
+    return call.response().toBuilder().setFailure(failure).build();
+  }
+
   @BeforeEach
   void connect(TestInfo test) throws IOException {
     id = "Zoë/" + test.getDisplayName();
@@ -225,19 +250,29 @@ abstract class Conformance {
   }
 
   @Test
+  void savesOnceThoughAReadSettledTheWriteBeforeItsRepeat() {
+    create();
+    saveUnknown("write " + id + " sword");
+    assertThat(client.ask("read", id)).isEqualTo("ok sword");
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    saveUnknown("write " + id + " shield");
+    assertThat(client.ask("read", id)).isEqualTo("ok shield");
+    assertThat(client.ask("write-and-release", id, "shield")).isEqualTo("ok 2");
+    assertThat(rival.activate("inventory", id).version()).isEqualTo(2);
+  }
+
+  @Test
+  void takesAWriteForARepeatOnlyUntilAnotherIsSaved() {
+    create();
+    saveUnknown("write " + id + " sword");
+    assertThat(client.ask("write", id, "shield")).isEqualTo("ok 2");
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 3");
+  }
+
+  @Test
   void keepsItsObjectUntilAnUnknownWriteIsSettled() {
     create();
-    var attempts = new AtomicInteger();
-    tap.filter(
-        call -> {
-          var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(60_000);
-          if (!call.request().hasWrite()) {
-            return call.response();
-          }
-          return attempts.incrementAndGet() == 1
-              ? refuse(call, ErrorCode.UNKNOWN)
-              : call.response().toBuilder().setFailure(unmet).build();
-        });
+    leaveSavesUnknown();
     assertThat(client.ask("write", id, "sword")).isEqualTo("error UNKNOWN");
     assertThat(client.ask("write", id, "shield")).isEqualTo("error RULES_UNMET");
     assertThat(status()).isEqualTo("ok owned");

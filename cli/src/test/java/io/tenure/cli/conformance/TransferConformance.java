@@ -7,14 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Response;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -54,21 +53,35 @@ abstract class TransferConformance extends Conformance {
   }
 
   @Case
+  void sendsOneLetterThoughAnotherCallSettledItBeforeTheRepeat() {
+    create();
+    String send = "send " + id + " rest inventory " + id + " sword";
+    saveUnknown(send);
+    until(() -> assertThat(client.ask("inbox", id)).isEqualTo("ok sword"));
+    assertThat(client.ask(send)).isEqualTo("ok 1");
+    assertThat(client.ask("look inventory", id)).isEqualTo("ok 1 rest");
+    assertThat(client.ask(send)).as("a new send").isEqualTo("ok 2");
+    until(() -> assertThat(client.ask("inbox", id)).isEqualTo("ok sword sword"));
+  }
+
+  @Case
+  void neverDeniesAPostThatAnotherProcessDeliveredForTroubleThatPasses() {
+    create();
+    Instant now = Instant.now();
+    rival.post("inventory", id, "order", now, "coins".getBytes(UTF_8));
+    String post = "post inventory " + id + " order " + now.toEpochMilli() + " coins";
+    for (var code : List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.RULES_UNMET)) {
+      tap.filter(call -> call.request().hasPost() ? refuseForAMinute(call, code) : call.response());
+      assertThat(client.ask(post)).as("after %s", code).isEqualTo("error UNKNOWN");
+    }
+    tap.filter(Tap.Exchange::response);
+    assertThat(client.ask(post)).isEqualTo("ok repeat");
+  }
+
+  @Case
   void settlesAnUnknownWriteWithItsLetterBeforeTheNext() {
     create();
-    var attempts = new AtomicInteger();
-    var unmet = Failure.newBuilder().setCode(ErrorCode.RULES_UNMET).setRetryAfterMs(60_000);
-    tap.filter(
-        call -> {
-          if (!call.request().hasTransact()) {
-            return call.response();
-          }
-          return attempts.incrementAndGet() == 1
-              ? refuse(call, ErrorCode.UNKNOWN)
-              : call.response().toBuilder().setFailure(unmet).build();
-        });
-    assertThat(client.ask("send", id, "rest inventory", id, "sword")).isEqualTo("error UNKNOWN");
-    tap.filter(Tap.Exchange::response);
+    saveUnknown("send " + id + " rest inventory " + id + " sword");
     assertThat(client.ask("write", id, "rest")).isEqualTo("ok 2");
     until(() -> assertThat(client.ask("inbox", id)).isEqualTo("ok sword"));
   }

@@ -438,7 +438,7 @@ class LetterTest {
     Holding cat = early.holding("a", RACK, "cat", "cap");
     mixed.put("b", RACK, "dan", "");
     assertThat(mixed.refusal(early.give("a", cat, "dan"))).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(early.post("a", RACK, "cat", "k", 1)).isEqualTo("UNAVAILABLE");
+    assertThat(early.post("a", RACK, "cat", "k", 1)).isEqualTo("UNKNOWN");
     assertThat(apiLevel(mixed)).isLessThan(Requests.TRANSFERS_LEVEL);
 
     Machine<Node> old = mixed.group.host("b/h2");
