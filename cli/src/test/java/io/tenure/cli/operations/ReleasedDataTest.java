@@ -1,6 +1,7 @@
 package io.tenure.cli.operations;
 
 import static io.tenure.cli.Waiting.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cli.lab.Lab;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("src/test/resources/released-data");
   private static final Path AFTER_A_LOSS = FIXTURES.resolve("after-a-loss");
+  private static final Path WITH_TRANSFERS = FIXTURES.resolve("with-transfers");
   private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
   private static final int OBJECTS = 20;
   private static final String TOPOLOGY =
@@ -74,7 +77,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip"})
+  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip", "0.4.0.zip"})
   void whatWasLostStaysLost(String fixture) throws IOException {
     unpack(AFTER_A_LOSS.resolve(fixture));
     try (Lab lab = up(QUICK_TO_ABANDON)) {
@@ -82,9 +85,10 @@ class ReleasedDataTest {
     }
   }
 
-  @Test
-  void aBackupBringsItsLossesToAnotherGroup() throws IOException {
-    unpack(AFTER_A_LOSS.resolve("0.3.1.zip"));
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.1.zip", "0.4.0.zip"})
+  void aBackupBringsItsLossesToAnotherGroup(String fixture) throws IOException {
+    unpack(AFTER_A_LOSS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 2");
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore " + backup());
@@ -103,6 +107,39 @@ class ReleasedDataTest {
 
       operator.run("restore --force " + backup());
       assertThat(players.load("inventory", "kept")).isEqualTo("shield");
+    }
+  }
+
+  @Test
+  void transfersOpenWhole() throws IOException {
+    unpack(WITH_TRANSFERS.resolve("0.4.0.zip"));
+    try (Lab lab = up(TOPOLOGY)) {
+      assertEachTransferWasMadeOnce(lab);
+    }
+  }
+
+  @Test
+  void aBackupBringsItsTransfersToAnotherGroup() throws IOException {
+    unpack(WITH_TRANSFERS.resolve("0.4.0.zip"));
+    assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 3");
+    try (Lab lab = anotherGroup()) {
+      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      assertEachTransferWasMadeOnce(lab);
+    }
+  }
+
+  private static void assertEachTransferWasMadeOnce(Lab lab) {
+    var players = new Players(lab, "use");
+    assertThat(List.of("ann", "bob", "cat"))
+        .map(id -> players.load("inventory", id))
+        .containsExactly("shield", "sword", "nothing");
+    try (Tenure tenure = players.connect();
+        var dan = tenure.activate("inventory", "dan", Claim.WAIT)) {
+      until(
+          () ->
+              assertThat(dan.inbox())
+                  .extracting(letter -> letter.getBody().toStringUtf8())
+                  .containsExactlyInAnyOrder("coins", "ring"));
     }
   }
 
@@ -158,6 +195,36 @@ class ReleasedDataTest {
       List.of("use/h1", "deu/h1").forEach(lab::kill);
     }
     pack(AFTER_A_LOSS, "backup", "minted.txt");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "release", matches = ".+")
+  void writeAFixtureWithTransfers() throws IOException {
+    try (Lab lab = up(TOPOLOGY)) {
+      var players = new Players(lab, "use");
+      players.save("inventory", "ann", "sword");
+      players.save("inventory", "bob", "shield");
+      players.save("inventory", "cat", "ring");
+      new Players(lab, "deu").save("inventory", "dan", "");
+      try (Tenure tenure = players.connect()) {
+        tenure.post("inventory", "dan", "order", Instant.now(), bytes("coins"));
+        tenure
+            .activate("inventory", "cat", Claim.WAIT)
+            .saving(bytes("nothing"))
+            .send("inventory", "dan", bytes("ring"))
+            .write();
+        tenure.writeAll(
+            tenure.activate("inventory", "ann", Claim.WAIT).saving(bytes("shield")),
+            tenure.activate("inventory", "bob", Claim.WAIT).saving(bytes("sword")));
+        new Terminal(lab.host("use/h1")).run("backup " + backup());
+        lab.hosts().stream().map(LabHost::id).forEach(lab::kill);
+      }
+    }
+    pack(WITH_TRANSFERS, "backup");
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
   }
 
   private Path backup() {
