@@ -58,8 +58,8 @@ public interface Disk {
   void readElsewhere(List<Read> reads, Runnable done);
 
   /**
-   * Makes two writes to different files, which may share one flush of the device. The second's file
-   * has no other write under way. A crash before {@code synced} runs may keep any part of each.
+   * Makes two writes to different files, side by side. A crash before {@code synced} runs may keep
+   * any part of each.
    */
   default void writeBoth(Write first, Write second, Runnable synced) {
     var left = new int[] {2};

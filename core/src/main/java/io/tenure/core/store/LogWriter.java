@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the log to the disk in rounds, one at a time. A round is a batch, a {@linkplain MarkFiles
- * mark}, or both under one flush. A small batch goes with its own mark, which has a copy of it. A
+ * mark}, or both side by side. A small batch goes with its own mark, which has a copy of it. A
  * larger one's mark goes with the next round.
  *
  * <p>A mark's note is a {@link RollCall}, which tells whose frames are lost, with the {@link
@@ -157,7 +157,7 @@ final class LogWriter {
     if (batchIsDue || log.hasFullBatch()) {
       makeMark();
     }
-    // A mark waits for a batch that is about to go, and shares its flush.
+    // A mark waits for a batch that is about to go, and shares its round.
     if (writesUnderWay == 0 && batchIsDue == batchIsWanted) {
       startRound(batchIsDue);
     }

@@ -88,7 +88,7 @@ final class Folder implements AutoCloseable {
    * to know that, so it leaves files that were last written before they were born.
    */
   long copiedAtMillis() throws IOException {
-    Path canary = canary();
+    Path canary = files().resolve(CANARY);
     try {
       if (!Files.exists(canary)) {
         replace(canary, new byte[0]);
@@ -113,10 +113,6 @@ final class Folder implements AutoCloseable {
 
   private static BasicFileAttributes attributes(Path file) throws IOException {
     return Files.readAttributes(file, BasicFileAttributes.class);
-  }
-
-  Path canary() {
-    return files().resolve(CANARY);
   }
 
   Path reserve() {

@@ -36,8 +36,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   private final Folder folder;
   private final FileStore fileSystem;
-  private final boolean sharesFlushes;
-  private final @Nullable DeviceCache deviceCache;
   private final long lock;
   private final long copiedAtMillis;
   private final long quotaBytes;
@@ -57,7 +55,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     usedBytes = new AtomicLong();
     this.lock = folder.lockId();
     this.fileSystem = Files.getFileStore(folder.files());
-    this.sharesFlushes = WriteBack.worksOn(fileSystem);
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
     this.coldReads = new ColdReads(lanes::reply);
@@ -68,7 +65,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
             Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
     copiedAtMillis = folder.copiedAtMillis();
-    deviceCache = DeviceCache.under(folder.canary(), fileSystem);
   }
 
   private FolderDisk(FolderDisk first, Executor thread) {
@@ -78,8 +74,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     usedBytes = first.usedBytes;
     lock = first.lock;
     fileSystem = first.fileSystem;
-    sharesFlushes = first.sharesFlushes;
-    deviceCache = first.deviceCache;
     quotaBytes = first.quotaBytes;
     room = first.room;
     copiedAtMillis = first.copiedAtMillis;
@@ -129,13 +123,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
       Long size = sizes.get(name);
       file =
           new LargeFile(
-              path,
-              folder.failedRead(name),
-              lanes,
-              coldReads,
-              room,
-              deviceCache,
-              grown -> resize(name, grown));
+              path, folder.failedRead(name), lanes, coldReads, room, grown -> resize(name, grown));
       if (size == null) {
         file.create();
       } else {
@@ -144,15 +132,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
       opened.put(name, file);
     }
     return file;
-  }
-
-  @Override
-  public void writeBoth(Write first, Write second, Runnable synced) {
-    if (sharesFlushes && ((LargeFile) second.file()).canRide(second)) {
-      ((LargeFile) first.file()).write(first.offset(), first.data(), second, synced);
-    } else {
-      Disk.super.writeBoth(first, second, synced);
-    }
   }
 
   @Override
@@ -231,9 +210,6 @@ public final class FolderDisk implements Disk, AutoCloseable {
     lanes.close();
     coldReads.close();
     if (ownsFolder) {
-      if (deviceCache != null) {
-        deviceCache.close();
-      }
       folder.close();
     }
   }

@@ -30,21 +30,13 @@ final class LargeFile implements Disk.File {
   /** Unmapping waits for every thread, for milliseconds, so no write may queue behind it. */
   private static final String UNMAPPING_LANE = "/unmapping";
 
-  /**
-   * @param rider another file's write, which shares this one's flush
-   */
-  private record Write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {
-    long end() {
-      return offset + data.remaining();
-    }
-  }
+  private record Write(long offset, ByteBuffer data, Runnable synced) {}
 
   private final Path path;
   private final String name;
   private final Lanes lanes;
   private final ColdReads coldReads;
   private final Room room;
-  private final @Nullable DeviceCache deviceCache;
   private final BadPages badPages;
   private final LongConsumer onResize;
   private List<Write> waiting = new ArrayList<>();
@@ -55,11 +47,8 @@ final class LargeFile implements Disk.File {
   private long size;
   private boolean closed;
 
-  /** From its start, so much has been written by this process, and so has its blocks for good. */
-  private volatile long placedBytes;
-
-  private volatile boolean lastWriteWasSmall;
-  private volatile @Nullable WriteBack writeBack;
+  private boolean lastWriteWasSmall;
+  private volatile @Nullable Descriptor descriptor;
 
   LargeFile(
       Path path,
@@ -67,9 +56,7 @@ final class LargeFile implements Disk.File {
       Lanes lanes,
       ColdReads coldReads,
       Room room,
-      @Nullable DeviceCache deviceCache,
       LongConsumer onResize) {
-    this.deviceCache = deviceCache;
     this.path = path;
     this.name = path.getFileName().toString();
     this.lanes = lanes;
@@ -109,8 +96,8 @@ final class LargeFile implements Disk.File {
   public void read(long offset, ByteBuffer into) {
     requireOpen();
     reads++;
-    WriteBack opened = writeBack;
-    if (opened != null && coldReads.readAsked(opened.descriptor(), offset, into)) {
+    Descriptor opened = descriptor;
+    if (opened != null && coldReads.readAsked(opened.number(), offset, into)) {
       return;
     }
     int bytes = into.remaining();
@@ -131,7 +118,7 @@ final class LargeFile implements Disk.File {
 
   @Override
   public boolean isCached(long offset, int bytes) {
-    return channel != null && coldReads.isCached(() -> writeBack().descriptor(), offset, bytes);
+    return channel != null && coldReads.isCached(() -> descriptor().number(), offset, bytes);
   }
 
   /** The bytes are thrown away, so it does not matter if the file is changed or deleted first. */
@@ -161,21 +148,12 @@ final class LargeFile implements Disk.File {
 
   @Override
   public void write(long offset, ByteBuffer data, Runnable synced) {
-    write(offset, data, null, synced);
-  }
-
-  /** Whether that write only overwrites, so that it can ride with another file's. */
-  boolean canRide(Disk.Write write) {
-    return write.offset() + write.data().remaining() <= placedBytes;
-  }
-
-  void write(long offset, ByteBuffer data, Disk.@Nullable Write rider, Runnable synced) {
     requireOpen();
     if (offset + data.remaining() > size) {
       size = offset + data.remaining();
       onResize.accept(size);
     }
-    if (enqueue(new Write(offset, data, rider, synced))) {
+    if (enqueue(new Write(offset, data, synced))) {
       lanes.run(name, this::writeWaiting);
     }
   }
@@ -212,8 +190,8 @@ final class LargeFile implements Disk.File {
         name,
         () -> {
           requireNonNull(channel).close();
-          if (writeBack != null) {
-            writeBack.close();
+          if (descriptor != null) {
+            descriptor.close();
           }
         });
   }
@@ -253,36 +231,11 @@ final class LargeFile implements Disk.File {
   }
 
   private void writeWaiting() throws IOException {
-    FileChannel out = requireNonNull(channel);
     List<Write> writes = takeWaiting();
-    boolean inPlace = true;
     for (Write write : writes) {
-      inPlace &= write.end() <= placedBytes;
-      Disk.Write rider = write.rider();
-      if (rider == null) {
-        put(write.offset(), write.data());
-      } else {
-        var other = (LargeFile) rider.file();
-        WriteBack others = other.writeBack();
-        // The rider first, so that a file system that journals data has it in no later commit.
-        other.put(rider.offset(), rider.data());
-        put(write.offset(), write.data());
-        writeBack().start();
-        if (!others.finish()) {
-          requireNonNull(other.channel).force(false);
-        }
-      }
+      put(write.offset(), write.data());
     }
-    if (inPlace && deviceCache != null && writeBack().finish()) {
-      deviceCache.flush();
-    } else {
-      out.force(false);
-    }
-    for (Write write : writes) {
-      if (write.offset() <= placedBytes) {
-        placedBytes = Math.max(placedBytes, write.end());
-      }
-    }
+    requireNonNull(channel).force(false);
     lanes.reply(
         () -> {
           coldReads.forgetAsked();
@@ -290,11 +243,11 @@ final class LargeFile implements Disk.File {
         });
   }
 
-  private synchronized WriteBack writeBack() {
-    WriteBack opened = writeBack;
+  private synchronized Descriptor descriptor() {
+    Descriptor opened = descriptor;
     if (opened == null) {
-      opened = new WriteBack(path);
-      writeBack = opened;
+      opened = new Descriptor(path);
+      descriptor = opened;
     }
     return opened;
   }

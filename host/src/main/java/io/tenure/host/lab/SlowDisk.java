@@ -33,17 +33,8 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     return new SlowFile(real.open(name), syncs);
   }
 
-  @Override
-  public void writeBoth(Write first, Write second, Runnable synced) {
-    real.writeBoth(toReal(first), toReal(second), () -> syncs.add(synced));
-  }
-
   private static Read toReal(Read read) {
     return new Read(((SlowFile) read.file()).real(), read.offset(), read.into());
-  }
-
-  private static Write toReal(Write write) {
-    return new Write(((SlowFile) write.file()).real(), write.offset(), write.data());
   }
 
   @Override

@@ -45,19 +45,19 @@ class ColdReadsTest {
 
   @Test
   void rareMissesAreWorthFetchingWhereTheCacheCanBeAsked(@TempDir Path folder) throws IOException {
-    assumeTrue(WriteBack.worksOn(Files.getFileStore(folder)) && PageCache.canBeAsked());
-    try (var file = new WriteBack(Files.write(folder.resolve("log"), new byte[1000]))) {
+    assumeTrue(Files.getFileStore(folder).type().equals("ext4") && PageCache.canBeAsked());
+    try (var file = new Descriptor(Files.write(folder.resolve("log"), new byte[1000]))) {
       for (int read = 0; read < 1000; read++) {
         reads.took(read % 50 == 0 ? SLOW_NANOS : QUICK_NANOS, 1000);
       }
-      assertThat(reads.isCached(file::descriptor, 500, 1000)).isFalse();
+      assertThat(reads.isCached(file::number, 500, 1000)).isFalse();
       assertThat(reads.areWorthFetching()).isFalse();
 
-      assertThat(reads.isCached(file::descriptor, 0, 1000)).isTrue();
+      assertThat(reads.isCached(file::number, 0, 1000)).isTrue();
       assertThat(reads.areWorthFetching()).isTrue();
 
       for (int read = 0; read < 2000; read++) {
-        assertThat(reads.isCached(file::descriptor, 0, 1000)).isTrue();
+        assertThat(reads.isCached(file::number, 0, 1000)).isTrue();
       }
       assertThat(reads.areWorthFetching()).isFalse();
     }

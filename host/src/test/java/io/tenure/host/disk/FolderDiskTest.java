@@ -21,6 +21,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,7 +84,30 @@ class FolderDiskTest {
     }
   }
 
-  /** The second file's first write in each process cannot share the flush. */
+  /** Linux promises nothing of a file's pages at the sync of another file. */
+  @Test
+  void everyWriteWaitsForASyncOfItsOwnFile(@TempDir Path elsewhere) throws Exception {
+    Path events = elsewhere.resolve("syncs.jfr");
+    try (FolderDisk disk = open();
+        var recording = new Recording()) {
+      var log = new Disk.Write(disk.open("log"), 0, ByteBuffer.allocate(4096));
+      var mark = new Disk.Write(disk.open("mark"), 0, ByteBuffer.allocate(4096));
+      await(done -> disk.writeBoth(log, mark, done));
+
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      await(done -> disk.writeBoth(log, mark, done));
+      await(mark::start);
+      recording.stop();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(sync -> Path.of(sync.getString("path")))
+        .filteredOn(path -> path.startsWith(folder.resolve("files")))
+        .map(path -> path.getFileName().toString())
+        .containsExactlyInAnyOrder("log", "mark", "mark");
+  }
+
   @Test
   void twoWritesThatGoTogetherBothArrive() throws Exception {
     int offset = 0;
