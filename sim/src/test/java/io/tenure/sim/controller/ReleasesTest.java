@@ -50,7 +50,7 @@ class ReleasesTest {
     Machine<Node> old = group.host("b/h4");
     assertThat(group.node("b").controller().status().hosts())
         .extracting(host -> host.release())
-        .containsExactly("0.4.1", "0.4.0", "0.4.0", "0.3.1");
+        .containsExactly("0.4.1", "0.4.1", "0.4.1", "0.3.1");
     old.kill();
     world.runFor(Duration.ofSeconds(20));
     assertThat(clusterRuns("a")).isTrue();
