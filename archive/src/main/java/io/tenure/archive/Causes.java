@@ -35,7 +35,10 @@ final class Causes {
   /** An object's change needs a fact to have begun, or else to be over. */
   private record Need(ObjectRef object, int change, Fact fact, boolean over) {}
 
+  private record Loaded(ObjectRef object, long ticket) {}
+
   private final Predicate<ObjectRef> isOutside;
+  private final Set<Loaded> loaded = new HashSet<>();
   private final Map<Fact, Integer> begun = new HashMap<>();
   private final Map<Fact, Integer> ended = new HashMap<>();
   private final List<Need> needs = new ArrayList<>();
@@ -54,13 +57,27 @@ final class Causes {
   void add(ObjectRef object, int change, Envelope before, Envelope after, boolean isNewVersion) {
     Set<Fact> was = facts(object, before);
     Set<Fact> is = facts(object, after);
-    is.forEach(fact -> begun.putIfAbsent(fact, change));
-    was.stream().filter(fact -> !is.contains(fact)).forEach(fact -> ended.put(fact, change));
+    note(change, was, is);
     if (change > 0 && !(was.isEmpty() && is.isEmpty())) {
       var step = new Step(object, change, was, is);
       step.inAtomicWrites(before, after, isNewVersion);
       step.inLetters(before, after);
     }
+  }
+
+  /**
+   * For an import or a restore, which is no step and needs nothing. The other sides of the tickets
+   * that it brings may never come, so the object's later steps do not wait for them to begin.
+   */
+  void addLoaded(ObjectRef object, int change, Envelope before, Envelope after) {
+    Set<Fact> is = facts(object, after);
+    note(change, facts(object, before), is);
+    is.forEach(fact -> loaded.add(new Loaded(object, fact.ticket())));
+  }
+
+  private void note(int change, Set<Fact> was, Set<Fact> is) {
+    is.forEach(fact -> begun.putIfAbsent(fact, change));
+    was.stream().filter(fact -> !is.contains(fact)).forEach(fact -> ended.put(fact, change));
   }
 
   /** Once all are added. Gives the number of objects that it has set back. */
@@ -176,7 +193,9 @@ final class Causes {
     }
 
     private void follows(ObjectRef other, Stage stage, long ticket) {
-      needs.add(new Need(object, change, new Fact(other, stage, ticket), false));
+      if (!loaded.contains(new Loaded(object, ticket))) {
+        needs.add(new Need(object, change, new Fact(other, stage, ticket), false));
+      }
     }
 
     private void followsEnd(ObjectRef other, Stage stage, long ticket) {

@@ -18,12 +18,14 @@ import io.tenure.cli.data.ClassSize;
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.wire.Envelope;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ObjectRef;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the backup of one moment: a base, and each object's changes from there to that time. */
 final class Moment {
+  private static final Set<String> LOADS = Set.of("import", "restore");
+
+  /** A change that is left out though it is this much before the moment is named. */
+  private static final long CLOCK_ERROR_MS = 5_000;
+
   private final Archive archive;
   private final Bases bases;
   private final Base base;
@@ -41,7 +48,8 @@ final class Moment {
   /** By class. Both passes read the same files. */
   private final Map<String, List<Series>> series = new TreeMap<>();
 
-  private boolean partial;
+  private final Set<String> outdated = new TreeSet<>();
+  private int classCount;
 
   /**
    * What was built.
@@ -79,7 +87,7 @@ final class Moment {
             object ->
                 !base.runs().containsKey(object.getClassName())
                     || erasures.has(object.getClassName(), object.getId(), base.beganMs()));
-    partial = base.classCount() > base.runs().size();
+    classCount = base.classCount();
     for (String className : base.runs().keySet()) {
       series.put(className, requireWhole(className));
     }
@@ -119,7 +127,7 @@ final class Moment {
                 .formatted(className, gap.describe()));
       }
     }
-    partial |= timeline.classCountAt(atMs) > base.classCount();
+    classCount = Math.max(classCount, timeline.classCountAt(atMs));
     return all;
   }
 
@@ -139,12 +147,14 @@ final class Moment {
 
   private boolean note(String className, int number, @Nullable Change before, Change change) {
     if (change.envelope().length > 0 || (before != null && before.envelope().length > 0)) {
-      causes.add(
-          Requests.name(className, change.id()),
-          number,
-          before == null ? Envelope.getDefaultInstance() : before.parsedEnvelope(),
-          change.parsedEnvelope(),
-          before != null && change.version() > before.version());
+      ObjectRef object = Requests.name(className, change.id());
+      Envelope was = before == null ? Envelope.getDefaultInstance() : before.parsedEnvelope();
+      if (LOADS.contains(change.kind())) {
+        causes.addLoaded(object, number, was, change.parsedEnvelope());
+      } else {
+        boolean isNewVersion = before != null && change.version() > before.version();
+        causes.add(object, number, was, change.parsedEnvelope(), isNewVersion);
+      }
     }
     return true;
   }
@@ -175,8 +185,9 @@ final class Moment {
               parts,
               new BackupFolder.Losses(out.finishAbsent(), lostIds),
               null,
-              partial,
-              saved.origin());
+              classCount > base.runs().size(),
+              saved.origin(),
+              new BackupFolder.OfMoment(classCount, List.copyOf(outdated)));
       folder.seal(manifest);
       return manifest;
     }
@@ -194,6 +205,9 @@ final class Moment {
       for (int number = next.isInBase() ? 0 : 1; next != null && next.id().equals(id); number++) {
         taking = taking && follows(last, next) && visitor.takes(number, last, next);
         last = taking ? next : last;
+        if (!taking && next.timeMs() < at.toEpochMilli() - CLOCK_ERROR_MS) {
+          outdated.add(className + "/" + id);
+        }
         next = all.next();
       }
       if (last != null) {
@@ -202,11 +216,15 @@ final class Moment {
     }
   }
 
-  /** With a clock ahead, the change before this one may have yet to be archived. */
+  /**
+   * With a clock ahead, the change before this one may have yet to be archived. What came before an
+   * erasure is gone for good.
+   */
   private boolean follows(@Nullable Change last, Change next) {
     boolean afterHole =
         last != null
             && !last.isInBase()
+            && !next.kind().equals(Change.ERASE)
             && next.previousMs() != 0
             && next.previousMs() != last.timeMs();
     return !afterHole

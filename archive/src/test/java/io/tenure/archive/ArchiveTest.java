@@ -97,6 +97,7 @@ class ArchiveTest {
             new BackupFolder.Losses(0, List.of()),
             null,
             false,
+            null,
             null);
     new Bases(archive).seal(new Base(5, manifest, Map.of(), 1, Map.of(CLASS, 0)));
     store("a", 3000, ann(1, 1000, 0), ann(2, 2000, 1000));

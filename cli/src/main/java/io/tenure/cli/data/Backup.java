@@ -80,7 +80,8 @@ public record Backup(
               lostIds == null ? null : new BackupFolder.Losses(absentIds, lostIds),
               folder.feeds(),
               false,
-              cut.origin());
+              cut.origin(),
+              null);
       folder.seal(manifest);
       return manifest;
     }

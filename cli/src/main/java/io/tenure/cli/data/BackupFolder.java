@@ -1,14 +1,18 @@
 package io.tenure.cli.data;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.LostIds;
+import io.tenure.core.record.Wrapped;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.FeedPosition;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.disk.OwnerOnly;
 import io.tenure.host.json.Json;
+import io.tenure.protocol.Requests;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -31,10 +35,13 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -68,6 +75,7 @@ public final class BackupFolder {
   private final Map<Long, Long> feeds = new ConcurrentSkipListMap<>();
   private volatile boolean hasEnvelopes;
   private volatile BiPredicate<String, BackupRoutes.Line> leftOut = (_, _) -> false;
+  private volatile UnaryOperator<BackupRoutes.Line> settled = line -> line;
 
   /**
    * What a backup has.
@@ -76,6 +84,7 @@ public final class BackupFolder {
    * @param losses null if a release before 0.3.1 took part
    * @param feeds for each feed of a class with history, the serial of its last change in the cut
    * @param partial whether the group had other classes, which a restore must leave alone
+   * @param moment null unless it was built from an archive, by release 0.4.1 or later
    */
   public record Manifest(
       int format,
@@ -89,7 +98,8 @@ public final class BackupFolder {
       @Nullable Losses losses,
       @Nullable Map<Long, Long> feeds,
       boolean partial,
-      BackupRoutes.@Nullable Origin origin) {
+      BackupRoutes.@Nullable Origin origin,
+      @Nullable OfMoment moment) {
     public long objects() {
       return parts.stream().mapToLong(ClassSize::objects).sum();
     }
@@ -102,10 +112,30 @@ public final class BackupFolder {
    */
   public record Losses(long absent, List<LostIds> ids) {}
 
+  /**
+   * What only a moment has to tell.
+   *
+   * @param classCount how many classes the group had then, with history or not
+   * @param outdated the objects, as CLASS/ID, that lack changes from well before it
+   */
+  public record OfMoment(int classCount, List<String> outdated) {}
+
   private record Format(int format) {}
 
   public BackupFolder(Path folder) {
     this.folder = folder;
+  }
+
+  /** The backup that has this file as one of that class's, if there is one. */
+  static Optional<BackupFolder> around(Path file, String className) {
+    Path sums = file.toAbsolutePath().resolveSibling(SUMS);
+    return Files.exists(sums) && Files.exists(sums.resolveSibling(MANIFEST))
+        ? Optional.of(new BackupFolder(sums.resolveSibling(".")))
+            .filter(
+                backup ->
+                    backup.open().parts().stream()
+                        .anyMatch(part -> file.endsWith(name(className, part.cluster()))))
+        : Optional.empty();
   }
 
   /** Takes one file's lines, from several threads. */
@@ -274,6 +304,46 @@ public final class BackupFolder {
     return sum(sums.toString().getBytes(StandardCharsets.UTF_8)).substring(0, 16);
   }
 
+  /** Checks every part. From now on it reads as if the transfers in it had been finished. */
+  Settlement settle(Manifest manifest) {
+    var settlement = new Settlement(manifest.classes().keySet());
+    readAll(
+        manifest,
+        (className, line) -> {
+          if (line.envelope() != null) {
+            settlement.note(Requests.name(className, line.id()), bodyOf(line).envelope());
+          }
+        });
+    settled = line -> line.envelope() == null ? line : settle(settlement, line);
+    return settlement;
+  }
+
+  private static BackupRoutes.Line settle(Settlement settlement, BackupRoutes.Line line) {
+    Settlement.Settled after = settlement.settle(line.version(), bodyOf(line));
+    byte[] envelope = after.body().envelope().toByteArray();
+    return new BackupRoutes.Line(
+        line.id(),
+        after.version(),
+        after.body().state().toByteArray(),
+        envelope.length == 0 ? null : envelope);
+  }
+
+  static Wrapped bodyOf(BackupRoutes.Line line) {
+    byte[] envelope = line.envelope();
+    return Wrapped.imported(
+        envelope == null ? ByteString.EMPTY : ByteString.copyFrom(envelope),
+        ByteString.copyFrom(line.state()));
+  }
+
+  /** Hands out every object with its class, on several threads. */
+  void readAll(Manifest manifest, BiConsumer<String, BackupRoutes.Line> each) {
+    var readers = new Workers(Runtime.getRuntime().availableProcessors());
+    for (ClassSize part : manifest.parts()) {
+      readers.run(() -> read(part, line -> each.accept(part.className(), line)));
+    }
+    readers.finish();
+  }
+
   /** From now on it reads as if it lacked these objects, which are given with their class. */
   void leaveOut(BiPredicate<String, BackupRoutes.Line> objects) {
     leftOut = objects;
@@ -287,7 +357,7 @@ public final class BackupFolder {
         BackupRoutes.Line.class,
         line -> {
           if (!leftOut.test(part.className(), line)) {
-            each.accept(line);
+            each.accept(settled.apply(line));
           }
         });
   }
@@ -312,6 +382,8 @@ public final class BackupFolder {
       throw damaged(name, unreadable.toString());
     } catch (JacksonException malformed) {
       throw damaged(name, "line " + objects + ": " + Json.explain(malformed));
+    } catch (Refusal bad) {
+      throw damaged(name, "line " + objects + ": " + bad.reason());
     }
     requireSum(name, HexFormat.of().formatHex(digest.digest()));
     if (objects != saved) {

@@ -3,10 +3,14 @@ package io.tenure.cli.data;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.record.Wrapped;
+import io.tenure.core.wire.Envelope;
+import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.protocol.wire.Letter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -30,7 +34,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
             part,
             line -> {
               if (selection.has(className, line.id())) {
-                saved.put(sum(line.id()), sum(line.state()));
+                saved.put(sum(line.id()), sum(BackupFolder.bodyOf(line)));
               }
             });
       }
@@ -45,7 +49,15 @@ record Differences(String className, long unchanged, long changed, long broughtB
               return;
             }
             long id = sum(object.id());
-            long state = sum(Base64.getDecoder().decode(Objects.requireNonNull(object.state())));
+            long state =
+                sum(
+                    new Saved(
+                            object.id(),
+                            Objects.requireNonNull(object.state()),
+                            object.envelope(),
+                            null,
+                            null)
+                        .body());
             (!saved.containsKey(id) ? deleted : saved.get(id) == state ? unchanged : changed)
                 .increment();
           };
@@ -63,6 +75,19 @@ record Differences(String className, long unchanged, long changed, long broughtB
           List.of(each.className, each.unchanged, each.changed, each.broughtBack, each.deleted));
     }
     return Output.table(rows);
+  }
+
+  /** Of the state and the letters. */
+  private static long sum(Wrapped body) {
+    Envelope letters =
+        Envelope.newBuilder()
+            .addAllInbox(
+                body.envelope().getInboxList().stream()
+                    .sorted(Comparator.comparingLong(Letter::getId))
+                    .toList())
+            .addAllOutbox(body.envelope().getOutboxList())
+            .build();
+    return sum(new Wrapped(letters, body.state()).body().toByteArray());
   }
 
   private static long sum(String id) {

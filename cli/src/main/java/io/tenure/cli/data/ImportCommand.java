@@ -7,6 +7,8 @@ import io.tenure.cli.Subcommand;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,6 +54,16 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
           "Resume loading at this line, which a run that stopped has printed. All are verified.")
   long fromLine;
 
+  @Option(
+      names = "--with",
+      paramLabel = "CLASS=FILE",
+      description =
+          "A file with the other sides of this one's transfers. It is only read. Repeatable.")
+  Map<String, Path> others = new LinkedHashMap<>();
+
+  @Option(names = "--force", description = "Go on with the harm that a refusal has named.")
+  boolean force;
+
   private long total;
 
   @Override
@@ -63,9 +75,12 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
       throw CommandFailure.badInput(file + " is not a file");
     }
     var job = new Import(host.client(), className, rate, 1, out::progress);
+    var files = new ImportFiles(className, file, others);
+    check(files, job);
     Import.Source source =
-        each -> BackupReader.read(file, (object, line) -> each.accept(homed(object), line));
-    check(source, job);
+        each ->
+            BackupReader.read(
+                file, (object, line) -> each.accept(homed(files.settled(object)), line));
     Import.Tally report =
         job.run(
             source,
@@ -77,14 +92,17 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   }
 
   /** Finds every fault that can be known beforehand, so that a bad file loads nothing. */
-  private void check(Import.Source source, Import job) {
+  private void check(ImportFiles files, Import job) {
     var progress = new Ticker(out::progress);
-    source.read(
+    BackupReader.read(
+        file,
         (object, line) -> {
           total++;
-          job.requireJoined(object.home(), () -> file + ":" + line);
+          files.note(object);
+          job.requireJoined(homed(object).home(), () -> file + ":" + line);
           progress.accept("checking line " + line);
         });
+    files.findOtherSides().requireAccepted(force, out::progress);
   }
 
   private Saved homed(Saved object) {

@@ -9,7 +9,10 @@ import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.record.ConfigView;
 import io.tenure.host.api.BackupRoutes;
+import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ObjectRef;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +81,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
   @Option(
       names = "--force",
       description =
-          "Go on with --class or --ids, although that can duplicate items, or with a backup that does not say what was lost.")
+          "Go on with --class or --ids, although that can duplicate items, with the harm that a refusal has named, or with a backup that does not say what was lost.")
   boolean force;
 
   @Option(
@@ -107,13 +110,10 @@ public final class RestoreCommand implements Subcommand, Runnable {
     named = host.client();
     folder = new BackupFolder(dir);
     manifest = folder.open();
-    if (manifest.partial() && classes == null && ids == null) {
-      classes = List.copyOf(manifest.classes().keySet());
-    }
-    selection = Selection.of(classes, ids, manifest.classes().keySet());
-    if (!selection.isAll() && !force && !dryRun) {
-      throw CommandFailure.refused(PART_WARNING + ". --force does it all the same");
-    }
+    var harms = new Harms();
+    selection = select(harms);
+    findHarms(harms);
+    harms.requireAccepted(force || dryRun, out::progress);
     // Every write-off begins an era, so nothing was lost before the first.
     boolean forgetsLosses = manifest.losses() == null && manifest.era() > 0;
     if (forgetsLosses && !force && !dryRun) {
@@ -152,9 +152,6 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (forgetsLosses) {
       out.progress(LOSSES_WARNING);
     }
-    if (!selection.isAll()) {
-      out.progress(PART_WARNING);
-    }
     if (!rules) {
       saved.keepPresentRules();
     }
@@ -171,6 +168,68 @@ public final class RestoreCommand implements Subcommand, Runnable {
                 .formatted(objects, manifest.taken()));
   }
 
+  private Selection select(Harms harms) {
+    Set<String> saved = manifest.classes().keySet();
+    BackupFolder.OfMoment moment = manifest.moment();
+    if (classes != null || ids != null) {
+      return Selection.of(classes, ids, saved);
+    }
+    if (moment == null) {
+      return Selection.of(manifest.partial() ? List.copyOf(saved) : null, null, saved);
+    }
+    OldHost.refuse(named);
+    Map<String, ClassEntry> live = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
+    var restored = new TreeSet<>(saved);
+    List<String> later = madeSince(moment, live.keySet());
+    live.forEach(
+        (name, entry) -> {
+          if (later.contains(name) && entry.named(name).history()) {
+            restored.add(name);
+          }
+        });
+    List<String> leftAlone =
+        live.keySet().stream().filter(each -> !restored.contains(each)).toList();
+    harms.add("The moment has no history of these classes, which are left as they are", leftAlone);
+    boolean whole = leftAlone.isEmpty() && !manifest.partial();
+    return Selection.of(whole ? null : List.copyOf(restored), null, restored);
+  }
+
+  /** The classes that are known to have been made after the moment. None is ever removed. */
+  private List<String> madeSince(BackupFolder.OfMoment moment, Set<String> live) {
+    if (!manifest.partial()) {
+      return live.stream().filter(each -> !manifest.classes().containsKey(each)).toList();
+    }
+    BackupRoutes.Standing standing = standing();
+    List<String> inOrder = standing.classes();
+    return inOrder == null || ErasureOptions.isElsewhere(manifest, standing.origin())
+        ? List.of()
+        : inOrder.stream().skip(moment.classCount()).toList();
+  }
+
+  private void findHarms(Harms harms) {
+    if (!selection.isAll()) {
+      harms.add(PART_WARNING);
+    }
+    if (manifest.format() >= BackupFolder.FORMAT_WITH_ENVELOPES) {
+      harms.addObjects(
+          "These objects would be LOST, as they are in atomic writes whose decisions the backup lacks. Another backup or moment may have them whole",
+          selected(folder.settle(manifest).inDoubt().stream()));
+    }
+    BackupFolder.OfMoment moment = manifest.moment();
+    if (moment != null) {
+      harms.addObjects(
+          "These objects would be older than the moment, or missing, as the archive lacks a change that theirs follow. A moment after the next base has them",
+          selected(
+              moment.outdated().stream()
+                  .map(each -> each.split("/", 2))
+                  .map(each -> Requests.name(each[0], each[1]))));
+    }
+  }
+
+  private List<ObjectRef> selected(Stream<ObjectRef> objects) {
+    return objects.filter(each -> selection.has(each.getClassName(), each.getId())).toList();
+  }
+
   /** Checks every file, and returns how many of its objects are selected. */
   private long checkAndCount() {
     var objects = new LongAdder();
@@ -178,18 +237,14 @@ public final class RestoreCommand implements Subcommand, Runnable {
     selection
         .ids()
         .forEach((className, listed) -> listed.forEach(id -> unsaved.add(className + "/" + id)));
-    var checks = new Workers(Runtime.getRuntime().availableProcessors());
-    for (ClassSize part : manifest.parts()) {
-      Consumer<BackupRoutes.Line> count =
-          line -> {
-            if (selection.has(part.className(), line.id())) {
-              objects.increment();
-              unsaved.remove(part.className() + "/" + line.id());
-            }
-          };
-      checks.run(() -> folder.read(part, count));
-    }
-    checks.finish();
+    folder.readAll(
+        manifest,
+        (className, line) -> {
+          if (selection.has(className, line.id())) {
+            objects.increment();
+            unsaved.remove(className + "/" + line.id());
+          }
+        });
     losses = new SavedLosses(folder, manifest.losses(), selection, unsaved);
     if (!unsaved.isEmpty()) {
       out.progress(

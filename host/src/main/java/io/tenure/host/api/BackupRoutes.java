@@ -111,13 +111,15 @@ public final class BackupRoutes implements RouteSet {
    * @param backup the one that is being restored, if any
    * @param homes for each cluster that has ever joined, the one that has its objects now
    * @param envelopes whether every host knows letters and open tickets
+   * @param classes their names, oldest first; null before release 0.4.1
    */
   public record Standing(
       @Nullable String backup,
       Map<String, String> homes,
       int era,
       boolean envelopes,
-      @Nullable Origin origin) {}
+      @Nullable Origin origin,
+      @Nullable List<String> classes) {}
 
   /** The era that a restore has begun. */
   public record Begun(int era) {}
@@ -285,7 +287,8 @@ public final class BackupRoutes implements RouteSet {
         homes,
         held.getEra(),
         envelopes,
-        Origin.of(held));
+        Origin.of(held),
+        held.getClassesList().stream().map(each -> each.getName()).toList());
   }
 
   private static @Nullable Integer era(@Nullable String text) {
