@@ -29,6 +29,7 @@ from .drills.market import Market
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
+from .drills.power_cut import PowerCut
 from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
 from .drills.repair import Repair
@@ -53,6 +54,7 @@ from .stage import Stage
 PARTS: dict[str, type[Stage]] = {
     "main": Scenario,
     "repair": Repair,
+    "power-cut": PowerCut,
     "retirement": Retirement,
     "java": Java,
     "native": Native,
