@@ -94,11 +94,14 @@ public final class ArchiveCommand implements Subcommand, Callable<Integer> {
         new Archiver(Archive.openOrMake(place, status.group()), named, job, out::progress);
     out.progress("Archiving " + String.join(", ", classes) + " to " + place);
     try {
-      Thread.currentThread().join();
+      throw CommandFailure.refused(
+          "the archiver cannot go on; see to its memory and its temporary folder, and start it again: "
+              + archiver.awaitFailure());
     } catch (InterruptedException stopped) {
+      return 0;
+    } finally {
       archiver.stop();
     }
-    return 0;
   }
 
   private Archiver.Job job() {

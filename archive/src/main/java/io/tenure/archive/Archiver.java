@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -61,6 +63,7 @@ final class Archiver {
   private final Consumer<String> log;
   private final Map<String, List<HostClient>> hosts = new ConcurrentHashMap<>();
   private final Map<String, Chore> chores = new HashMap<>();
+  private final BlockingQueue<Throwable> fatal = new LinkedBlockingQueue<>();
   private final Chore lookout;
   private volatile HostClient contact;
 
@@ -70,7 +73,12 @@ final class Archiver {
     this.job = job;
     this.log = log;
     contact = this.named;
-    lookout = new Chore("finding hosts", log, this::lookAround);
+    lookout = new Chore("finding hosts", log, fatal::add, this::lookAround);
+  }
+
+  /** Waits until a chore cannot go on, and says why. */
+  String awaitFailure() throws InterruptedException {
+    return fatal.take().toString();
   }
 
   void stop() throws InterruptedException {
@@ -172,7 +180,7 @@ final class Archiver {
   }
 
   private void keepGoing(String name, Chore.Step step) {
-    chores.computeIfAbsent(name, _ -> new Chore(name, log, step));
+    chores.computeIfAbsent(name, _ -> new Chore(name, log, fatal::add, step));
   }
 
   private Duration answerQuestions(HostClient host) throws IOException {

@@ -6,6 +6,7 @@ import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Base;
 import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Change;
+import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.HostClient;
@@ -96,6 +97,7 @@ final class BaseTaker implements Chore.Step {
   private void take(HostClient host, Set<String> classes, Map<String, Long> batches, int classCount)
       throws IOException {
     long beganMs = System.currentTimeMillis();
+    Erasures earlier = archive.erasures();
     Path dir = Files.createTempDirectory("tenure-base-");
     try {
       new Backup(host, dir, classes::contains, _ -> {}).take();
@@ -103,7 +105,7 @@ final class BaseTaker implements Chore.Step {
       BackupFolder.Manifest manifest = folder.open();
       var counts = new TreeMap<String, Integer>();
       for (String className : classes) {
-        var runs = new Runs(beganMs, className);
+        var runs = new Runs(beganMs, className, earlier);
         manifest.parts().stream()
             .filter(part -> part.className().equals(className))
             .forEach(
@@ -137,17 +139,19 @@ final class BaseTaker implements Chore.Step {
   private final class Runs {
     private final long beganMs;
     private final String className;
+    private final Erasures earlier;
     private final List<Change> objects = new ArrayList<>();
     private long bytes;
     private int count;
 
-    Runs(long beganMs, String className) {
+    Runs(long beganMs, String className, Erasures earlier) {
+      this.earlier = earlier;
       this.beganMs = beganMs;
       this.className = className;
     }
 
     void add(Change object) {
-      objects.add(object);
+      objects.add(earlier.placeAfter(className, object));
       bytes += object.bytes();
       if (bytes >= RUN_BYTES) {
         store();

@@ -17,9 +17,14 @@ final class Chore implements AutoCloseable {
     Duration run() throws IOException, InterruptedException;
   }
 
-  Chore(String name, Consumer<String> log, Step step) {
+  /** An {@link Error} ends it, and goes to {@code fatal}: a class that failed to load stays so. */
+  Chore(String name, Consumer<String> log, Consumer<Throwable> fatal, Step step) {
     // An interrupt ends a virtual thread's wait for a socket too.
-    thread = Thread.ofVirtual().name(name).start(() -> repeat(name, log, step));
+    thread =
+        Thread.ofVirtual()
+            .name(name)
+            .uncaughtExceptionHandler((_, error) -> fatal.accept(error))
+            .start(() -> repeat(name, log, step));
   }
 
   private void repeat(String name, Consumer<String> log, Step step) {

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +41,9 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class EraseCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(500);
+
+  /** A host limits the size of a request. */
+  private static final int NAMES_AT_ONCE = 4_000;
 
   @Mixin HostOption host;
   @Mixin ArchiveOption place;
@@ -56,6 +61,14 @@ final class EraseCommand implements Callable<Integer> {
       defaultValue = "1h",
       description = "How long to wait for the hosts. Default: 1h.")
   Duration timeout;
+
+  @Option(
+      names = "--switched-off",
+      paramLabel = "CLUSTER",
+      split = ",",
+      description =
+          "Retired or abandoned clusters whose silent hosts are off, and not just cut off. Wipe their disks.")
+  List<String> switchedOff = new ArrayList<>();
 
   private record Report(int erased, int hosts) {}
 
@@ -84,22 +97,32 @@ final class EraseCommand implements Callable<Integer> {
     var list = new PurgeRoutes.ErasureList(archive.id(), place.named());
     Pending.begin(out::progress, () -> named.post("/v1/archive/erasures", list, Map.class));
     var erased = new ArrayList<PurgeRoutes.Erased>();
+    var refused = new ArrayList<String>();
     for (ObjectName object : objects) {
-      try (var visit = new Visit(named, object)) {
+      var visit = new Visit(named, object);
+      try (visit) {
         Visit.Reach reach = visit.erase();
         archive.noteErased(object.className(), object.id(), reach);
         erased.add(new PurgeRoutes.Erased(object.className(), object.id(), reach.generation()));
+      } catch (CommandFailure failure) {
+        refused.add(object.className() + "/" + object.id());
+        out.progress(refused.getLast() + ": " + failure.getMessage());
       }
     }
-    out.progress("Deleted. Waiting for every host to rewrite its log");
+    out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");
     // Hosts keep a change until it is archived, so after this none is on its way there.
-    int hosts = purge(named, new PurgeRoutes.Wish(new SecureRandom().nextLong(1L << 53), erased));
+    int hosts = purge(named, erased);
     for (var each : ids.entrySet()) {
       new Upkeep(archive).scrub(each.getKey(), each.getValue());
     }
     if (era(named) != era) {
       throw CommandFailure.refused(
           "a restore or a loss may have brought objects back meanwhile; run this again");
+    }
+    if (!refused.isEmpty()) {
+      throw CommandFailure.refused(
+          "%d objects are erased, but not these; run this again for them: %s"
+              .formatted(erased.size(), String.join(" ", refused)));
     }
     out.print(
         new Report(objects.size(), hosts),
@@ -114,8 +137,29 @@ final class EraseCommand implements Callable<Integer> {
         .era();
   }
 
-  private int purge(HostClient named, PurgeRoutes.Wish wish) throws InterruptedException {
+  /**
+   * Two rounds. Until the first ends, a host that is done can be sent a shard that still has a
+   * state. After it, there is none to send.
+   */
+  static List<PurgeRoutes.Wish> wishes(List<PurgeRoutes.Erased> erased) {
+    var numbers = new SecureRandom();
+    return Stream.of(erased, erased)
+        .flatMap(round -> round.stream().gather(Gatherers.windowFixed(NAMES_AT_ONCE)))
+        .map(page -> new PurgeRoutes.Wish(numbers.nextLong(1L << 53), page))
+        .toList();
+  }
+
+  private int purge(HostClient named, List<PurgeRoutes.Erased> erased) throws InterruptedException {
+    int hosts = 0;
     long deadline = System.nanoTime() + timeout.toNanos();
+    for (PurgeRoutes.Wish wish : wishes(erased)) {
+      hosts = purge(named, wish, deadline);
+    }
+    return hosts;
+  }
+
+  private int purge(HostClient named, PurgeRoutes.Wish wish, long deadline)
+      throws InterruptedException {
     var ticker = new Ticker(out::progress);
     while (true) {
       var awaited = new ArrayList<String>();
@@ -131,10 +175,12 @@ final class EraseCommand implements Callable<Integer> {
                 + "&cluster="
                 + HostClient.encode(cluster.name());
         List<HostClient> up = Archiver.hostsOf(named, cluster.name());
-        if (up.size() < Math.max(1, cluster.hostCount()) && mayHaveObjects(cluster)) {
+        if (up.size() < Math.max(1, cluster.hostCount())
+            && !(hasLeft(cluster) && switchedOff.contains(cluster.name()))) {
           awaited.add(
               cluster.name()
-                  + " has hosts that do not answer; start them, or remove them and wipe their disks");
+                  + " has hosts that do not answer; start them, or wipe their disks and "
+                  + (hasLeft(cluster) ? "give --switched-off " + cluster.name() : "remove them"));
         }
         up.forEach(
             each -> ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why)));
@@ -152,9 +198,8 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  /** The disks of one that was switched off are the operator's to wipe. */
-  private static boolean mayHaveObjects(Status.Cluster cluster) {
-    return !List.of("retired", "abandoned").contains(cluster.state());
+  private static boolean hasLeft(Status.Cluster cluster) {
+    return List.of("retired", "abandoned").contains(cluster.state());
   }
 
   private static Optional<String> ask(HostClient host, String path, PurgeRoutes.Wish wish) {

@@ -9,6 +9,7 @@ import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
+import io.tenure.archive.files.Timeline;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.data.Backoff;
@@ -118,7 +119,15 @@ final class Puller implements Chore.Step {
     hasRival &= series.lastBatch() != lastBatch;
     lastBatch = series.lastBatch();
     if (!hasRival) {
-      last = lastBatch == 0 ? Coverage.NOTHING : archive.coverage(series.pieces().getLast().item());
+      var ends = new Timeline();
+      for (Series each : archive.series(name.className())) {
+        if (each.name().cluster().equals(name.cluster())) {
+          Series.Piece piece = each.pieces().getLast();
+          ends.add(each.name(), piece, archive.coverage(piece.item()));
+        }
+      }
+      last = ends.startOf(name);
+      latestChangeMs = last.throughMs();
       cursors = new FeedCursors(blank, last.throughMs(), last.era());
     }
     return !hasRival;
@@ -203,10 +212,7 @@ final class Puller implements Chore.Step {
   private boolean store(FeedCursors at) throws IOException {
     long number = lastBatch + 1;
     Coverage coverage = coverage(at, number);
-    // A name is free again once a rival has merged that batch, and a file there counts for nothing.
-    hasRival =
-        !archive.append(name, number, batch, coverage)
-            || archive.series(name).lastBatch() != number;
+    hasRival = !archive.append(name, number, batch, coverage);
     latestChangeMs = batch.stream().mapToLong(Change::timeMs).max().orElse(latestChangeMs);
     batch.clear();
     batchBytes = 0;

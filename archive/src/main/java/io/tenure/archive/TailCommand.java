@@ -72,7 +72,7 @@ final class TailCommand implements Callable<Integer> {
     while (true) {
       Archive.steadily(
           () -> {
-            tail.catchUp(checkpoint);
+            tail.at(System.currentTimeMillis()).catchUp(checkpoint);
             return tail;
           });
       out.flush();

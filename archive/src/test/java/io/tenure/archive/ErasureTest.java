@@ -8,9 +8,14 @@ import io.tenure.cli.lab.Lab;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
+import io.tenure.host.api.PurgeRoutes;
+import io.tenure.host.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +73,43 @@ class ErasureTest {
       restore(0, "anew", there + archive + " --revive-erased");
       run(0, "object show inventory/bob" + there);
     }
+  }
+
+  @Test
+  void namesFromAWindowsListAreRefusedAndACutOffRetiredClusterIsAwaited() throws IOException {
+    String two =
+        TOPOLOGY
+            .replace("{use: {hosts: 1}}", "{use: {hosts: 1}, deu: {hosts: 1}}")
+            .replace("[use]", "[use, deu]");
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), two);
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = " --host " + lab.host("use/h1").http();
+      String erase = "history erase --archive " + folder.resolve("archive") + host;
+      assertThat(run(2, erase + " inventory/ann\r")).contains("carriage return");
+      assertThat(run(2, erase + " \uFEFFinventory/ann")).contains("byte-order mark");
+      assertThat(run(2, "object delete inventory/ann\r" + host)).contains("carriage return");
+
+      run(0, "config retire deu --wait" + host);
+      run(0, "lab kill deu/h1 --dir " + folder.resolve("lab"));
+      assertThat(run(1, erase + " inventory/ann --timeout 20s")).contains("not yet erased");
+      run(0, erase + " inventory/ann --timeout 90s --switched-off deu");
+    }
+  }
+
+  @Test
+  void hostsAreAskedInTwoRoundsOfRequestsThatTheyCanRead() {
+    List<PurgeRoutes.Erased> erased =
+        IntStream.range(0, 7000)
+            .mapToObj(n -> new PurgeRoutes.Erased("inventory", "p" + n, 1))
+            .toList();
+    List<PurgeRoutes.Wish> wishes = EraseCommand.wishes(erased);
+    assertThat(wishes).extracting(PurgeRoutes.Wish::number).doesNotHaveDuplicates();
+    assertThat(
+            wishes.stream()
+                .map(wish -> Json.bind(Json.BOUNDED, Json.write(wish), PurgeRoutes.Wish.class))
+                .flatMap(wish -> wish.objects().stream())
+                .toList())
+        .isEqualTo(Stream.concat(erased.stream(), erased.stream()).toList());
   }
 
   private void history(boolean on, String host) throws IOException {

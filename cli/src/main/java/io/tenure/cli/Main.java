@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -32,6 +33,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "%nExit status: 0 done, 1 refused or a check failed, 2 bad usage or input."
     })
 public final class Main {
+  private static final Pattern FROM_WINDOWS_LIST = Pattern.compile("(^|=)\\uFEFF|\\r(,|\\z)");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -64,7 +67,8 @@ public final class Main {
   }
 
   /**
-   * Java puts U+FFFD for each byte that the locale cannot read, which would name something else.
+   * Java puts U+FFFD for each byte that the locale cannot read, which would name something else. So
+   * would what a shell leaves of a Windows file's marks, since an id may contain those.
    */
   private static int run(CommandLine.ParseResult parsed) {
     for (String argument : parsed.originalArgs()) {
@@ -72,6 +76,12 @@ public final class Main {
         throw new ParameterException(
             parsed.asCommandLineList().getLast(),
             "the argument '%s' is not text in this locale; give it in UTF-8, with LC_ALL=C.UTF-8"
+                .formatted(Output.printable(argument)));
+      }
+      if (FROM_WINDOWS_LIST.matcher(argument).find()) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "the argument '%s' has a carriage return or a byte-order mark, as from a list that was saved on Windows; convert the list with dos2unix"
                 .formatted(Output.printable(argument)));
       }
     }

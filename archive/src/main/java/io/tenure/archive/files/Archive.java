@@ -121,10 +121,22 @@ public final class Archive {
         .orElse(new Series(name, List.of(), List.of()));
   }
 
-  /** False if another archiver has stored that batch. */
+  /**
+   * False if another archiver has stored that batch. Its name is free again once it has been merged
+   * or rewritten, and a file that is made there counts for nothing.
+   */
   public boolean append(Series.Name name, long batch, List<Change> changes, Coverage coverage)
       throws IOException {
-    return create(name.file(batch, batch, 0), Changes.sorted(changes), coverage);
+    String file = name.file(batch, batch, 0);
+    if (series(name).lastBatch() >= batch || !create(file, Changes.sorted(changes), coverage)) {
+      return false;
+    }
+    Series series = series(name);
+    Predicate<Series.Piece> isOurs = piece -> piece.item().name().equals(file);
+    if (series.covered().stream().anyMatch(isOurs)) {
+      bucket.delete(file);
+    }
+    return series.lastBatch() == batch && isOurs.test(series.pieces().getLast());
   }
 
   boolean create(String file, Changes changes, Coverage coverage) throws IOException {
@@ -144,6 +156,11 @@ public final class Archive {
         json(item.name(), file.note().getBytes(StandardCharsets.UTF_8), Coverage.class);
     footers.put(item.name(), coverage);
     return coverage;
+  }
+
+  /** The least time that a change in the file has. */
+  public long earliestMs(Bucket.Item item) throws IOException {
+    return new ParquetIn(bucket, item, null, false).earliestMs();
   }
 
   public Timeline timeline(List<Series> all) throws IOException {
@@ -191,7 +208,7 @@ public final class Archive {
           }
           return new Past(
               List.copyOf(found),
-              timeline(all).gaps().stream()
+              timeline(all).gaps(System.currentTimeMillis()).stream()
                   .filter(gap -> gap.throughMs() >= sinceMs && gap.fromMs() <= untilMs)
                   .toList());
         });

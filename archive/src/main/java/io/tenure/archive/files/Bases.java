@@ -39,7 +39,9 @@ public record Bases(Archive archive) {
   }
 
   private Base read(Bucket.Item item) throws IOException {
-    return Archive.json(item.name(), archive.bucket.read(item), Base.class);
+    byte[] json = archive.bucket.read(item);
+    Checksums.check(item.name(), json);
+    return Archive.json(item.name(), json, Base.class);
   }
 
   public void addRun(long beganMs, String className, int run, List<Change> objects)
@@ -54,7 +56,8 @@ public record Bases(Archive archive) {
   }
 
   public void seal(Base base) throws IOException {
-    archive.bucket.create(Base.folder(base.beganMs()) + Base.FILE, Json.write(base));
+    archive.bucket.create(
+        Base.folder(base.beganMs()) + Base.FILE, Checksums.addToJson(Json.write(base)));
   }
 
   /** The latest revision of each. */

@@ -18,6 +18,7 @@ import java.util.Objects;
  * @param kind a stamp's cause, {@link #TRANSFER} or {@link #UNCONFIRMED}; in a base, {@link #BASE}
  *     or {@link #LOST}
  * @param batch the number of the file that it first came in
+ * @param serial its place in the feed; in a base, see {@link Erasures#placeAfter}
  * @param previousCluster where the change before it was made; empty if that is in no feed
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
@@ -42,6 +43,7 @@ public record Change(
   public static final String TRANSFER = "transfer";
   public static final String UNCONFIRMED = "unconfirmed";
   public static final String ERASE = "erase";
+  public static final String RESTORE = "restore";
   public static final String BASE = "base";
   public static final String LOST = "lost";
 
@@ -120,6 +122,27 @@ public record Change(
         0,
         envelope,
         new byte[0]);
+  }
+
+  Change withSerial(long number) {
+    return new Change(
+        id,
+        generation,
+        sequence,
+        version,
+        kind,
+        deleted,
+        timeMs,
+        writer,
+        certificate,
+        cluster,
+        batch,
+        feed,
+        number,
+        previousCluster,
+        previousMs,
+        envelope,
+        state);
   }
 
   public boolean isInBase() {

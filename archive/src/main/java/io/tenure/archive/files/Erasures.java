@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The objects that have been erased, each an empty file that is named by a keyed hash. */
 public final class Erasures implements Erased {
@@ -29,13 +30,22 @@ public final class Erasures implements Erased {
     }
   }
 
-  /** Its changes up to a generation are erased, and it is in the bases that began by a time. */
-  private record Erasure(long generation, long timeMs, long mark) {
+  /** All of one name's erasures. Its changes up to a generation are erased. */
+  private record Erasure(long generation, long timeMs, long mark, int count) {
+    boolean covers(Change change) {
+      if (!change.isInBase()) {
+        return change.generation() <= generation;
+      }
+      // A base of 0.4.0 has only its time to go by.
+      return change.serial() == 0 ? change.timeMs() <= timeMs : change.serial() <= count;
+    }
+
     Erasure and(Erasure other) {
       return new Erasure(
           Math.max(generation, other.generation),
           Math.max(timeMs, other.timeMs),
-          Math.max(mark, other.mark));
+          Math.max(mark, other.mark),
+          count + other.count);
     }
   }
 
@@ -54,7 +64,8 @@ public final class Erasures implements Erased {
             new Erasure(
                 Long.parseLong(at.group(2)),
                 Long.parseLong(at.group(3)),
-                Long.parseLong(at.group(4))),
+                Long.parseLong(at.group(4)),
+                1),
             Erasure::and);
       }
     }
@@ -86,7 +97,7 @@ public final class Erasures implements Erased {
 
   @Override
   public Fate fateOf(String className, String id, long mark, long savedMs) {
-    Erasure erasure = byHash.isEmpty() ? null : byHash.get(hash(archive, className, id));
+    Erasure erasure = find(className, id);
     if (erasure == null || savedMs > erasure.timeMs() + CLOCK_ERROR_MS) {
       return Fate.KEPT;
     }
@@ -97,18 +108,27 @@ public final class Erasures implements Erased {
 
   /** Whether the object was erased at that time or later. */
   public boolean has(String className, String id, long sinceMs) {
-    Erasure erasure = byHash.get(hash(archive, className, id));
+    Erasure erasure = find(className, id);
     return erasure != null && erasure.timeMs() >= sinceMs;
   }
 
   /** The erasure itself stays, so that consumers hear of it. */
   public boolean hide(String className, Change change) {
-    Erasure erasure = byHash.isEmpty() ? null : byHash.get(hash(archive, className, change.id()));
-    return erasure != null
-        && !change.kind().equals(Change.ERASE)
-        && (change.isInBase()
-            ? change.timeMs() <= erasure.timeMs()
-            : change.generation() <= erasure.generation());
+    Erasure erasure = find(className, change.id());
+    return erasure != null && !change.kind().equals(Change.ERASE) && erasure.covers(change);
+  }
+
+  /**
+   * For a row of a base whose cut came after this list was read. Its serial becomes the number of
+   * its name's next erasure, which is the first that applies to it.
+   */
+  public Change placeAfter(String className, Change row) {
+    Erasure erasure = find(className, row.id());
+    return row.withSerial(erasure == null ? 1 : erasure.count() + 1L);
+  }
+
+  private @Nullable Erasure find(String className, String id) {
+    return byHash.isEmpty() ? null : byHash.get(hash(archive, className, id));
   }
 
   boolean areSameAs(Erasures others) {

@@ -10,11 +10,13 @@ import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.statistics.LongStatistics;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,10 @@ final class ParquetIn implements Changes {
             .withCodecFactory(new ZstdPages())
             .usePageChecksumVerification()
             .build();
-    file = orDamaged(name, () -> ParquetFileReader.open(new BucketFile(bucket, item), options));
+    var source = new BucketFile(bucket, item);
+    SeekableInputStream in = source.newStream();
+    Checksums.checkFooter(source, in);
+    file = orDamaged(name, () -> ParquetFileReader.open(source, options, in));
     var all = ParquetOut.SCHEMA.getFields();
     columns = new MessageType("change", bodies ? all : all.subList(0, all.size() - 2));
     file.setRequestedSchema(columns);
@@ -50,6 +55,15 @@ final class ParquetIn implements Changes {
 
   String note() {
     return file.getFileMetaData().getKeyValueMetaData().getOrDefault(ParquetOut.NOTE, "");
+  }
+
+  long earliestMs() {
+    int time = ParquetOut.SCHEMA.getFieldIndex("time");
+    return file.getRowGroups().stream()
+        .mapToLong(
+            group -> ((LongStatistics) group.getColumns().get(time).getStatistics()).getMin())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override
@@ -71,6 +85,11 @@ final class ParquetIn implements Changes {
     readers = List.of();
     if (nextGroup == groups.size()) {
       return false;
+    }
+    // A footer of 0.4.0 has no checksum.
+    BlockMetaData group = groups.get(nextGroup);
+    if (group.getRowCount() != group.getColumns().getFirst().getValueCount()) {
+      throw new IOException(name + " is damaged: its counts of rows differ");
     }
     PageReadStore pages = file.readRowGroup(nextGroup++);
     var store =

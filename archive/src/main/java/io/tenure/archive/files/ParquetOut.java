@@ -103,6 +103,7 @@ final class ParquetOut extends WriteSupport<Change> {
           out.write(change);
         }
       }
+      Checksums.addToFooter(file);
       return bucket.create(name, file);
     } finally {
       Files.deleteIfExists(file);

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** How much of one class's past an archive has, going by its files' footers. */
@@ -49,37 +50,49 @@ public final class Timeline {
   /** Every change that the cluster made before this is there, but for gaps. */
   public long throughMs(String cluster) {
     boolean retired = !latest().joined().contains(cluster);
-    var byParts = new HashMap<Integer, List<Long>>();
+    ToLongFunction<Coverage> throughMs =
+        coverage -> retired && coverage.ended() ? Long.MAX_VALUE : coverage.throughMs();
+    return throughMs.applyAsLong(reached(cluster, throughMs));
+  }
+
+  /** What a series goes on from: its own files, or those of other parts if they reach further. */
+  public Coverage startOf(Series.Name name) {
+    Coverage others = reached(name.cluster(), Coverage::throughMs);
+    return others.throughMs() > of(name).throughMs() ? others : of(name);
+  }
+
+  /** The hindmost series in the foremost whole set of parts. */
+  private Coverage reached(String cluster, ToLongFunction<Coverage> throughMs) {
+    Comparator<Coverage> order = Comparator.comparingLong(throughMs);
+    var byParts = new HashMap<Integer, List<Coverage>>();
     bySeries.forEach(
         (name, coverage) -> {
           if (name.cluster().equals(cluster)) {
-            byParts
-                .computeIfAbsent(name.parts(), _ -> new ArrayList<>())
-                .add(retired && coverage.ended() ? Long.MAX_VALUE : coverage.throughMs());
+            byParts.computeIfAbsent(name.parts(), _ -> new ArrayList<>()).add(coverage);
           }
         });
     return byParts.entrySet().stream()
         .filter(each -> each.getValue().size() == each.getKey())
-        .mapToLong(each -> Collections.min(each.getValue()))
-        .max()
-        .orElse(0);
+        .map(each -> Collections.min(each.getValue(), order))
+        .max(order)
+        .orElse(Coverage.NOTHING);
   }
 
   public boolean isBehind(String cluster) {
     return throughMs(cluster) < latest().throughMs() - BEHIND_MS;
   }
 
-  /** For the clusters that are behind. */
-  public List<Gap> openGaps() {
+  /** For the clusters that are behind the others, or the present. */
+  public List<Gap> openGaps(long nowMs) {
     return clustersSince().keySet().stream()
-        .filter(this::isBehind)
+        .filter(cluster -> isBehind(cluster) || throughMs(cluster) < nowMs - BEHIND_MS)
         .sorted()
         .map(cluster -> new Gap(cluster, throughMs(cluster), Gap.OPEN, 0))
         .toList();
   }
 
-  public List<Gap> gaps() {
-    return Stream.concat(all().gaps().stream(), openGaps().stream())
+  public List<Gap> gaps(long nowMs) {
+    return Stream.concat(all().gaps().stream(), openGaps(nowMs).stream())
         .sorted(Comparator.comparingLong(Gap::throughMs))
         .toList();
   }
