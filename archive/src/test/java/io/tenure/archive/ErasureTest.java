@@ -13,6 +13,7 @@ import io.tenure.host.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,7 +110,7 @@ class ErasureTest {
                 .map(wish -> Json.bind(Json.BOUNDED, Json.write(wish), PurgeRoutes.Wish.class))
                 .flatMap(wish -> wish.objects().stream())
                 .toList())
-        .isEqualTo(Stream.concat(erased.stream(), erased.stream()).toList());
+        .isEqualTo(Collections.nCopies(2, erased).stream().flatMap(List::stream).toList());
   }
 
   private void history(boolean on, String host) throws IOException {

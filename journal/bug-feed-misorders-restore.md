@@ -1,0 +1,11 @@
+# The feed gave a restore before the saves that it undid
+
+**Found by** a model tester. Five of ten minted objects that had moved ended with the undone state.
+
+**Cause.** A restore stamps the record at the backup's home, which does not know where the later saves were made.
+
+**Fix.** A `restore` line waits until every cluster has been read up to it.
+
+**Test.** `SoundnessTest.aRestoreWaitsForTheSavesThatItUndidElsewhere`.
+
+**Cost.** Such a line can come up to 10 s later.
