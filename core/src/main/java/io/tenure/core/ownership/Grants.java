@@ -247,11 +247,14 @@ public final class Grants {
   }
 
   private static Grant.Builder describe(HeadOrBuilder head, ByteString state) {
-    return Grant.newBuilder()
+    return withContents(Grant.newBuilder(), head, state)
         .setEpoch(Epochs.of(head))
-        .setVersion(head.getVersion())
-        .setState(state)
-        .setWrapped(head.getWrapping() != Head.Wrapping.BARE)
-        .setCreated(head.getCreated());
+        .setWrapped(head.getWrapping() != Head.Wrapping.BARE);
+  }
+
+  /** Sets all that a grant says of the object's version. */
+  public static Grant.Builder withContents(
+      Grant.Builder grant, HeadOrBuilder head, ByteString state) {
+    return grant.setVersion(head.getVersion()).setState(state).setCreated(head.getCreated());
   }
 }

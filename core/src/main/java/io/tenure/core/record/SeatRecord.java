@@ -436,7 +436,7 @@ public final class SeatRecord {
     if (last == null || last.getMembersCount() > 1) {
       return list;
     }
-    if (!(access instanceof Access.Owner)) {
+    if (!(access instanceof Access.Owner || access instanceof Access.Step)) {
       throw Refusals.unavailable("the object's owner has yet to hear that its class is protected");
     }
     return last;

@@ -5,7 +5,9 @@ import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HeadOrBuilder;
+import io.tenure.core.wire.Preparer;
 import io.tenure.core.wire.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes in a head who made the change and when. A draft is stamped last of all, in the step that
@@ -21,6 +23,40 @@ public final class Stamps {
 
   /** For a new version or a tombstone, made by the draft's session if it has one. */
   public static Head.Builder version(SeatRecord record, Head.Builder draft, Stamp.Cause cause) {
+    Sessions.Session writer = sessionOf(record, draft);
+    return writer == null
+        ? version(record, draft, cause, "", "")
+        : version(record, draft, cause, writer.label(), writer.principal());
+  }
+
+  /** Notes that the draft's session sets a part of an atomic write aside. */
+  public static void notePreparer(SeatRecord record, Head.Builder draft, long ticket) {
+    Sessions.Session writer = sessionOf(record, draft);
+    if (writer != null) {
+      var preparer =
+          Preparer.newBuilder()
+              .setTicket(ticket)
+              .setWriter(writer.label())
+              .setPrincipal(writer.principal());
+      draft.setStamp(of(draft).toBuilder().setPreparer(preparer).build().toByteString());
+    }
+  }
+
+  /**
+   * For the version that a part makes. It has no writer if 0.4.0 or a restore put the part there.
+   */
+  public static Head.Builder appliedPart(SeatRecord record, Head.Builder draft, long ticket) {
+    Preparer noted = of(draft).getPreparer();
+    Preparer by = noted.getTicket() == ticket ? noted : Preparer.getDefaultInstance();
+    return version(record, draft, Stamp.Cause.WRITE, by.getWriter(), by.getPrincipal());
+  }
+
+  private static Sessions.@Nullable Session sessionOf(SeatRecord record, Head.Builder draft) {
+    return record.configView().view().sessions().live(draft.getSession());
+  }
+
+  private static Head.Builder version(
+      SeatRecord record, Head.Builder draft, Stamp.Cause cause, String writer, String principal) {
     ConfigView configView = record.configView();
     // An older host would leave the stamp on the versions that it makes.
     if (record.served().feed() == null
@@ -34,10 +70,7 @@ public final class Stamps {
         cause == Stamp.Cause.ERASE
             ? Math.max(stamp.getTimeMs(), before.getErasedMs() + 1)
             : before.getErasedMs());
-    Sessions.Session writer = configView.view().sessions().live(draft.getSession());
-    if (writer != null) {
-      stamp.setWriter(writer.label()).setPrincipal(writer.principal());
-    }
+    stamp.setWriter(writer).setPrincipal(principal);
     Feed feed = record.served().feed();
     if (feed != null) {
       stamp.setEntry(entry(record, feed, draft, before).setTimeMs(stamp.getTimeMs()));

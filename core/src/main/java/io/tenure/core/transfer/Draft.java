@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.PreparedWrite;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
@@ -20,6 +21,9 @@ final class Draft {
   private final Head.Builder head;
   private ByteString state;
   private boolean hasNewMail;
+
+  /** The ticket of the part that has been applied, or zero. */
+  private long appliedTicket;
 
   /** A record that does not hold the object has an empty envelope, which must stay so. */
   Draft(SeatRecord record) {
@@ -48,8 +52,22 @@ final class Draft {
   /** Makes the next version, and forgets how the last one came about. */
   void write(ByteString next) {
     state = next;
-    head.setVersion(head.getVersion() + 1);
+    head.setVersion(head.getVersion() + 1).clearCreated();
     envelope.clearLastWrite().clearAtomicEpoch();
+  }
+
+  /** Sets the owner's part of an atomic write aside. */
+  void prepare(PreparedWrite.Builder part) {
+    envelope.setPrepared(part);
+    Stamps.notePreparer(record, head, part.getTicket());
+  }
+
+  /** Makes the prepared part the next version, as a write of the owner that set it aside. */
+  void applyPrepared() {
+    PreparedWrite part = envelope.getPrepared();
+    write(part.getState());
+    envelope.clearPrepared().setAtomicEpoch(part.getEpoch());
+    appliedTicket = part.getTicket();
   }
 
   /** As when a loss is accepted. */
@@ -78,12 +96,17 @@ final class Draft {
   Async<Done> commit() {
     Wrapped after = wrapped();
     if (!after.envelope().equals(before.envelope())) {
-      Head.Builder next = head(after);
-      boolean isStep = next.getVersion() == record.head().getVersion();
-      return record.change(
-          isStep ? Stamps.step(record, next) : Stamps.version(record, next, Stamp.Cause.WRITE),
-          after.body());
+      return record.change(stamped(head(after)), after.body());
     }
     return isHeld() ? record.confirm() : Async.DONE;
+  }
+
+  private Head.Builder stamped(Head.Builder next) {
+    if (appliedTicket != 0) {
+      return Stamps.appliedPart(record, next, appliedTicket);
+    }
+    return next.getVersion() == record.head().getVersion()
+        ? Stamps.step(record, next)
+        : Stamps.version(record, next, Stamp.Cause.WRITE);
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
@@ -131,23 +132,22 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
     if (body.wrapping() == Head.Wrapping.BUSY) {
       courier.note(place(served, hold));
     }
-    if (!body.envelope().hasPrepared() || claim.getWithdraw()) {
+    if (!body.envelope().hasPrepared()) {
       return Async.of(grant);
     }
-    return (claim.getAcceptLoss() ? acceptLoss(served, hold, grant) : Async.DONE)
+    boolean acceptsLoss = claim.getAcceptLoss() && !claim.getWithdraw();
+    return (acceptsLoss ? acceptLoss(served, hold) : Async.DONE)
         .then(
             _ ->
                 show(
                     served,
                     hold,
                     draft ->
-                        grant
-                            .setVersion(draft.contents().getVersion())
-                            .setState(draft.state())
+                        Grants.withContents(grant, draft.record.head(), draft.state())
                             .setLetters(draft.envelope.getInboxCount())))
         .recover(
             refusal ->
-                (refusal.code() == ErrorCode.LOST && !claim.getAcceptLoss()
+                (refusal.code() == ErrorCode.LOST && !acceptsLoss
                         ? ownerCalls.release(served, hold)
                         : Async.<Done>refused(refusal))
                     .handle(
@@ -155,7 +155,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
                         unsure -> Async.refused(new Refusal(ErrorCode.UNKNOWN, unsure.reason()))));
   }
 
-  private Async<Done> acceptLoss(ServedShard served, Hold hold, Grant.Builder grant) {
+  private Async<Done> acceptLoss(ServedShard served, Hold hold) {
     return ownerCalls.atEpoch(
         served,
         hold,
@@ -166,7 +166,6 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
             return Async.DONE;
           }
           Tickets.acceptLoss(draft);
-          grant.setCreated(true);
           return draft.commit();
         });
   }
@@ -210,7 +209,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
           "in an atomic write, only the first object may have more than 4 MiB of old and new state"
               + " together; put the largest first");
     }
-    draft.envelope.setPrepared(
+    draft.prepare(
         PreparedWrite.newBuilder()
             .setTicket(step.getTicket())
             .setDecider(step.getDecider())

@@ -82,8 +82,7 @@ final class Tickets {
     }
     if (allSure) {
       Mail.consume(draft, part.getConsumeList());
-      draft.write(part.getState());
-      draft.envelope.clearPrepared().setAtomicEpoch(part.getEpoch());
+      draft.applyPrepared();
     } else {
       draft.envelope.setPrepared(part.toBuilder().setSure(true));
     }
