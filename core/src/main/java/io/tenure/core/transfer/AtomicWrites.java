@@ -27,7 +27,8 @@ import java.util.function.Supplier;
 /**
  * Saves several objects all or none, from the primary of the first. The others are prepared side by
  * side, and the first one's write then decides. Each attempt has a ticket of its own, so one that
- * fails has changed nothing and may be made again.
+ * fails before then has changed nothing and may be made again. The answer waits until all have
+ * applied the write, since they would undo it if the first were lost.
  */
 final class AtomicWrites {
   private final ConfigView configView;
@@ -69,16 +70,22 @@ final class AtomicWrites {
             .setAllSure(parts.size() == 2)
             .build();
     Supplier<Async<Written>> decide = () -> saves.write(served, first, digest, decision, fence);
-    return tickets.whileUndecided(
-        decision.getTicket(),
-        () ->
-            saves
-                .hasDecided(served, first, digest)
-                .then(
-                    repeat ->
-                        repeat
-                            ? confirm(served, first, digest, fence)
-                            : prepareOthers(parts, decision, fence).then(_ -> decide.get())));
+    return tickets
+        .whileUndecided(
+            decision.getTicket(),
+            () ->
+                saves
+                    .hasDecided(served, first, digest)
+                    .then(
+                        repeat ->
+                            repeat
+                                ? confirm(served, first, digest, fence)
+                                : prepareOthers(parts, decision, fence).then(_ -> decide.get())))
+        .then(
+            written ->
+                saves
+                    .awaitApplied(served, first.getWrite().getHold(), decision.getTicket())
+                    .map(_ -> written));
   }
 
   /** The decider is past this version for good, so the write can only be taken for its repeat. */

@@ -99,6 +99,12 @@ final class Courier {
     }
   }
 
+  /** Whether the other objects have applied a decision that the envelope may still list. */
+  boolean isApplied(Place place, long ticket) {
+    Round round = rounds.get(place);
+    return round != null && round.appliedTicket == ticket;
+  }
+
   /** Makes a call, and again for a while if an open ticket holds it up. */
   <T> Async<T> patiently(Place place, Supplier<Async<T>> call) {
     return until(ports.scheduler().nowNanos() + PATIENCE_NANOS, true, place, call);
@@ -142,6 +148,7 @@ final class Courier {
     /** The tickets that the last review met. The other side closes most before the next. */
     private Set<Long> met = Set.of();
 
+    private long appliedTicket;
     private int envelopeBytes;
     private long delayNanos = FIRST_REVIEW_NANOS;
     private Scheduler.@Nullable Timer timer;
@@ -248,7 +255,14 @@ final class Courier {
       var step = TransferStep.newBuilder().setDecided(decided.toBuilder().clearOthers());
       return Async.all(
               decided.getOthersList().stream().map(to -> askIfThere(to, step, fence)).toList())
-          .then(_ -> change(fence, draft -> Tickets.noteHeard(draft, decided)));
+          .then(
+              _ -> {
+                if (decided.getAllSure()) {
+                  appliedTicket = decided.getTicket();
+                  wake();
+                }
+                return change(fence, draft -> Tickets.noteHeard(draft, decided));
+              });
     }
 
     private Async<?> askVerdict(PreparedWrite part, EraFence fence) {

@@ -154,7 +154,9 @@ record Mail(Ports ports) {
     return OVERHEAD_BYTES + other.getSerializedSize() + bodyBytes;
   }
 
+  /** For a new letter or post. An object that is lost has no room for any. */
   static void requireRoom(Draft draft, int weight) {
+    Tickets.requireNotLost(draft);
     IntSummaryStatistics used =
         IntStream.concat(
                 draft.envelope.getBookingsList().stream()

@@ -84,6 +84,36 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
                 : ifReady(draft, part, () -> Async.of(false)));
   }
 
+  /**
+   * Completes once the other objects have applied what this one decided. It is saved by now, so any
+   * failure is {@code UNKNOWN}.
+   *
+   * @param ticket of this attempt, which for a repeat is not the one that was decided
+   */
+  Async<Done> awaitApplied(ServedShard served, Hold hold, long ticket) {
+    Place place = place(served, hold);
+    Function<SeatRecord, Async<Done>> ifClosed =
+        record -> {
+          var draft = new Draft(record);
+          Tickets.requireNoDecision(draft);
+          return draft.isHeld() ? Async.DONE : Async.refused(OwnerCalls.stale());
+        };
+    return courier
+        .patiently(
+            place,
+            () ->
+                courier.isApplied(place, ticket)
+                    ? Async.DONE
+                    : ownerCalls.atEpoch(served, hold, Access.Owner.RELEASE, ifClosed))
+        .recover(
+            unsure ->
+                Async.refused(
+                    new Refusal(
+                        ErrorCode.UNKNOWN,
+                        "not every object is known to have applied the write: "
+                            + unsure.reason())));
+  }
+
   Async<Done> prepare(ServedShard served, TransferStep.Prepare step, EraFence fence) {
     Write write = step.getPart().getWrite();
     return courier.patiently(

@@ -62,8 +62,15 @@ final class Tickets {
 
   /** Nobody may see or replace a state that an atomic write may already have replaced. */
   static void requireSettled(Draft draft) {
+    requireNotLost(draft);
     if (draft.envelope.hasPrepared()) {
-      throw draft.envelope.getPrepared().getInDoubt() ? IN_DOUBT : OPEN;
+      throw OPEN;
+    }
+  }
+
+  static void requireNotLost(Draft draft) {
+    if (draft.envelope.getPrepared().getInDoubt()) {
+      throw IN_DOUBT;
     }
   }
 

@@ -10,7 +10,7 @@
  *
  * <ul>
  *   <li>An atomic write: all objects but the first store the new state beside the old; the first
- *       one's write lists them, and is answered; each takes its new state; the first drops its
+ *       one's write lists them; each takes its new state; the call is answered; the first drops its
  *       list. Of three or more, all are told that it is sure before any applies it.
  *   <li>A letter: the sender's write puts it in its outbox, and is answered; the receiver books
  *       room; the sender notes that ticket; the letter takes the booking's place; the sender drops

@@ -11,13 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.TransferStep.KindCase;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
@@ -26,6 +30,7 @@ import io.tenure.protocol.wire.Transaction;
 import io.tenure.protocol.wire.Written;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +85,109 @@ class AtomicWriteTest {
     return stage.raw("a", Request.newBuilder().setTransact(all));
   }
 
+  /** For a write that is decided, and that a fault keeps some object from applying. */
+  private void decideOnly(Part.Builder... parts) {
+    assertThat(transact(parts).getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void neitherAWriteNorItsRepeatIsAcknowledgedUntilEveryObjectHasAppliedIt(int count) {
+    hold(RACK);
+    Part.Builder[] parts =
+        Stream.of(ann, bob, cat)
+            .limit(count)
+            .map(each -> part(each, 2, "new"))
+            .toArray(Part.Builder[]::new);
+    SimNetwork.Fault unapplied =
+        story.drop(
+            step(KindCase.VERDICT)
+                .or(
+                    flight ->
+                        flight.body() instanceof ClusterRequest request
+                            && request.getStep().getDecided().getAllSure()));
+    decideOnly(parts);
+    decideOnly(parts);
+    unapplied.heal();
+    assertThat(transact(parts).hasWritten()).isTrue();
+
+    unheard(BOB);
+    stage.await(client.release(bob));
+    stage.client("b").prefetch(RACK, BOB, false);
+    stage.run(2);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.abandon("b", "a");
+    stage.run(40);
+    assertThat(stage.shown("b", RACK, ANN)).isEqualTo("LOST");
+    assertThat(stage.shown("b", RACK, BOB)).isEqualTo("new");
+  }
+
+  @Test
+  void aPartThatIsAppliedUnderTheNextOwnerNamesItsWriter() {
+    hold(RACK);
+    String writer = stage.await(client.look(RACK, BOB)).getWriter();
+    SimNetwork.Fault unheard = unheard(BOB);
+    decideOnly(part(ann, 2, "bow"), part(bob, 2, "axe"));
+    stage.await(client.release(bob));
+    stage.holdDeaf("b", RACK, BOB);
+    unheard.heal();
+
+    Contents seen = stage.await(client.look(RACK, BOB));
+    assertThat(seen.getVersion()).isEqualTo(2);
+    assertThat(seen.getWriter()).isNotEmpty().isEqualTo(writer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGrantOfANewObjectWithAPreparedPartShowsItWritten(boolean withdrawn) {
+    ann = story.holding("a", RACK, ANN, "axe");
+    bob = stage.hold("a", RACK, BOB);
+    SimNetwork.Fault unheard =
+        stage.world.network().hold(step(KindCase.DECIDED).or(step(KindCase.VERDICT)));
+    decideOnly(part(ann, 2, ""), part(bob, 1, "axe"));
+    var claim =
+        Activate.newBuilder()
+            .setClassName(RACK)
+            .setId(BOB)
+            .setSession(stage.await(client.session()))
+            .setRequest(1_000)
+            .setCreate(true)
+            .setReplaceOwn(true);
+    var host = stage.group.hosts("a").getFirst();
+    Async<Response> answer = client.raw(host, Request.newBuilder().setActivate(claim));
+    stage.world.runFor(Duration.ofMillis(100));
+    if (withdrawn) {
+      answer = client.raw(host, Request.newBuilder().setActivate(claim.setWithdraw(true)));
+      stage.world.runFor(Duration.ofMillis(100));
+    }
+    unheard.heal();
+
+    Grant grant = stage.await(answer).getGrant();
+    assertThat(grant.getVersion()).isEqualTo(1);
+    assertThat(grant.getState().toStringUtf8()).isEqualTo("axe");
+    assertThat(grant.getCreated()).isFalse();
+  }
+
+  @Test
+  void tradesAndPostsGoOnWhileTheirClassBecomesProtected() {
+    hold(RACK);
+    var protectedClass = new ClassSpec(RACK, 3, true, SimGroup.INVENTORY.rules());
+    stage.group.change(
+        "b", new ConfigChange.ApplyClasses(List.of(protectedClass, SimGroup.ESCROW)));
+    stage.run(1);
+
+    assertThat(transact(part(ann, 2, "bow"), part(bob, 2, "axe")).hasWritten()).isTrue();
+    assertThat(transact(part(bob, 3, "axe!")).hasWritten()).isTrue();
+    assertThat(story.post("b", RACK, CAT, "coins", stage.world.wallMillis())).isEqualTo("new");
+
+    stage.awaitHandover("b");
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    assertThat(stage.get("c", RACK, BOB)).isEqualTo("axe!");
+    assertThat(story.inbox("c", stage.hold("c", RACK, CAT))).containsExactly("coins");
+  }
+
   @Test
   void ownersGoOnSavingAfterItWithoutWaitingForATimer() {
     hold(CLUSTER);
@@ -125,7 +233,7 @@ class AtomicWriteTest {
   void theNextOwnerInAnotherClusterGetsAPartThatWasNeverApplied() {
     hold(RACK);
     SimNetwork.Fault unheard = unheard(BOB);
-    stage.await(story.rotate("a", ann, bob));
+    decideOnly(part(ann, 2, "bow"), part(bob, 2, "axe"));
     stage.killClient("a");
     stage.run(20);
     unheard.heal();
@@ -138,8 +246,8 @@ class AtomicWriteTest {
   void untilTheOthersHaveAppliedItTheDeciderSavesButPassesNothingOn() {
     hold(RACK);
     unheard(BOB);
-    stage.await(story.rotate("a", ann, bob));
-    stage.await(client.write(ann, "bow"));
+    decideOnly(part(ann, 2, "bow"), part(bob, 2, "axe"));
+    assertThat(transact(part(ann, 3, "bow")).hasWritten()).isTrue();
     assertThat(transact(part(ann, 4, "").addSend(letter(RACK, CAT, "bow"))).getFailure().getCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(transact(part(cat, 2, "bow"), part(ann, 4, "cap")).getFailure().getCode())
@@ -154,7 +262,7 @@ class AtomicWriteTest {
   void ifTheDeciderIsLostAPartIsUndoneUnlessAnotherMayHaveTakenEffect() {
     hold(RACK);
     SimNetwork.Fault unheard = unheard(CAT);
-    stage.await(story.rotate("a", ann, bob, cat));
+    decideOnly(part(ann, 2, "bow"), part(bob, 2, "cap"), part(cat, 2, "axe"));
     stage.run(1);
     for (Holding each : List.of(bob, cat)) {
       stage.await(client.release(each));
@@ -173,6 +281,11 @@ class AtomicWriteTest {
     SavedObject kept = keeper("b").backup().objects().get(new Keeper.Name(RACK, BOB));
     assertThat(kept.getState().toStringUtf8()).isEqualTo("bow");
     assertThat(kept.getEnvelope().toStringUtf8()).contains("cap");
+    assertThat(story.post("b", RACK, BOB, "coins", stage.world.wallMillis())).isEqualTo("LOST");
+    Holding sender = story.holding("b", RACK, "sender", "gem");
+    stage.await(story.give("b", sender, BOB));
+    stage.run(2);
+    assertThat(story.inbox("b", sender)).containsExactly("LOST gem");
     Holding afresh = stage.await(stage.client("b").activate(RACK, BOB, Claim.FAIL.acceptingLoss()));
     assertThat(afresh.grant().getCreated()).isTrue();
     assertThat(afresh.contents()).isEqualTo(Contents.getDefaultInstance());
@@ -209,12 +322,12 @@ class AtomicWriteTest {
   void aBackupInMidWriteRestoresAllOfIt() {
     hold(CLUSTER);
     SimNetwork.Fault unheard = unheard(BOB);
-    stage.await(story.rotate("a", ann, bob));
+    decideOnly(part(ann, 2, "bow"), part(bob, 2, "axe"));
     Keeper.Backup backup = keeper("b").backup();
     assertThat(backup.objects().get(new Keeper.Name(CLUSTER, BOB)).getState().toStringUtf8())
         .isEqualTo("bow");
     unheard.heal();
-    stage.await(story.rotate("a", bob, cat));
+    assertThat(transact(part(bob, 3, "cap"), part(cat, 2, "axe")).hasWritten()).isTrue();
     keeper("b").restore(backup);
     assertThat(seen(CLUSTER)).containsExactly("bow", "axe", "cap");
   }
