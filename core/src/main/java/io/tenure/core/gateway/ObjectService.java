@@ -160,8 +160,16 @@ public final class ObjectService {
             servedShards,
             chores);
     var searching = new Pace(ports.scheduler(), work, Work.BULK);
-    shards.onServe(
-        new TicketSearch(ports.scheduler(), searching, servedShards, transfers::note)::searchSoon);
+    var ticketSearch =
+        new TicketSearch(
+            ports.scheduler(),
+            searching,
+            servedShards,
+            Transfers::hasOpenTickets,
+            transfers::admit);
+    shards.onServe(ticketSearch::searchSoon);
+    transfers.onDropped(ticketSearch::searchAgain);
+    looseEnds.onDropped(housekeeper::sweepSoon);
 
     pages = new Pages(ports, configView, servedShards, rpc, arrivals);
     restorer = new Restorer(configView, rpc, records, directory, survey);

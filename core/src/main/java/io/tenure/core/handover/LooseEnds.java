@@ -13,6 +13,7 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
@@ -21,11 +22,12 @@ import io.tenure.protocol.Ids;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finishes, a little later, what a call left behind: has a moved object collected, and removes a
  * deleted minted id from every seat that it visited. What does not fit or keeps failing is found
- * again by the {@link Housekeeper}.
+ * again by the {@link Housekeeper}: a move at once, and garbage within the hour.
  */
 public final class LooseEnds {
   /** Long enough that a mint sent before this one, by the same session, has arrived or given up. */
@@ -43,10 +45,12 @@ public final class LooseEnds {
   private final SeatRecords records;
   private final Arrivals arrivals;
   private final ArrayDeque<End> queue = new ArrayDeque<>();
+  private Consumer<PrimaryHandle> sweepAgain = _ -> {};
   private int running;
   private boolean timerSet;
 
-  private record End(ServedShard served, int seat, String id, long dueNanos, int tries) {}
+  private record End(
+      ServedShard served, int seat, String id, boolean isMove, long dueNanos, int tries) {}
 
   public LooseEnds(
       Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records, Arrivals arrivals) {
@@ -59,18 +63,24 @@ public final class LooseEnds {
     rpc.serve(ClusterRequest.KindCase.FORGET, this::forget);
   }
 
+  /** The listener is told of a shard with a move for which there was no room. */
+  public void onDropped(Consumer<PrimaryHandle> listener) {
+    sweepAgain = listener;
+  }
+
   /** For a sweep. A reservation may be from when its standbys had to take it for an object. */
   void noteStored(ServedShard served, int seat, String id, Head head) {
     if (head.getReserved()) {
-      enqueue(served, seat, id, 0);
+      enqueue(served, seat, id, false, 0);
     } else {
       note(served, seat, id, head);
     }
   }
 
   private void note(ServedShard served, int seat, String id, Head head) {
-    if (head.getCarrying() != Head.Kind.NONE || isForgettable(id, head) || isUnclaimed(head)) {
-      enqueue(served, seat, id, 0);
+    boolean isMove = head.getCarrying() != Head.Kind.NONE;
+    if (isMove || isForgettable(id, head) || isUnclaimed(head)) {
+      enqueue(served, seat, id, isMove, 0);
     }
   }
 
@@ -101,12 +111,18 @@ public final class LooseEnds {
     return record.change(record.head().toBuilder().clearReserved(), ByteString.EMPTY);
   }
 
-  private void enqueue(ServedShard served, int seat, String id, int tries) {
-    if (queue.size() < Memory.mostNotes(ports.heapBytes(), END_BYTES)
-        && tries < MAX_TRIES
-        && served.serving()) {
-      queue.add(new End(served, seat, id, ports.scheduler().nowNanos() + DELAY_NANOS, tries));
+  /** A move is tried for as long as it takes, while half of the room is free for new work. */
+  private void enqueue(ServedShard served, int seat, String id, boolean isMove, int tries) {
+    if (!served.serving()) {
+      return;
+    }
+    long room = Memory.mostNotes(ports.heapBytes(), END_BYTES);
+    if (tries < MAX_TRIES ? queue.size() < room : isMove && queue.size() < room / 2) {
+      long dueNanos = ports.scheduler().nowNanos() + DELAY_NANOS;
+      queue.add(new End(served, seat, id, isMove, dueNanos, tries));
       setTimer();
+    } else if (isMove) {
+      sweepAgain.accept(served.primary());
     }
   }
 
@@ -125,7 +141,8 @@ public final class LooseEnds {
       End end = queue.remove();
       running++;
       Async<Done> tied = Async.attempt(() -> tie(end));
-      tied.whenDone(done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.tries + 1));
+      tied.whenDone(
+          done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.isMove, end.tries + 1));
       tied.always(
           () -> {
             running--;

@@ -12,27 +12,48 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /**
- * Shows the courier the records of a shard that has just come here, long before the {@link
- * Housekeeper} would. That reads every head, so it is done only where there have been tickets.
+ * Shows the courier the open tickets of a shard that has just come here, or in which it has dropped
+ * some. That reads every head, so it is done only where there have been tickets.
  */
 public final class TicketSearch {
   /** The calls that waited for the failover go first. */
   private static final long DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Between two searches of a shard, each of which tries every ticket that still waits. */
+  private static final long REST_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final Scheduler scheduler;
   private final Pace pace;
   private final ServedShards servedShards;
-  private final Chores.Finding courier;
+  private final Predicate<Head> hasTickets;
+  private final BiFunction<ServedShard, Key, Async<?>> courier;
   private final List<PrimaryHandle> due = new ArrayList<>();
 
+  /** The shards that have a search coming, which has not begun. */
+  private final Set<PrimaryHandle> owing = new HashSet<>();
+
+  private final Map<PrimaryHandle, Async<?>> underWay = new HashMap<>();
+
+  /** The search goes on from a record once the courier has taken it. */
   public TicketSearch(
-      Scheduler scheduler, Pace pace, ServedShards servedShards, Chores.Finding courier) {
+      Scheduler scheduler,
+      Pace pace,
+      ServedShards servedShards,
+      Predicate<Head> hasTickets,
+      BiFunction<ServedShard, Key, Async<?>> courier) {
     this.scheduler = scheduler;
     this.pace = pace;
     this.servedShards = servedShards;
+    this.hasTickets = hasTickets;
     this.courier = courier;
   }
 
@@ -43,6 +64,20 @@ public final class TicketSearch {
     due.add(primary);
   }
 
+  /** For a shard in which the courier has dropped work. */
+  public void searchAgain(ServedShard served) {
+    if (owing.add(served.primary())) {
+      Runnable search =
+          () -> {
+            owing.remove(served.primary());
+            search(served);
+          };
+      underWay
+          .getOrDefault(served.primary(), Async.DONE)
+          .always(() -> scheduler.after(REST_NANOS, search));
+    }
+  }
+
   private void searchAll() {
     List<PrimaryHandle> still = due.stream().filter(PrimaryHandle::serving).toList();
     due.clear();
@@ -50,8 +85,7 @@ public final class TicketSearch {
       try {
         ServedShard served = servedShards.at(primary.shard());
         if (served != null && served.mark(ServedShard.SHARD_MARK).getHadTickets()) {
-          // One that meets damage leaves the rest to the housekeeper.
-          var _ = new Pass(pace, served, new Showing(served, courier), () -> true).run();
+          search(served);
         }
       } catch (Refusal notYetServed) {
         searchSoon(primary);
@@ -59,18 +93,32 @@ public final class TicketSearch {
     }
   }
 
-  private record Showing(ServedShard served, Chores.Finding courier) implements Pass.Chore {
+  private void search(ServedShard served) {
+    if (served.serving()) {
+      Async<?> pass =
+          Async.attempt(() -> new Pass(pace, served, new Showing(served), () -> true).run());
+      underWay.put(served.primary(), pass);
+      pass.always(() -> underWay.remove(served.primary(), pass));
+      pass.whenDone(_ -> {}, _ -> searchAgain(served));
+    }
+  }
+
+  private final class Showing implements Pass.Chore {
+    private final ServedShard served;
+
+    Showing(ServedShard served) {
+      this.served = served;
+    }
+
     @Override
     public boolean concerns(Scanned record) {
-      if (record.key().kind() == Key.Kind.HOME) {
-        courier.note(served, record.key(), record.head(Head.getDefaultInstance()));
-      }
-      return false;
+      return record.key().kind() == Key.Kind.HOME
+          && hasTickets.test(record.head(Head.getDefaultInstance()));
     }
 
     @Override
     public Async<?> run(Key key, int bytes) {
-      return Async.DONE;
+      return courier.apply(served, key);
     }
   }
 }

@@ -117,7 +117,8 @@ public class Async<T> {
     } else if (value != null) {
       other.complete(value);
     } else {
-      always(() -> forwardTo(other));
+      Link link = () -> other.settleQuietly(value, refusal);
+      always(link);
     }
   }
 
@@ -188,15 +189,62 @@ public class Async<T> {
   }
 
   private void fire() {
+    tell(takeListener());
+  }
+
+  private @Nullable Runnable takeListener() {
     Runnable waiting = listener;
     listener = null;
-    if (waiting != null) {
-      waiting.run();
+    return waiting;
+  }
+
+  /** Goes depth first, as nested calls would, but in a loop: a long chain would fill the stack. */
+  private static void tell(@Nullable Runnable first) {
+    Runnable next = first;
+    Several open = null;
+    while (true) {
+      if (next instanceof Link link) {
+        Async<?> settled = link.settleNext();
+        next = settled == null ? null : settled.takeListener();
+      } else if (next instanceof Several several) {
+        several.outer = open;
+        open = several;
+        next = null;
+      } else if (next != null) {
+        next.run();
+        next = null;
+      } else if (open == null) {
+        return;
+      } else {
+        next = open.poll();
+        open = next == null ? open.outer : open;
+      }
+    }
+  }
+
+  /** Sets the outcome and tells nobody. Gives this, or null if it had an outcome already. */
+  final @Nullable Async<T> settleQuietly(@Nullable T result, @Nullable Refusal reason) {
+    if (isDone()) {
+      return null;
+    }
+    value = result;
+    refusal = reason;
+    return this;
+  }
+
+  /** A listener whose last act is to settle another result. */
+  private interface Link extends Runnable {
+    /** Gives the result that it has settled, if any, whose listeners have yet to run. */
+    @Nullable Async<?> settleNext();
+
+    @Override
+    default void run() {
+      tell(this);
     }
   }
 
   /** It lets go of its source as it runs, since that may hold a large state. */
-  private static final class Mapped<T, U> extends Async<U> implements Runnable {
+  private static final class Mapped<T, U> extends Async<U> implements Link {
     private @Nullable Async<T> source;
     private @Nullable Function<? super T, ? extends U> change;
 
@@ -206,28 +254,26 @@ public class Async<T> {
     }
 
     @Override
-    public void run() {
+    public @Nullable Async<?> settleNext() {
       Async<T> done = requireNonNull(source);
       Function<? super T, ? extends U> step = requireNonNull(change);
       source = null;
       change = null;
       if (done.refusal != null) {
-        refuse(done.refusal);
-        return;
+        return settleQuietly(null, done.refusal);
       }
       U changed;
       try {
         changed = step.apply(done.now());
       } catch (Refusal thrown) {
-        refuse(thrown);
-        return;
+        return settleQuietly(null, thrown);
       }
-      complete(changed);
+      return settleQuietly(changed, null);
     }
   }
 
   /** The same. */
-  private static final class Handled<T, U> extends Async<U> implements Runnable {
+  private static final class Handled<T, U> extends Async<U> implements Link {
     private @Nullable Async<T> source;
     private @Nullable Function<? super T, Async<U>> next;
     private @Nullable Function<Refusal, Async<U>> fallback;
@@ -240,13 +286,17 @@ public class Async<T> {
     }
 
     @Override
-    public void run() {
+    public @Nullable Async<?> settleNext() {
       Async<U> outcome =
           requireNonNull(source).step(requireNonNull(next), requireNonNull(fallback));
       source = null;
       next = null;
       fallback = null;
+      if (outcome.isDone()) {
+        return settleQuietly(outcome.value, outcome.refusal);
+      }
       outcome.forwardTo(this);
+      return null;
     }
   }
 
@@ -255,6 +305,10 @@ public class Async<T> {
     private final Runnable first;
     private final Runnable second;
     private @Nullable List<Runnable> rest;
+    private int told;
+
+    /** The row that goes on after this one. */
+    private @Nullable Several outer;
 
     Several(Runnable first, Runnable second) {
       this.first = first;
@@ -268,13 +322,17 @@ public class Async<T> {
       rest.add(action);
     }
 
+    @Nullable Runnable poll() {
+      int at = told++;
+      if (at < 2) {
+        return at == 0 ? first : second;
+      }
+      return rest != null && at - 2 < rest.size() ? rest.get(at - 2) : null;
+    }
+
     @Override
     public void run() {
-      first.run();
-      second.run();
-      if (rest != null) {
-        rest.forEach(Runnable::run);
-      }
+      tell(this);
     }
   }
 }

@@ -33,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Closes the tickets of the objects that this host serves, with no help from game servers. It goes
- * by the envelope alone, holds no lock while it asks, and may repeat any step. What it forgets, the
- * housekeeper finds again.
+ * by the envelope alone, holds no lock while it asks, and may repeat any step.
+ *
+ * <p>It has room for only so many records. Those that make no progress may keep half of it, and a
+ * sweep may fill it to three quarters, so the rest is there for new work. A shard whose work it
+ * drops is swept again.
  */
 final class Courier {
   private static final long FIRST_REVIEW_NANOS = Duration.ofMillis(500).toNanos();
@@ -54,6 +57,8 @@ final class Courier {
   private final Finder finder;
   private final Map<Place, Round> rounds = new HashMap<>();
 
+  private Consumer<ServedShard> sweepAgain = _ -> {};
+
   private enum Kind {
     TELL_SURE,
     TELL_APPLY,
@@ -72,6 +77,10 @@ final class Courier {
     this.finder = finder;
   }
 
+  void onDropped(Consumer<ServedShard> listener) {
+    sweepAgain = listener;
+  }
+
   static boolean hasWork(Head head) {
     return head.getKind() == Head.Kind.HELD
         && (head.getWrapping() == Head.Wrapping.BUSY
@@ -80,8 +89,31 @@ final class Courier {
 
   /** For a record that came with tickets open, or that a sweep has met. */
   void note(Place place) {
-    if (!rounds.containsKey(place) && hasRoom()) {
+    if (rounds.containsKey(place)) {
+      return;
+    }
+    if (rounds.size() < mostRounds()) {
       round(place).reviewIn(0);
+    } else {
+      leaveToSweep(place);
+    }
+  }
+
+  /** The same, for a sweep that waits for room, and so comes to every record in its turn. */
+  Async<Done> admit(Place place) {
+    var admitted = new Async<Done>();
+    admit(place, admitted);
+    return admitted;
+  }
+
+  private void admit(Place place, Async<Done> admitted) {
+    if (!place.served().serving()) {
+      admitted.refuse(Refusals.superseded());
+    } else if (rounds.containsKey(place) || rounds.size() < mostRounds() * 3 / 4) {
+      note(place);
+      admitted.complete(Done.DONE);
+    } else {
+      ports.scheduler().after(HURRY_NANOS, () -> admit(place, admitted));
     }
   }
 
@@ -92,8 +124,10 @@ final class Courier {
             || envelope.getOutboxCount() + envelope.getBookingsCount() > 0
             || (envelope.hasPrepared() && !envelope.getPrepared().getInDoubt());
     Round known = rounds.get(place);
-    if (open && (known != null || hasRoom())) {
+    if (open && (known != null || rounds.size() < mostRounds())) {
       round(place).follow(envelope, fence);
+    } else if (open) {
+      leaveToSweep(place);
     } else if (known != null) {
       known.end();
     }
@@ -131,8 +165,22 @@ final class Courier {
     return next;
   }
 
-  private boolean hasRoom() {
-    return rounds.size() < Memory.mostNotes(ports.heapBytes(), ROUND_BYTES);
+  private long mostRounds() {
+    return Memory.mostNotes(ports.heapBytes(), ROUND_BYTES);
+  }
+
+  private void leaveToSweep(Place place) {
+    ports.probe().count("transfer_left_to_sweep");
+    hintAtTickets(place.served());
+    sweepAgain.accept(place.served());
+  }
+
+  /**
+   * For the next primary. Nothing waits for it, and if it is refused, the next round tries again.
+   */
+  private static void hintAtTickets(ServedShard served) {
+    var _ =
+        Async.attempt(() -> served.raise(ServedShard.SHARD_MARK, mark -> mark.setHadTickets(true)));
   }
 
   private Round round(Place place) {
@@ -158,10 +206,7 @@ final class Courier {
 
     Round(Place place) {
       this.place = place;
-      // Nothing waits for the hint. If it is refused, the next round tries again.
-      var _ =
-          Async.attempt(
-              () -> place.served().raise(ServedShard.SHARD_MARK, mark -> mark.setHadTickets(true)));
+      hintAtTickets(place.served());
     }
 
     void follow(Envelope envelope, EraFence fence) {
@@ -208,6 +253,11 @@ final class Courier {
         return;
       }
       started.values().removeIf(Async::isDone);
+      if (isStalled() && rounds.size() > mostRounds() / 2) {
+        end();
+        leaveToSweep(place);
+        return;
+      }
       delayNanos = Math.min(2 * delayNanos, LAST_REVIEW_NANOS);
       hurried |= !waiting.isEmpty();
       wake();
@@ -219,6 +269,11 @@ final class Courier {
                     .map(envelope -> askAboutOverdue(envelope, fence));
               })
           .always(() -> reviewIn(delayNanos));
+    }
+
+    /** All that the last review began has ended with no change, and no call waits. */
+    private boolean isStalled() {
+      return delayNanos > FIRST_REVIEW_NANOS && started.isEmpty() && waiting.isEmpty();
     }
 
     private Done askAboutOverdue(Envelope envelope, EraFence fence) {

@@ -20,7 +20,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.ObjectRef;
 import java.util.LinkedHashMap;
 
-/** Takes a step to an object, wherever it is. It never moves one. */
+/** Takes a step to an object, wherever it is. It begins no move, but ends one that it meets. */
 final class Finder {
   private static final int HINT_BYTES = 600;
 
@@ -108,7 +108,7 @@ final class Finder {
       hints.remove(to);
       return inspector
           .find(table, to.getId(), Peek.getDefaultInstance())
-          .then(found -> follow(found.seat(), 0))
+          .then(found -> endMove(found).then(seat -> follow(seat, 0)))
           .map(
               answer -> {
                 if (!answer.hasStep()) {
@@ -116,6 +116,16 @@ final class Finder {
                 }
                 return answer;
               });
+    }
+
+    /** Gives the object's seat. None can make a step while the state is carried between two. */
+    private Async<Integer> endMove(Inspector.Found found) {
+      if (found.head().getCarrying() == Head.Kind.NONE) {
+        return Async.of(found.seat());
+      }
+      int receiver = found.head().getMovedTo();
+      return rpc.askHolder(fence.request(table, receiver, to.getId()).setCollectFrom(found.seat()))
+          .handle(_ -> Async.of(receiver), _ -> Async.refused(Refusals.onItsWay()));
     }
 
     private Async<ClusterAnswer> follow(int seat, long generation) {

@@ -30,6 +30,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Where clients' calls enter this package. An object that has no envelope never comes here. */
 public final class Transfers {
@@ -71,6 +72,20 @@ public final class Transfers {
     if (Courier.hasWork(head)) {
       courier.note(new Place(served, key.subject(), key.id()));
     }
+  }
+
+  public static boolean hasOpenTickets(Head head) {
+    return Courier.hasWork(head);
+  }
+
+  /** Completes once there has been room to start on the record's open tickets. */
+  public Async<?> admit(ServedShard served, Key key) {
+    return courier.admit(new Place(served, key.subject(), key.id()));
+  }
+
+  /** The listener is told of a shard with open tickets for which there was no room. */
+  public void onDropped(Consumer<ServedShard> listener) {
+    courier.onDropped(listener);
   }
 
   /** A write, read or delete that has met an envelope, or a call that is about letters. */
