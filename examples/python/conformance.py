@@ -47,7 +47,8 @@ async def obey(tenure: Tenure, held: dict[str, Owned], words: list[str]) -> str:
 
 async def main(timeout: float, hosts: list[str]) -> None:
     held: dict[str, Owned] = {}
-    async with Tenure(*hosts, group=os.getenv("ADAPTER_GROUP"), timeout=timeout) as tenure:
+    group, tls = os.getenv("ADAPTER_GROUP"), os.getenv("ADAPTER_TLS")
+    async with Tenure(*hosts, group=group, tls=tls, timeout=timeout) as tenure:
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):
             try:
                 answer = "ok " + await obey(tenure, held, line.decode().split())

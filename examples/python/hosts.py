@@ -2,12 +2,12 @@
 
 import asyncio
 import random
-import ssl
 import zlib
 from collections.abc import Callable
 
 import client_pb2 as wire
 
+from certificates import Tls
 from home import Home
 from link import PING_SECONDS, Errand, Link
 
@@ -23,7 +23,7 @@ class Hosts:
         self,
         seeds: list[str],
         group: str | None,
-        tls: ssl.SSLContext | None,
+        tls: Tls | None,
         notice: Callable[[wire.Tenancy], None],
     ) -> None:
         self._seeds, self._tls, self._notice = seeds, tls, notice

@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import math
 import socket
-import ssl
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +14,7 @@ from typing import Any
 import client_pb2 as wire
 from google.protobuf.message import DecodeError
 
+from certificates import Tls
 from home import Home, Origin
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
@@ -58,7 +58,7 @@ class Link:
     def __init__(
         self,
         address: str,
-        tls: ssl.SSLContext | None,
+        tls: Tls | None,
         home: Home,
         notice: Callable[[wire.Tenancy], None],
     ) -> None:
@@ -233,14 +233,20 @@ class Link:
         for *_, (ip, number, *_) in found:
             try:
                 async with asyncio.timeout(CONNECT_SECONDS):
-                    return await asyncio.open_connection(
+                    reader, writer = await asyncio.open_connection(
                         str(ip),
                         int(number),
-                        ssl=self._tls,
+                        ssl=self._tls.context if self._tls else None,
                         server_hostname=host if self._tls else None,
                     )
             except OSError as error:
                 trouble = error
+                continue
+            shown = writer.get_extra_info("peercert")
+            if not (self._tls and shown and self._tls.is_revoked(int(shown["serialNumber"], 16))):
+                return reader, writer
+            writer.transport.abort()
+            trouble = OSError("its certificate was revoked; make another with `tenure certs host`")
         raise trouble
 
     async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:

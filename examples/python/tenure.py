@@ -5,10 +5,12 @@ import contextlib
 import ssl
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Self
 
 import client_pb2 as wire
 
+from certificates import Tls
 from clock import lease_clock
 from hosts import Hosts, Name
 from link import PASSING
@@ -148,9 +150,9 @@ class Tenure:
         group: str | None = None,
         label: str = "game server",
         timeout: float = 15,
-        tls: ssl.SSLContext | None = None,
+        tls: str | Path | ssl.SSLContext | None = None,
     ) -> None:
-        self._hosts = Hosts(list(hosts), group, tls, self._notice)
+        self._hosts = Hosts(list(hosts), group, None if tls is None else Tls(tls), self._notice)
         self._label, self._timeout = label, timeout
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None

@@ -166,6 +166,7 @@ int main(int argc, char** argv) {
   for (size_t i = 2; i < args.size(); i++) options.hosts += "," + args[i];
   options.timeout = std::chrono::seconds(std::stoi(args[0]));
   if (const char* group = std::getenv("ADAPTER_GROUP")) options.group = group;
+  if (const char* file = std::getenv("ADAPTER_TLS")) options.tls_file = file;
 
   Callback<> connected;
   auto client = Client::connect(options, [&](Result<> outcome) { connected(std::move(outcome)); });

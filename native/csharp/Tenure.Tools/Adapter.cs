@@ -14,6 +14,7 @@ internal sealed class Adapter(Client client)
         {
             Timeout = TimeSpan.FromSeconds(int.Parse(timeout, CultureInfo.InvariantCulture)),
             Group = Environment.GetEnvironmentVariable("ADAPTER_GROUP"),
+            TlsFile = Environment.GetEnvironmentVariable("ADAPTER_TLS"),
         });
         await client.Connected;
         var adapter = new Adapter(client);

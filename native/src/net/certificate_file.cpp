@@ -30,6 +30,33 @@ std::string read_file(const std::filesystem::path& path) {
   return contents;
 }
 
+// OpenSSL's own check wants exactly one list for each authority. A file has any number, even none.
+int refuse_revoked(int fit, X509_STORE_CTX* check) {
+  X509* certificate = X509_STORE_CTX_get_current_cert(check);
+  if (fit == 0 || certificate == nullptr) return fit;
+  const auto* known = X509_STORE_get0_objects(X509_STORE_CTX_get0_store(check));
+  for (int i = 0; i < sk_X509_OBJECT_num(known); i++) {
+    X509_CRL* list = X509_OBJECT_get0_X509_CRL(sk_X509_OBJECT_value(known, i));
+    if (list != nullptr && X509_CRL_get0_by_cert(list, nullptr, certificate) == 1) {
+      X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
+      return 0;
+    }
+  }
+  return 1;
+}
+
+void add_revocations(const std::string& pem, X509_STORE* store) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  while (X509_CRL* list = PEM_read_bio_X509_CRL(text.get(), nullptr, nullptr, nullptr)) {
+    const int added = X509_STORE_add_crl(store, list);
+    X509_CRL_free(list);
+    if (added != 1) break;
+  }
+  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE)
+    throw std::runtime_error("one of its revocations is damaged");
+}
+
 std::shared_ptr<asio::ssl::context> context_from(const std::string& pem) {
   using asio::ssl::context;
   auto made = std::make_shared<context>(context::tlsv13_client);
@@ -38,8 +65,9 @@ std::shared_ptr<asio::ssl::context> context_from(const std::string& pem) {
   made->use_certificate(asio::buffer(pem), context::pem);
   made->use_private_key(asio::buffer(pem), context::pem);
   made->add_certificate_authority(asio::buffer(pem));
-  made->set_verify_mode(asio::ssl::verify_peer);
   SSL_CTX* native = made->native_handle();
+  add_revocations(pem, SSL_CTX_get_cert_store(native));
+  SSL_CTX_set_verify(native, SSL_VERIFY_PEER, refuse_revoked);
   // Every authority in the file is trusted, whether or not it is a root.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(native), X509_V_FLAG_PARTIAL_CHAIN);
   if (SSL_CTX_check_private_key(native) != 1)
@@ -92,6 +120,8 @@ std::string explain_tls_failure(const std::error_code& error, const SSL* connect
       break;
     case X509_V_ERR_CERT_HAS_EXPIRED:
       return "its certificate has expired; renew it";
+    case X509_V_ERR_CERT_REVOKED:
+      return "its certificate was revoked; make another with `tenure certs host`";
     case X509_V_ERR_CERT_NOT_YET_VALID:
       return "its certificate is not valid yet; check the clocks";
     case X509_V_ERR_HOSTNAME_MISMATCH:

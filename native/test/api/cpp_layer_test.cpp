@@ -52,6 +52,18 @@ TEST_F(CppLayer, DestroyingTheClientFinishesItsWritesAndRunsNoCallback) {
   EXPECT_EQ(bag.use_count(), 1) << "the callbacks are dropped";
 }
 
+TEST_F(CppLayer, TheCallbackOfAnEmptyPartyMayHoldTheLastShareOfAnObject) {
+  const auto muster_nobody = [this] {
+    client->activate_all("bag", {}, Claim::fail(),
+                         [leader = std::make_shared<Owned>(own("ada"))](const Result<Party>&) {});
+  };
+  muster_nobody();
+  client->poll();
+  muster_nobody();
+  client.reset();
+  host.with_cluster([](ModelCluster& cluster) { EXPECT_FALSE(cluster.is_owned("ada")); });
+}
+
 TEST_F(CppLayer, ClosingTellsOfEveryCallBeforePollGivesFalse) {
   Owned bag = own("ada");
   std::vector<tenure_code> codes;

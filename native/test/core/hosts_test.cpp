@@ -107,6 +107,24 @@ TEST(Hosts, RenewalsDoNotQueueBehindStates) {
   EXPECT_NE(rig.sent(Request::kRenew).at(0).socket, rig.sent(Request::kWrite).at(0).socket);
 }
 
+TEST(Hosts, RenewalsDoNotQueueBehindLooksPostsOrInboxes) {
+  for (const auto kind : {Request::kLook, Request::kPost, Request::kInbox}) {
+    Rig rig;
+    rig.options.seeds = {"a:1"};
+    rig.ignore(kind);
+    const Result& bag = rig.activate("ada");
+    rig.call([&](const core::Reply& reply) {
+      if (kind == Request::kInbox) return bag.holding->inbox(reply);
+      const auto request = std::make_shared<Request>();
+      if (kind == Request::kLook) request->mutable_look()->set_id("bob");
+      if (kind == Request::kPost) request->mutable_post()->set_body("coins");
+      rig.client().ask(request, reply);
+    });
+    rig.run(3s);
+    EXPECT_NE(rig.sent(Request::kRenew).at(0).socket, rig.sent(kind).at(0).socket) << kind;
+  }
+}
+
 TEST(Hosts, StatesPastTheWindowWaitUntilEarlierOnesHaveArrived) {
   Rig rig;
   rig.options.seeds = {"a:1"};

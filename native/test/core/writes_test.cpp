@@ -118,6 +118,14 @@ TEST_F(Writes, AnObjectLeftAfterAnUnknownWriteGivesWayToAWaiter) {
   EXPECT_EQ(record.owner, 0);
 }
 
+TEST_F(Writes, AWaitThatHasEndedTakesNothingAfterAnUnknownWrite) {
+  rig.tell_wanted("ada", true);
+  rig.run(5s);
+  write_unknown("sword");
+  rig.run(5s);
+  EXPECT_TRUE(bag.is_owned());
+}
+
 TEST_F(Writes, AWrongVersionGivesTheObjectUp) {
   rig.always_answer(Request::kWrite, failed(WRONG_VERSION, "no"));
   EXPECT_EQ(rig.write(bag, "sword").code(), "WRONG_VERSION");

@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;
@@ -74,7 +75,7 @@ abstract class Call {
 
   /** Whether the call ended only for want of time, and so the same request may yet succeed. */
   final boolean mayYetSucceed() {
-    return Failures.passing(last) || Failures.mending(last);
+    return Repeats.passing(last) || Repeats.mending(last);
   }
 
   /** Starts a call that repeats an earlier one, whose verdict was {@code UNKNOWN}. */
@@ -143,7 +144,7 @@ abstract class Call {
 
   final void giveUp() {
     if (unsure) {
-      conclude(Failures.response(Failures.afterUnknown(last)));
+      conclude(Failures.response(Repeats.afterUnknown(last)));
     } else if (last.getCode() == ErrorCode.UNKNOWN) {
       conclude(Failures.response(ErrorCode.UNAVAILABLE, last.getMessage()));
     } else {
@@ -172,7 +173,7 @@ abstract class Call {
       context.ports().after(0, this::repeatWithNewPosition);
     } else if (primaryFailed() && attempt.overtaken()) {
       context.ports().after(0, this::repeatAtNewPrimary);
-    } else if (Failures.passing(last) || rulesMayMend()) {
+    } else if (Repeats.passing(last) || rulesMayMend()) {
       backOff(attempt);
     } else {
       giveUp();
@@ -184,7 +185,7 @@ abstract class Call {
    * after an unknown attempt, which only a successful repeat can settle.
    */
   private boolean rulesMayMend() {
-    return Failures.mending(last) && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
+    return Repeats.mending(last) && (unsure || ++rulesRefusals <= MAX_RULES_REPEATS);
   }
 
   private boolean onlyReads() {

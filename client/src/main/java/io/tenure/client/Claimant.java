@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import com.google.protobuf.ByteString;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
@@ -201,6 +202,6 @@ final class Claimant implements Callback<Session> {
   public void failed(Failure failure) {
     // Earlier activations have ended, and nothing that they did outlasts the object.
     boolean settled = !(unsure || withdrawing) || Failures.gone(failure);
-    callback.failed(settled ? failure : Failures.afterUnknown(failure));
+    callback.failed(settled ? failure : Repeats.afterUnknown(failure));
   }
 }

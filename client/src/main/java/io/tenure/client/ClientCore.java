@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
@@ -124,7 +125,7 @@ public final class ClientCore {
         Request.newBuilder().setPost(post),
         Callback.of(
             answer -> callback.done(answer.getPosted()),
-            failure -> callback.failed(Failures.ofPost(failure))));
+            failure -> callback.failed(Repeats.ofPost(failure))));
   }
 
   /** An object's last saved state, wherever it is and whoever owns it. */

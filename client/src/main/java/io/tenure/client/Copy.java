@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Letter;
 import java.util.LinkedHashMap;
@@ -209,7 +210,7 @@ final class Copy<T> {
 
   private synchronized @Nullable Throwable asReported(@Nullable Throwable cause) {
     return playsWritten > playsConfirmed && cause instanceof TenureException refusal
-        ? new TenureException(Failures.afterUnknown(refusal.failure()))
+        ? new TenureException(Repeats.afterUnknown(refusal.failure()))
         : cause;
   }
 

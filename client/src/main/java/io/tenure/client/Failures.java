@@ -32,42 +32,9 @@ final class Failures {
     return response.hasFailure() && response.getFailure().getCode() == code;
   }
 
-  /** A refusal says nothing about an earlier attempt that went unanswered. */
-  static Failure afterUnknown(Failure last) {
-    if (last.getCode() == ErrorCode.UNKNOWN) {
-      return last;
-    }
-    return last.toBuilder()
-        .setCode(ErrorCode.UNKNOWN)
-        .setMessage(
-            "an attempt may have taken effect; the last got "
-                + last.getCode()
-                + ": "
-                + last.getMessage())
-        .build();
-  }
-
-  /** Whether the same request may soon fare better. */
-  static boolean passing(Failure failure) {
-    ErrorCode code = failure.getCode();
-    return code == ErrorCode.UNKNOWN
-        || code == ErrorCode.UNAVAILABLE
-        || code == ErrorCode.OVERLOADED;
-  }
-
   /** Whether the object is no more, and with it whatever an earlier activation did. */
   static boolean gone(Failure failure) {
     return failure.getCode() == ErrorCode.NOT_FOUND || failure.getCode() == ErrorCode.LOST;
-  }
-
-  /** Whether the host expects the class's rules to be met again. */
-  static boolean mending(Failure failure) {
-    return failure.getCode() == ErrorCode.RULES_UNMET && failure.getRetryAfterMs() > 0;
-  }
-
-  /** Any post may repeat one that was delivered, even by another process. */
-  static Failure ofPost(Failure last) {
-    return passing(last) || mending(last) ? afterUnknown(last) : last;
   }
 
   /** What a call is told that was not sent, because the repeat of an earlier write failed so. */

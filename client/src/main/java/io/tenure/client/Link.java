@@ -3,6 +3,7 @@ package io.tenure.client;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -321,7 +322,7 @@ final class Link implements Connection.Listener {
     if (2 * tookNanos > Call.ATTEMPT_TIMEOUT_NANOS
         && attempt.answer() instanceof Routed
         && attempt.waitNanos() == 0
-        && !(response.hasFailure() && Failures.passing(response.getFailure()))) {
+        && !(response.hasFailure() && Repeats.passing(response.getFailure()))) {
       slowAnswerNanos = tookNanos;
       slowAnswerAt = heardAt;
     }

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Lease;
@@ -164,7 +165,7 @@ final class SessionKeeper {
     ask(
         closing(old),
         response -> {
-          if (response.hasFailure() && Failures.passing(response.getFailure())) {
+          if (response.hasFailure() && Repeats.passing(response.getFailure())) {
             retry(response, () -> retire(old));
             disappoint(response.getFailure());
           } else {
@@ -177,9 +178,7 @@ final class SessionKeeper {
     ask(
         closing(last),
         response -> {
-          if (attemptsLeft > 1
-              && response.hasFailure()
-              && Failures.passing(response.getFailure())) {
+          if (attemptsLeft > 1 && response.hasFailure() && Repeats.passing(response.getFailure())) {
             retry(response, () -> sayGoodbye(last, attemptsLeft - 1, done));
           } else {
             errand++;
@@ -194,7 +193,7 @@ final class SessionKeeper {
 
   /** Fails the waiters that are out of time, or all of them if waiting will not help. */
   private void disappoint(Failure cause) {
-    boolean passing = Failures.passing(cause);
+    boolean passing = Repeats.passing(cause);
     // The last attempt may have gone to a silent seed, which says little.
     String why = Objects.requireNonNullElse(context.router().home().doubt(), cause.getMessage());
     Failure failure =
@@ -240,7 +239,7 @@ final class SessionKeeper {
 
           private void take(Response response) {
             step++;
-            if (!response.hasFailure() || !Failures.passing(response.getFailure())) {
+            if (!response.hasFailure() || !Repeats.passing(response.getFailure())) {
               errand++;
             }
             note(!response.hasFailure());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Request.CallCase;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,15 +17,33 @@ class BurstTest {
 
   @Test
   void renewalsDoNotQueueBehindSavesOrGrants() {
+    var claims = new AtomicInteger();
+    staysOwnerDuring(
+        holding -> {
+          rig.write(holding, "x");
+          rig.activate("large" + claims.getAndIncrement(), Claim.FAIL);
+        });
+  }
+
+  private void staysOwnerDuring(Consumer<Holding> call) {
     List<Holding> held = hold(20);
     rig.congested = true;
     for (int step = 0; step < 48; step++) {
-      rig.write(held.get(step % held.size()), "x");
-      rig.activate("large" + step, Claim.FAIL);
+      call.accept(held.get(step % held.size()));
       rig.trickle();
       rig.pass(250);
     }
     assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
+  void renewalsDoNotQueueBehindLooks() {
+    staysOwnerDuring(holding -> rig.client.look("c", holding.id(), new Rig.Result<>()));
+  }
+
+  @Test
+  void renewalsDoNotQueueBehindInboxes() {
+    staysOwnerDuring(holding -> holding.inbox(new Rig.Result<>()));
   }
 
   @Test

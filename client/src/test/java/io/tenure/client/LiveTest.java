@@ -218,6 +218,16 @@ class LiveTest {
     assertThat(threads).isNotEmpty().allMatch(name -> name.startsWith("tenure-listener"));
   }
 
+  @Test
+  void aCancelledPartyLetsGoWithoutWaitingForItsSlowestClaim() {
+    var wanted = new CompletableFuture<Boolean>();
+    here.activate("purse", "cat", Claim.FAIL.orCreate()).onWanted(() -> wanted.complete(true));
+    var party = there.activateAllAsync("purse", List.of("bob", "cat"), Claim.WAIT.orCreate());
+    wanted.join();
+    party.cancel(false);
+    assertThat(here.activateAsync("purse", "bob", Claim.WAIT.orCreate())).succeedsWithin(PATIENCE);
+  }
+
   private static Live<Integer> open(Tenure server, String id) {
     return server.open("purse", id, Claim.TAKE.orCreate(), COINS);
   }

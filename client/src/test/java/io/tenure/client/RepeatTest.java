@@ -146,6 +146,25 @@ class RepeatTest {
   }
 
   @Test
+  void aWaitThatHasEndedTakesNothingAfterAnUnknownWrite() {
+    Holding holding = rig.hold("p", 1);
+    rig.lease.addWanted(rig.tenancy("p", 1).toBuilder().setWaits(true));
+    rig.pass(5_000);
+    rig.lease.clearWanted();
+    writeUntilUnknown(holding);
+    rig.pass(5_000);
+    assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
+  void aWaitOnTheSameClientThatBeganBeforeAnUnknownWriteGetsTheObject() {
+    Holding holding = rig.hold("p", 1);
+    rig.activate("p", Claim.WAIT);
+    writeUntilUnknown(holding);
+    assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
   void aHoldThatIsLeftAloneAfterAnUnknownWriteGivesWayToAnyClaim() {
     writeUntilUnknown(rig.hold("p", 1));
     var again = rig.activate("p", Claim.FAIL);

@@ -4,12 +4,14 @@ import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cli.Main;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -17,6 +19,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The duties of docs/wire.md, which a client in any language must meet against real hosts. */
@@ -217,6 +222,57 @@ abstract class Conformance {
         () ->
             assertThat(client.ask("activate inventory", minted.get(), "fail"))
                 .isEqualTo("error NOT_FOUND"));
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void sendsNothingToAHostWhoseCertificateIsRevoked(@TempDir Path folder) throws IOException {
+    certs(folder, "authority");
+    Path own = folder.resolve("own.pem");
+    certs(folder, "game-server", "own", "--out", own);
+    List<String> names = List.of("kept", "first", "second", "third");
+    for (String name : names) {
+      certs(folder, "host", name, "--address", "127.0.0.1", "--out", folder.resolve(name));
+    }
+    for (String name : names.subList(1, names.size())) {
+      certs(folder, "revoke", folder.resolve(name));
+    }
+    Files.writeString(own, Files.readString(own) + Files.readString(folder.resolve("revoked.pem")));
+    for (String name : names) {
+      assertThat(speaksTo(folder.resolve(name), own)).as(name).isEqualTo(name.equals("kept"));
+    }
+  }
+
+  private static void certs(Path folder, Object... words) {
+    String[] args =
+        Stream.of(List.of("certs"), List.of(words), List.of("--dir", folder))
+            .flatMap(List::stream)
+            .map(Object::toString)
+            .toArray(String[]::new);
+    assertThat(Main.commandLine(args).execute(args)).isZero();
+  }
+
+  private boolean speaksTo(Path hostFile, Path ownFile) throws IOException {
+    var sockets = CertificateFile.open(hostFile).context().getServerSocketFactory();
+    try (var host = sockets.createServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var _ =
+            new Candidate(
+                command,
+                List.of("127.0.0.1:" + host.getLocalPort()),
+                Map.of("ADAPTER_TLS", ownFile.toString()))) {
+      // A client hangs up on a slow handshake too, and then dials again.
+      for (int dials = 0; dials < 3; dials++) {
+        try (var connection = host.accept()) {
+          if (connection.getInputStream().read() >= 0) {
+            return true;
+          }
+        } catch (IOException hungUp) {
+          // The handshake was broken off, or the client has given up.
+        }
+        host.setSoTimeout((int) Candidate.TIMEOUT.toMillis());
+      }
+      return false;
+    }
   }
 
   @Test

@@ -8,10 +8,13 @@ import io.tenure.client.Owned;
 import io.tenure.client.Save;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
+import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.wire.Contents;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -34,17 +37,24 @@ public final class JavaAdapter {
     this.tenure = tenure;
   }
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException {
     var timeout = Duration.ofSeconds(Long.parseLong(args[0]));
     var options = Options.of(List.of(args).subList(1, args.length)).withTimeout(timeout);
     String group = System.getenv("ADAPTER_GROUP");
     var out = new PrintStream(System.out, true, UTF_8);
-    try (var tenure = Tenure.connect(group == null ? options : options.withGroup(group))) {
+    try (var tenure = connect(group == null ? options : options.withGroup(group))) {
       var adapter = new JavaAdapter(tenure);
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()
           .forEach(line -> out.println(adapter.answer(List.of(line.split(" ", -1)))));
     }
+  }
+
+  private static Tenure connect(Options options) throws IOException {
+    String file = System.getenv("ADAPTER_TLS");
+    return file == null
+        ? Tenure.connect(options)
+        : Tenure.connect(options, CertificateFile.open(Path.of(file)).context());
   }
 
   private String answer(List<String> words) {

@@ -5,6 +5,7 @@ import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -21,12 +22,14 @@ record GameCalls(Gateway gateway) {
   }
 
   Async<Response> send(Call call, Request.Builder request) {
+    boolean posts = request.hasPost();
     return gateway
         .handle(new HttpCaller(call.principal()), request.setId(1).build())
         .map(
             response -> {
               if (response.hasFailure()) {
-                throw new Refusal(response.getFailure());
+                throw new Refusal(
+                    posts ? Repeats.ofPost(response.getFailure()) : response.getFailure());
               }
               return response;
             });
