@@ -64,6 +64,9 @@ public record Call(
     WRITE,
     @JsonProperty("read")
     READ,
+    /** A read with no hold, and so with no epoch. */
+    @JsonProperty("look")
+    LOOK,
     @JsonProperty("release")
     RELEASE,
     @JsonProperty("delete")

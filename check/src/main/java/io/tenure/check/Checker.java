@@ -94,6 +94,7 @@ public final class Checker {
       var timeline = new Timeline(all, byClock.size() > 1 ? toleranceUs : 0, findings);
       timeline.checkOrder();
       timeline.checkNotFound();
+      timeline.checkLooks();
       timeline.checkPrefetched();
       timeline.checkEvictions(steadyClusters);
       new Succession(all, findings).check();

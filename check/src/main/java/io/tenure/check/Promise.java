@@ -7,7 +7,7 @@ public enum Promise {
   STALE_EPOCH_REJECTED("nothing is accepted under an epoch that was released or passed"),
   ONE_STATE_PER_VERSION("a version has one state, and versions rise one at a time"),
   OWNER_SEES_EVERYTHING(
-      "a grant or read shows the last acknowledged write, or a later unknown one"),
+      "a grant, read or look shows the last acknowledged write, or a later unknown one"),
   ONLY_WRITES_APPEAR("a state that was refused, or never sent, is never shown"),
   WRITTEN_NEVER_LOST("an object that exists is never not found, and one written never empty"),
   DELETED_STAYS_DELETED("a deleted state never returns, nor does a deleted minted id"),

@@ -9,6 +9,7 @@ import java.util.Set;
 /** The checks on one object that rest on which calls ended before others began. */
 final class Timeline {
   private static final Comparator<Call> BY_EPOCH = Comparator.comparingLong(Call::epoch);
+  private static final Comparator<Call> BY_VERSION = BY_EPOCH.thenComparingLong(Call::version);
 
   private final List<Call> calls;
   private final long toleranceUs;
@@ -19,9 +20,7 @@ final class Timeline {
     this.calls = calls;
     this.toleranceUs = toleranceUs;
     this.findings = findings;
-    shown =
-        new Frontier(
-            calls, Call::showsState, Call::endUs, BY_EPOCH.thenComparingLong(Call::version));
+    shown = new Frontier(calls, Call::showsState, Call::endUs, BY_VERSION);
   }
 
   /** Sound on any part of an object's history. */
@@ -62,6 +61,31 @@ final class Timeline {
         }
       }
     }
+  }
+
+  /** Needs the object's whole history, since any client's write would explain the answer. */
+  void checkLooks() {
+    for (Call look : calls) {
+      Call floor = look.ok(Op.LOOK) ? shown.before(look.startUs() - toleranceUs) : null;
+      if (floor != null && calls.stream().noneMatch(call -> explains(call, look, floor))) {
+        findings.add(Promise.OWNER_SEES_EVERYTHING, floor, look);
+      }
+    }
+  }
+
+  /** Whether the call could have left what the look shows, no earlier than {@code floor}. */
+  private boolean explains(Call call, Call look, Call floor) {
+    if (!call.mayHaveHappened() || call.startUs() > look.endUs() + toleranceUs) {
+      return false;
+    }
+    boolean empties =
+        (call.op() == Op.DELETE && call.epoch() >= floor.epoch())
+            || (call.acceptLoss() && (!call.ok() || call.epoch() > floor.epoch()));
+    return (empties && look.version() == 0 && look.state() == 0)
+        || ((call.showsState() || call.op() == Op.WRITE)
+            && call.version() == look.version()
+            && call.state() == look.state()
+            && BY_VERSION.compare(call, floor) >= 0);
   }
 
   /**

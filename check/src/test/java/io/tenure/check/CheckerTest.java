@@ -286,6 +286,27 @@ class CheckerTest {
   }
 
   @Test
+  void aLookShowsTheLastAcknowledgedWriteOrALaterOne() {
+    Call first = grant(1, 0, 0);
+    Call saved = write(1, 1, 11, OK);
+    Call tooEarly = look(2, 22);
+    Call unknown = write(1, 2, 22, UNKNOWN);
+    Call refused = write(1, 2, 33, "STALE_EPOCH");
+    assertThat(broken(first, saved, unknown, look(1, 11), look(2, 22))).isEmpty();
+    assertThat(broken(first, saved, plain(Op.DELETE, 1, OK), look(0, 0))).isEmpty();
+    for (Call wrong : List.of(look(0, 0), tooEarly, look(2, 33))) {
+      assertThat(broken(first, saved, unknown, refused, wrong))
+          .containsExactly(Promise.OWNER_SEES_EVERYTHING);
+    }
+    assertThat(broken(first, saved, plain(Op.LOOK, 0, "NOT_FOUND")))
+        .containsExactly(Promise.WRITTEN_NEVER_LOST);
+  }
+
+  private Call look(long version, long state) {
+    return call(Op.LOOK, 0, version, state, OK);
+  }
+
+  @Test
   void aMintsFirstStateIsSavedLikeAWrite() {
     Call minted = grant(1, 1, 11);
     assertThat(broken(minted, write(1, 1, 11, OK), grant(2, 1, 11))).isEmpty();

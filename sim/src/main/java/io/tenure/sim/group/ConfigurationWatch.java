@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Holds every host to the promise that configuration only moves forward. */
 public final class ConfigurationWatch {
   private final List<Machine<Node>> hosts;
+  private final BooleanSupplier anyRebuild;
   private final NavigableMap<Long, Configuration> decided =
       new TreeMap<>(Map.of(0L, Configuration.getDefaultInstance()));
 
@@ -26,8 +28,9 @@ public final class ConfigurationWatch {
   private final Map<Machine<Node>, Long> reached = new HashMap<>();
   private final List<Machine<Node>> disowned = new ArrayList<>();
 
-  ConfigurationWatch(List<Machine<Node>> hosts) {
+  ConfigurationWatch(List<Machine<Node>> hosts, BooleanSupplier anyRebuild) {
     this.hosts = hosts;
+    this.anyRebuild = anyRebuild;
   }
 
   /** Every version that any host has had, in order, from the empty version 0. */
@@ -97,7 +100,8 @@ public final class ConfigurationWatch {
 
   private void checkSuccessor(Machine<Node> host, Configuration next) {
     long previous = latest().getVersion();
-    if (Lineage.previous(next) != previous) {
+    // Only a rebuild excuses a gap in the numbers.
+    if ((anyRebuild.getAsBoolean() ? Lineage.previous(next) : next.getVersion() - 1) != previous) {
       throw new BrokenInvariant(
           "CONFIGURATION_NEVER_FORKS",
           host + " has version " + next.getVersion() + ", and none had more than " + previous);

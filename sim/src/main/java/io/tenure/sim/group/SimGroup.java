@@ -56,12 +56,14 @@ public final class SimGroup {
   private final List<Machine<Node>> strangers = new ArrayList<>();
   private final List<SimClient> clients = new ArrayList<>();
   private final List<Call> history = new ArrayList<>();
-  private final ConfigurationWatch configurations = new ConfigurationWatch(hosts);
+  private final ConfigurationWatch configurations =
+      new ConfigurationWatch(hosts, () -> world().probe("controller_recovered") > 0);
   private final ControllerWatch controllers = new ControllerWatch();
   private final DropWatch drops = new DropWatch(this);
   private final List<ClientSocket> sockets = new ArrayList<>();
   private boolean comparesMaps = true;
   private boolean checksDrops;
+  private boolean namesItself = true;
   private boolean seedsWidely;
   private BiConsumer<Machine<Node>, ByteBuffer> diskWatcher = (host, synced) -> {};
 
@@ -163,6 +165,11 @@ public final class SimGroup {
     return world.await(persist(() -> inject(anyHost(cluster), change)));
   }
 
+  /** Later clients are not told the group's id, and go by what most of their seeds say. */
+  public void keepIdFromClients() {
+    namesItself = false;
+  }
+
   /** A new game server in the cluster. It names the group, if that has been founded. */
   public SimClient client(String cluster) {
     return client(cluster, Duration.ofSeconds(15));
@@ -171,7 +178,7 @@ public final class SimGroup {
   public SimClient client(String cluster, Duration timeout) {
     var options = Options.of(seeds(cluster).stream().map(Address::text).toList());
     long id = configurations.latest().getGroup();
-    if (id != 0) {
+    if (id != 0 && namesItself) {
       options = options.withGroup(Ids.groupTag(id));
     }
     var client =

@@ -66,7 +66,7 @@ public final class Recorder implements Observer {
           .map(part -> began(Request.newBuilder().setWrite(part.getWrite()).build()))
           .reduce(verdict -> {}, Consumer::andThen);
     }
-    if (request.hasInbox() || request.hasPost() || request.hasLook()) {
+    if (request.hasInbox() || request.hasPost()) {
       return verdict -> {};
     }
     Call described = describe(request);
@@ -152,12 +152,12 @@ public final class Recorder implements Observer {
       }
       case WRITE -> begin(Op.WRITE, request.getWrite().getHold());
       case READ -> begin(Op.READ, request.getRead());
+      case LOOK -> begin(Op.LOOK, request.getLook().getClassName(), request.getLook().getId(), 0);
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
       case TRANSACT,
           INBOX,
           POST,
-          LOOK,
           MINT,
           RESERVE,
           OPEN_SESSION,

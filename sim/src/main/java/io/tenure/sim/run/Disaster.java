@@ -109,18 +109,21 @@ final class Disaster {
       world.runFor(dice.millis(25_000, 60_000));
     }
     lost.forEach(Machine::start);
-    if (stayed && knowsThatYet && !plan.disturbsHosts()) {
-      // Nothing can be in doubt, and full service is due as after any other fault.
-      world.count("fault_disaster_alone");
-      return;
+    boolean alone = stayed && unchanged && !plan.disturbsHosts();
+    if (!(alone && knowsThatYet)) {
+      world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     }
-    world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
     if (unchanged && !knowsThatYet && isInDoubt()) {
       world.count("operator_unchanged_late");
       insist(
           () ->
               world.await(
                   group.persist(() -> survivor.get().aftermath().questions().unchanged("test"))));
+    }
+    if (alone) {
+      // Nothing can be in doubt, and full service is due as after any other fault.
+      world.count("fault_disaster_alone");
+      return;
     }
     // Amid faults the rack may have missed news of a term.
     // And a power cut may have torn both a write and its mark on a survivor's disk.

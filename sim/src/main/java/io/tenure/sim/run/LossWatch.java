@@ -85,7 +85,7 @@ final class LossWatch {
                               && mayBeLostAt(Ids.seatOf(call.session()), call.object())
                               && call.endUs() > last.startUs();
                       case DELETE -> call.minted() && call.mayHaveHappened();
-                      case WRITE, READ, RELEASE, PREFETCH, HELD -> false;
+                      case WRITE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
                     });
     if (!explained && !askedAwayAfter(lastSeenAtHome(last, calls))) {
       throw new BrokenInvariant(
@@ -130,14 +130,16 @@ final class LossWatch {
             .distinct()
             .count();
     boolean copySurvives = clustersGone < 2 && alwaysHadStandbys(type);
-    IntStream classHeirs =
-        latest.getSeats(seat - 1).getClassHeirsList().stream()
-            .filter(each -> each.getTable() == type.getTable())
-            .mapToInt(each -> each.getHeir());
-    return IntStream.concat(IntStream.of(seat), classHeirs)
-        .flatMap(
-            first ->
-                IntStream.iterate(first, id -> id != 0, id -> latest.getSeats(id - 1).getHeir()))
+    IntStream heirs =
+        group.configurations().decided().stream()
+            .filter(each -> each.getSeatsCount() >= seat)
+            .mapToInt(each -> heirOf(each.getSeats(seat - 1), type))
+            .distinct()
+            .flatMap(
+                first ->
+                    IntStream.iterate(
+                        first, id -> id != 0, id -> latest.getSeats(id - 1).getHeir()));
+    return IntStream.concat(IntStream.of(seat), heirs)
         .anyMatch(
             id ->
                 gone.isAbandoned(id)
@@ -145,6 +147,14 @@ final class LossWatch {
                         && !copySurvives
                         // The rack that outlives a disaster has every object.
                         && Rebuilds.of(latest, id) == null));
+  }
+
+  /** The one seat that inherits the class from that one, or zero. */
+  private static int heirOf(Seat seat, ObjectClass type) {
+    return seat.getClassHeirsList().stream()
+        .filter(each -> each.getTable() == type.getTable())
+        .mapToInt(each -> each.getHeir())
+        .reduce(seat.getHeir(), (_, later) -> later);
   }
 
   private boolean alwaysHadStandbys(ObjectClass type) {

@@ -13,6 +13,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class Market {
   final SimGroup group;
   final Dice dice;
   final List<Catalog.Name> purses = new ArrayList<>();
+  final Whereabouts whereabouts = new Whereabouts();
   private final World world;
   private final Plan plan;
   private final List<SimClient> servers = new ArrayList<>();
@@ -38,11 +40,11 @@ final class Market {
   /** By item, when its post was first acknowledged. */
   private final Map<String, Long> boughtUs = new TreeMap<>();
 
-  /** Apart from the group's, since the loss of one purse may undo another's acknowledged write. */
+  /** Apart from the group's, since an operator may go on from older copies of the purses. */
   private final List<Call> history = new ArrayList<>();
 
+  private final Set<Catalog.Name> lost = new HashSet<>();
   private int sold;
-  private boolean anyLoss;
   private boolean healed;
   private boolean stopped;
 
@@ -84,7 +86,7 @@ final class Market {
 
   /** Only clocks tell a lost purse's orders from later ones, so with wrong ones the shop stops. */
   void noteLoss(Catalog.Name purse) {
-    anyLoss = true;
+    lost.add(purse);
     if (plan.allows(Trouble.CLOCKS)) {
       orders.removeIf(order -> order.to().equals(purse));
     }
@@ -93,7 +95,7 @@ final class Market {
   /** In a healed group. */
   void count() {
     count(Long.MAX_VALUE);
-    if (!anyLoss) {
+    if (!keptOlder()) {
       Report report = new Checker(Duration.ZERO, Set.of()).check(history);
       if (!report.passed()) {
         Violation first = report.examples().getFirst();
@@ -114,10 +116,7 @@ final class Market {
             orders.stream().map(order -> post(clerk, order).recover(_ -> Async.DONE)).toList());
     world.runUntil(repeated::isDone);
     Map<String, List<Catalog.Name>> places = stocktaking.places(clerk, this::noteLoss);
-    // An operator who goes on from an older copy accepts that it may have what it had passed on.
-    if (group.configurations().latest().getRebuildsList().stream()
-        .anyMatch(each -> each.getTrustedIn() != 0)) {
-      anyLoss = true;
+    if (keptOlder()) {
       return;
     }
     places.forEach(
@@ -128,11 +127,19 @@ final class Market {
         });
     boughtUs.forEach(
         (item, us) -> {
-          if (!anyLoss && us < dueBeforeUs && !places.containsKey(item)) {
+          if (us < dueBeforeUs
+              && !places.containsKey(item)
+              && !whereabouts.mayBeInAny(item, lost)) {
             throw new BrokenInvariant("NO_ITEM_VANISHES", item + " was bought, and is nowhere");
           }
         });
-    world.count(anyLoss ? "market_counted_after_a_loss" : "market_counted");
+    world.count(lost.isEmpty() ? "market_counted" : "market_counted_after_a_loss");
+  }
+
+  /** An operator who goes on from an older copy accepts that it may have what it had passed on. */
+  private boolean keptOlder() {
+    return group.configurations().latest().getRebuildsList().stream()
+        .anyMatch(each -> each.getTrustedIn() != 0);
   }
 
   private void launch(String cluster) {
@@ -164,6 +171,7 @@ final class Market {
 
   private Async<Done> post(SimClient shop, Order order) {
     ByteString body = ByteString.copyFromUtf8(order.item());
+    whereabouts.mayBeIn(order.to(), List.of(order.item()), world.nowNanos());
     return shop.post(
             order.to().className(), order.to().id(), order.item(), order.issuedAtMs(), body)
         .map(

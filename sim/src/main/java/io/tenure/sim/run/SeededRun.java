@@ -60,6 +60,9 @@ public final class SeededRun {
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
     group.checkDrops();
+    if (seed % 4 == 3) {
+      group.keepIdFromClients();
+    }
     losses = new LossWatch(group);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));

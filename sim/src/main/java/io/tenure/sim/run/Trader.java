@@ -52,11 +52,6 @@ final class Trader {
           .setWrite(Write.newBuilder().setState(Market.text(after)))
           .addAllConsume(consumed);
     }
-
-    void saved(List<String> after) {
-      items = after;
-      consumed.clear();
-    }
   }
 
   Trader(Market market, SimClient client) {
@@ -83,6 +78,10 @@ final class Trader {
       return;
     }
     Purse purse = held.get(name);
+    if (purse == null) {
+      // The history's checker judges the answer.
+      var _ = client.look(name.className(), name.id());
+    }
     Async<?> call = purse == null ? claim(name) : use(purse);
     call.whenDone(
         _ -> inUse.remove(name),
@@ -144,6 +143,7 @@ final class Trader {
         kept.add(item);
         continue;
       }
+      market.whereabouts.mayBeIn(to, List.of(item), world.nowNanos());
       letters.add(
           Outgoing.newBuilder()
               .setTo(Requests.name(to.className(), to.id()))
@@ -161,13 +161,20 @@ final class Trader {
   }
 
   private Async<?> save(Purse purse, Part.Builder draft, List<String> after) {
+    long sent = world.nowNanos();
     return client
         .write(purse.holding, draft.build())
         .map(
             written -> {
-              purse.saved(after);
+              saved(purse, after, sent);
               return take(purse, written.getInbox());
             });
+  }
+
+  private void saved(Purse purse, List<String> items, long sentNanos) {
+    market.whereabouts.wereIn(purse.name, items, sentNanos);
+    purse.items = items;
+    purse.consumed.clear();
   }
 
   /** Shuffles the items of up to four purses. After a refusal the others are used as they were. */
@@ -186,6 +193,9 @@ final class Trader {
     }
     List<List<String>> hands = all.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
     all.forEach(purse -> purse.items.forEach(item -> dice.pick(hands).add(item)));
+    long sent = world.nowNanos();
+    IntStream.range(0, all.size())
+        .forEach(i -> market.whereabouts.mayBeIn(all.get(i).name, hands.get(i), sent));
     Async<Written> dealt =
         client.writeAll(
             IntStream.range(0, all.size())
@@ -197,7 +207,7 @@ final class Trader {
     dealt.whenDone(
         _ -> {
           world.count(all.size() == 2 ? "market_deal_of_two" : "market_deal_of_more");
-          IntStream.range(0, all.size()).forEach(i -> all.get(i).saved(hands.get(i)));
+          IntStream.range(0, all.size()).forEach(i -> saved(all.get(i), hands.get(i), sent));
         },
         _ -> {});
     dealt.always(() -> all.stream().skip(1).forEach(purse -> inUse.remove(purse.name)));

@@ -47,6 +47,9 @@ final class Referee {
           Configuration now = member.configuration();
           assertThat(now.getVersion()).isGreaterThanOrEqualTo(last[0].getVersion());
           last[0] = now;
+          if (world.probe("controller_recovered") == 0) {
+            assertThat(now.getGapsList()).as("gaps with no rebuild").isEmpty();
+          }
           if (now.getVersion() > 0) {
             var versions = groups.computeIfAbsent(now.getGroup(), unseen -> new TreeMap<>());
             versions.putIfAbsent(now.getVersion(), new Decision(now, world.nowNanos()));

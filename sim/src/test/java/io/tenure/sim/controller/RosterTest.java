@@ -41,6 +41,20 @@ class RosterTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 30})
+  void thePauseOfOneOfTwoVotersMarksNobodyDown(int seconds) {
+    Rig pair = Rig.formed(2, 2, 2);
+    Machine<Host> leader = pair.leader();
+
+    leader.pause();
+    pair.world.runFor(Duration.ofSeconds(seconds));
+    leader.resume();
+    pair.settle();
+
+    assertThat(pair.world.probe("controller_host_down")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
   void theLeadersOwnPauseMarksNobodyDown(int seconds) {
     Rig pair = Rig.formed(2, 2, 2);
     Machine<Host> leader = pair.leader();

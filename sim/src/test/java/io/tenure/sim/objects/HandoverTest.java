@@ -80,11 +80,14 @@ class HandoverTest {
     lost.heal();
 
     stage.retire(missed, "a", missed);
+    long retired = stage.world.nowNanos();
     Holding heirs = stage.hold(missed, "escrow", "e");
     assertThat(Stage.text(heirs)).isEqualTo("new");
     assertThat(owner.isOwned()).isFalse();
     assertThat(Duration.ofNanos(stage.world.nowNanos() - darkened))
         .isBetween(Duration.ofSeconds(21), Duration.ofSeconds(25));
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - retired))
+        .isLessThanOrEqualTo(Duration.ofSeconds(23));
   }
 
   @Test

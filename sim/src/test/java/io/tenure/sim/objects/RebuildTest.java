@@ -653,6 +653,47 @@ class RebuildTest {
     assertThat(again.epoch()).isGreaterThan(forgotten.epoch());
   }
 
+  @Test
+  void norAfterARestoreBringsItBack() {
+    Holding forgotten = createUnknownToALoneSurvivor();
+    var other = new Stage(new World(2), 4, List.of("a"));
+    other.put("a", "inventory", forgotten.id(), "bow");
+    giveUp();
+    stage.awaitHandover("a");
+
+    new Keeper(stage.group, () -> survivor, Keeper.PATIENCE)
+        .restore(new Keeper(other.group, () -> other.group.host("a/h1"), Keeper.PATIENCE).backup());
+    stage.run(2);
+    // The history knows of no restore.
+    stage.group.history().clear();
+
+    Holding again = stage.hold("a", "inventory", forgotten.id());
+    assertThat(Stage.text(again)).isEqualTo("bow");
+    assertThat(again.epoch()).isGreaterThan(forgotten.epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inventory", "escrow"})
+  void withNeitherWordAnObjectThatLeftMeanwhileHasOneOwner(String type) {
+    begin(3, "a", "b", "c");
+    stage.put("a", type, "p", "old");
+    goAway();
+    Holding owner = stage.hold("c", type, "p");
+    stage.await(stage.client("c").write(owner, "new"));
+    words = new RecoveryOption[0];
+    rebuild();
+
+    assertThat(stage.refusal(claim("a", type, "p"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    stage.run(68 * 60);
+    assertThat(stage.refusal(claim("a", type, "p"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    stage.await(survivor.get().aftermath().questions().unchanged("test"));
+    stage.run(20);
+
+    assertThat(stage.refusal(claim("a", type, "p"))).isEqualTo(ErrorCode.OWNED);
+    stage.await(stage.client("c").release(owner));
+    assertThat(stage.get("a", type, "p")).isEqualTo("new");
+  }
+
   private List<RestoreOutcome> giveUpAndImport(String id) {
     giveUp();
     stage.awaitHandover("a");

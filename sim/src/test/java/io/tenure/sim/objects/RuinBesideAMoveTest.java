@@ -86,6 +86,17 @@ class RuinBesideAMoveTest {
   }
 
   @Test
+  void aRebuiltClusterSalvagesThem() {
+    OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
+    SimNetwork.Fault unanswered = setOut(OTHERS);
+    rebuild();
+    unanswered.heal();
+
+    assertThatTheyAreKept(OTHERS);
+    assertThat(stage.world.probe("rebuild_carried_state_kept")).isEqualTo(OTHERS.size());
+  }
+
+  @Test
   void orBetweenThatAndTheGiveUp() {
     OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
     SimNetwork.Fault unanswered = setOut(OTHERS);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.Verdict;
@@ -15,6 +17,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,15 +91,24 @@ class SickHostsTest {
     start(12, 4);
     Machine<Node> sick = leads ? leader() : follower();
     long copies = world.probe("shard_copy_finished") + shardsOn(sick);
+    List<ShardId> its = shardsOf(sick);
+    var copied = new HashSet<ShardId>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof CopyRequest request) {
+                copied.add(ShardId.unpack(request.getShard()));
+              }
+            });
     Runnable cure = sickness.afflict(sick);
     assertThat(playUntil(() -> shardsOn(sick) == 0)).isLessThan(Duration.ofMillis(withinMillis));
 
     play(8);
     assertThat(verdicts()).containsExactly(Map.entry(sick.name(), sickness.kind));
     assertThat(world.probe("shard_host_set_aside")).isOne();
-    assertThat(world.probe("shard_copy_finished"))
-        .as("only its replicas are copied")
-        .isLessThanOrEqualTo(copies);
+    assertThat(copied).as("only its replicas are copied").isNotEmpty().isSubsetOf(its);
+    assertThat(world.probe("shard_copy_finished")).as("and each once").isLessThanOrEqualTo(copies);
     assertThat(witness().shards().map().states()).allMatch(shard -> shard.getCompleteCount() == 3);
     assertThat(leader()).isNotEqualTo(sick);
     longestCallNanos = 0;
@@ -414,11 +426,17 @@ class SickHostsTest {
   }
 
   private long shardsOn(Machine<Node> host) {
+    return shardsOf(host).size();
+  }
+
+  private List<ShardId> shardsOf(Machine<Node> host) {
     return witness().shards().map().states().stream()
-        .map(ShardState::getOpen)
         .filter(
-            term -> term.getMembersList().stream().anyMatch(m -> m.getHost().equals(host.name())))
-        .count();
+            state ->
+                state.getOpen().getMembersList().stream()
+                    .anyMatch(m -> m.getHost().equals(host.name())))
+        .map(state -> ShardId.of(state.getPlacement()))
+        .toList();
   }
 
   /** As a host that does not lead knows them. */
