@@ -9,6 +9,7 @@ from typing import Self, TypeVar
 from .record import now
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 
 class Crew:
@@ -37,9 +38,9 @@ class Crew:
             loop.result()
 
 
-def together(job: Callable[[T], object], items: Iterable[T]) -> None:
+def together(job: Callable[[T], R], items: Iterable[T]) -> list[R]:
     with ThreadPoolExecutor(32) as pool:
-        list(pool.map(job, items))
+        return list(pool.map(job, items))
 
 
 def until(attempt: Callable[[], str], deadline: float) -> str:

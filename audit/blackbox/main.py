@@ -36,7 +36,7 @@ from .drills.repair import Repair
 from .drills.retirement import Retirement
 from .drills.roaming import Roaming
 from .drills.seal import Seal
-from .drills.second_cluster import SecondCluster
+from .drills.second_cluster import SecondCluster, SecondClusterOfThree
 from .drills.sectors import Sectors
 from .drills.shortage import Shortage
 from .drills.sick import Sick
@@ -79,6 +79,7 @@ PARTS: dict[str, type[Stage]] = {
     "recover": Recover,
     "seal": Seal,
     "second-cluster": SecondCluster,
+    "second-cluster-of-three": SecondClusterOfThree,
     "unrecorded": Unrecorded,
     "unrecorded-voters": UnrecordedWithVoters,
     "keeper": Keeper,

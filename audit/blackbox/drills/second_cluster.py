@@ -1,4 +1,4 @@
-"""Three hosts of five are only cut off when a rebuild is tried. Later they do go off."""
+"""Three hosts of five are only cut off when a rebuild is tried."""
 
 import time
 from functools import partial
@@ -17,6 +17,8 @@ CONTESTED = 32
 
 
 class SecondCluster(Stage):
+    """A lone cluster refuses it, until they have gone off."""
+
     topology = group.plain({HOME: 5}, replicas=2) | {
         "settings": {"session-ttl": "4s", "host-lease": "3s", "standing": "6s"}
     }
@@ -73,6 +75,42 @@ class SecondCluster(Stage):
 
         together(attempt, keys)
         return saved
+
+
+class SecondClusterOfThree(SecondCluster):
+    """Beside two other clusters it goes ahead with no word that they are off, and they run on."""
+
+    topology = SecondCluster.topology | group.plain({HOME: 5, "deu": 3, "jpn": 3}, replicas=2)
+    promises: ClassVar = {
+        "Owners at hosts that a rebuild left out get no rivals": [
+            "RECOVERY_PROCEEDS",
+            "ONLY_ONE_SIDE_SAVES",
+        ]
+    }
+
+    def play(self) -> None:
+        cut_off, survivors = self.lab.of(HOME)[:3], self.lab.of(HOME)[3:]
+        keys = stock.lay(self, HOME, stock.names("split", CONTESTED, ["inventory"]))
+        owner = steps.opened(self, HOME, cut_off)
+        holdings = [held(steps.claim(owner, key, RECOVERY)) for key in keys]
+        rest = [host for host in self.lab.hosts if host not in cut_off]
+        self.lab.command("cut", ",".join(map(str, cut_off)), ",".join(map(str, rest)))
+        steps.recover(self, survivors[0], cut_off, "--rebuild", "--unchanged")
+
+        new: set[str] = set()
+        for side in (survivors, self.lab.of("deu")):
+            rival = Session(self.lab, self.record, side[0].cluster, "rival")
+            rival.only = side
+            if not until(partial(_opening, rival), now() + RECOVERY):
+                grants = together(partial(steps.claim, rival, seconds=15), keys)
+                new |= {key for key, grant in zip(keys, grants, strict=True) if grant.ok}
+        if not any(together(partial(_saves, owner), holdings)):
+            raise LabError("the hosts that run on save nothing")
+        self.expect("ONLY_ONE_SIDE_SAVES", not new, sorted(new))
+
+
+def _opening(session: Session) -> str:
+    return session.open().message
 
 
 def _saves(session: Session, holding: Holding) -> bool:

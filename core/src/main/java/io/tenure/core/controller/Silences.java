@@ -82,11 +82,16 @@ final class Silences {
     return Math.min(roster.hosts().size() / LARGE_CLUSTER, MOST_BEATS_RESTED) * BEAT_NANOS;
   }
 
-  /** For a new leader. The last one's silence is why there is a new one, so it counts. */
+  /**
+   * For a new leader. The last one's silence is why there is a new one, so it counts, unless the
+   * election needed its vote.
+   */
   void begin(LeaderLink link) {
     silences.clear();
+    int voters = roster.voters().size();
+    boolean unanimous = voters / 2 + 1 == voters;
     for (Roster.Host host : roster.hosts()) {
-      long before = link.silenceOfLastLeader(host.peer().name());
+      long before = unanimous ? 0 : link.silenceOfLastLeader(host.peer().name());
       Silence silence = of(host.peer().name());
       silence.sinceNanos -= before;
       silence.awaited = before == 0 && host.up();

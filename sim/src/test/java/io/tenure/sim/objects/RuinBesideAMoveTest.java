@@ -86,10 +86,10 @@ class RuinBesideAMoveTest {
   }
 
   @Test
-  void aRebuiltClusterSalvagesThem() {
+  void aClusterThatGaveTheirWholeShardUpSalvagesThem() {
     OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
     SimNetwork.Fault unanswered = setOut(OTHERS);
-    rebuild();
+    forgetting.giveUp("a", INVENTORY, 0);
     unanswered.heal();
 
     assertThatTheyAreKept(OTHERS);
