@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.wire.RecoveryOption;
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,10 +88,13 @@ class RuinBesideAMoveTest {
   }
 
   @Test
-  void aClusterThatGaveTheirWholeShardUpSalvagesThem() {
+  void aRebuiltClusterThatKeepsOlderCopiesSalvagesThem() {
     OTHERS.forEach(id -> stage.put("b", "inventory", id, "kept"));
     SimNetwork.Fault unanswered = setOut(OTHERS);
-    forgetting.giveUp("a", INVENTORY, 0);
+    stage.client("a");
+    stage.rebuild("a", RecoveryOption.SWITCHED_OFF);
+    stage.group.change(
+        "a", new ConfigChange.KeepOlder("a", stage.group.node("a").controller().clusterId()));
     unanswered.heal();
 
     assertThatTheyAreKept(OTHERS);
