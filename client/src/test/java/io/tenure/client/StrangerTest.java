@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Addresses that lead to a host of another group or cluster. */
 class StrangerTest {
@@ -117,6 +118,16 @@ class StrangerTest {
     var rig = new Rig(Options.of(List.of("a:1")).withGroup("prod"), onlyAnswer(OTHER_GROUP));
     assertThat(whyNoSession(rig)).contains("group test", "names group prod");
     assertThat(rig.called).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stranger-believed-at-first: a client that names no group believes its only seed",
+      withExceptions = AssertionError.class)
+  void evenIfNoGroupIsNamed() {
+    var rig = new Rig(Options.of(List.of("a:1")), onlyAnswer(OTHER_GROUP));
+    rig.pass(2_000);
+    assertThat(rig.client.hasSession()).isFalse();
   }
 
   @Test

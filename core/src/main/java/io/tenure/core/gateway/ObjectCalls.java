@@ -45,7 +45,7 @@ record ObjectCalls(
     if (session == null) {
       throw Refusals.sessionExpired();
     }
-    if (!session.principal().equals(caller.principal())) {
+    if (!session.belongsTo(caller.principal())) {
       throw new Refusal(ErrorCode.FORBIDDEN, "the session was opened by someone else");
     }
     if (caller.connected()) {

@@ -16,6 +16,13 @@ public interface Sessions extends SessionCalls {
    *     empty if a release before 0.3.1 had a hand in its opening
    */
   record Session(long id, String label, String principal, long standingTables, long unmetTables) {
+    /** Rights may follow a principal's role and name, and a renewed certificate may have others. */
+    public boolean belongsTo(String caller) {
+      int name = principal.indexOf(':') + 1;
+      int rights = principal.indexOf(':', name) + 1;
+      return rights == 0 ? principal.equals(caller) : principal.regionMatches(0, caller, 0, rights);
+    }
+
     static long bit(ObjectClass type) {
       return bit(type.getTable());
     }

@@ -88,7 +88,8 @@ public final class Reporter {
         group.stranded(),
         group.unprotected(),
         group.protectedClasses(),
-        group.safeToSwitchOff());
+        group.safeToSwitchOff(),
+        group.unarchived());
   }
 
   /** It leaves the host ready, so that the restore can be run again through a load balancer. */

@@ -29,7 +29,8 @@ public record Status(
     List<GroupStatus.Handover> stranded,
     List<String> unprotected,
     List<String> protectedClasses,
-    List<String> safeToSwitchOff) {
+    List<String> safeToSwitchOff,
+    @Nullable List<String> unarchived) {
 
   /**
    * Without what an older host calls protected or safe to switch off, which rests on no evidence.
@@ -52,7 +53,8 @@ public record Status(
         stranded,
         unproven,
         List.of(),
-        List.of());
+        List.of(),
+        unarchived);
   }
 
   /** A cluster that is dark, or was never joined, lists no hosts unless it is the one asked. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,15 @@ class FolderDiskTest {
     try (FolderDisk disk = open()) {
       assertThat(disk.copiedAtMillis()).isGreaterThan(made);
     }
+  }
+
+  @Test
+  void aWriteUnderAClockThatWasSetBackIsNoCopy() {
+    FileTime born = FileTime.fromMillis(7_200_000);
+    FileTime earlier = FileTime.fromMillis(3_600_000);
+
+    assertThat(Folder.isBackdated(born, earlier, earlier)).isFalse();
+    assertThat(Folder.isBackdated(born, earlier, born)).isTrue();
   }
 
   @Test

@@ -1,13 +1,13 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.wire.RecoveryOption;
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.Keeper;

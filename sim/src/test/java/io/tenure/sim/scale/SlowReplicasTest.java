@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Owners save more than a disk can take. Of three hosts, none can stand in for another. */
 class SlowReplicasTest {
@@ -80,6 +81,15 @@ class SlowReplicasTest {
   void savesGoOnThoughEverySyncTakesOverASecond() {
     start(3);
     saveWithEverySyncTaking(Duration.ofMillis(1_200));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-disks-unknown: a save waits for up to eight syncs in a row",
+      withExceptions = AssertionError.class)
+  void orTwo() {
+    start(3);
+    saveWithEverySyncTaking(Duration.ofSeconds(2));
   }
 
   @ParameterizedTest
