@@ -1,0 +1,3 @@
+# What the fixes of 0.4.1 cost
+
+They have not been timed yet.

@@ -1,0 +1,22 @@
+# Checks that had been weakened, and what restoring them found
+
+A review compared the tests of 0.4.0 with those of 0.3.1, and listed those that demanded less.
+
+| Check | Now demands |
+|---|---|
+| The checker | A look shows the last acknowledged write or a later one. Traders also look at purses that others hold |
+| `Market` | After a loss, only items that [may have been](../sim/src/main/java/io/tenure/sim/run/Whereabouts.java) in a lost purse may vanish, and every purse's history is still checked |
+| `ConfigurationWatch`, `Referee` | No gap in the versions unless some controller was rebuilt |
+| `LossWatch` | A loss is excused only along seats that some version made the heir of that class |
+| `Disaster` | A calm run with a late `--unchanged` gets no `--keep-older` |
+| `SeededRun` | In one seed of four, clients are not told the group's id |
+| `RebuildTest` | Epochs rise across a restore too. One rebuild has neither word, and waits out its 66 minutes |
+| `SickHostsTest` | Only the sick host's shards are copied |
+| `RuinBesideAMoveTest` | Six carried states are salvaged after `--keep-older` |
+| `HandoverTest` | At most 23 s from the retirement, beside the bounds from the darkness |
+| `RosterTest` | Nobody is marked down when one of two voters pauses |
+| The audit's `second-cluster-of-three` | While hosts that a rebuild left out still save, neither the survivors nor another cluster grant their objects |
+
+One failed, and was [a bug](bug-pair-marks-leader-down.md). Seeds 1 to 300 passed with all of them.
+
+Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, since nothing is in doubt. After a give-up of the whole shard the objects are rightly `LOST`, since they may have arrived and been saved.
