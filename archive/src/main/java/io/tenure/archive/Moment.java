@@ -98,18 +98,23 @@ final class Moment {
     List<Series> all = archive.series(className);
     Timeline timeline = archive.timeline(all);
     var clusters = new TreeSet<>(base.manifest().parts().stream().map(ClassSize::cluster).toList());
+    clusters.addAll(base.manifest().clusters());
     var gaps = new ArrayList<Gap>();
     for (Series each : all) {
       for (Series.Piece piece : each.after(base.batchOf(each))) {
-        archive
-            .coverage(piece.item())
+        Coverage coverage = archive.coverage(piece.item());
+        coverage
             .clustersSince()
             .forEach(
                 (cluster, sinceMs) -> {
                   // A merged file also tells of those that had gone before the base.
-                  if (sinceMs < atMs
-                      && (piece.first() > base.batchOf(each)
-                          || sinceMs >= base.beganMs() - Timeline.BEHIND_MS)) {
+                  Coverage.Seat seat = coverage.seats().get(cluster);
+                  boolean afterBase =
+                      seat != null
+                          ? seat.batch() > base.batchOf(each)
+                          : piece.first() > base.batchOf(each)
+                              || sinceMs >= base.beganMs() - Timeline.BEHIND_MS;
+                  if (sinceMs < atMs && afterBase) {
                     clusters.add(cluster);
                   }
                 });

@@ -20,6 +20,7 @@ import io.tenure.core.wire.FeedPages;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.host.api.HistoryRoutes;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ final class Puller implements Chore.Step {
   private @Nullable FeedCursors cursors;
   private @Nullable RuntimeException lastingRefusal;
   private Coverage last = Coverage.NOTHING;
+  private Map<Long, Long> run = Map.of();
   private long lastBatch;
   private long latestChangeMs;
   private boolean hasRival;
@@ -120,17 +122,31 @@ final class Puller implements Chore.Step {
     lastBatch = series.lastBatch();
     if (!hasRival) {
       var ends = new Timeline();
-      for (Series each : archive.series(name.className())) {
-        if (each.name().cluster().equals(name.cluster())) {
-          Series.Piece piece = each.pieces().getLast();
-          ends.add(each.name(), piece, archive.coverage(piece.item()));
-        }
+      for (Series each : siblings()) {
+        Series.Piece piece = each.pieces().getLast();
+        ends.add(each.name(), piece, archive.coverage(piece.item()));
       }
       last = ends.startOf(name);
+      run = Map.of(lastBatch + 1, new SecureRandom().nextLong(1, 1L << 53));
       latestChangeMs = last.throughMs();
-      cursors = new FeedCursors(blank, last.throughMs(), last.era());
+      var resumed = new FeedCursors(blank, last.throughMs(), last.era());
+      learnPositions(resumed);
+      cursors = resumed;
     }
     return !hasRival;
+  }
+
+  /** The series of this cluster, of any part. */
+  private List<Series> siblings() throws IOException {
+    return archive.series(name.className()).stream()
+        .filter(each -> each.name().cluster().equals(name.cluster()))
+        .toList();
+  }
+
+  private void learnPositions(FeedCursors at) throws IOException {
+    for (Series each : siblings()) {
+      at.learn(archive.positions(each));
+    }
   }
 
   /** Gives the hosts that have more, or have yet to answer. */
@@ -210,6 +226,9 @@ final class Puller implements Chore.Step {
   }
 
   private boolean store(FeedCursors at) throws IOException {
+    if (at.hasHole()) {
+      learnPositions(at); // An archiver with other parts may have filled it.
+    }
     long number = lastBatch + 1;
     Coverage coverage = coverage(at, number);
     hasRival = !archive.append(name, number, batch, coverage);
@@ -235,6 +254,7 @@ final class Puller implements Chore.Step {
     FeedCursors.Gap gap = at.gap();
     List<String> joined = at.group().getJoinedList();
     long sinceMs = last.throughMs() == 0 ? at.group().getConfiguredMs() : last.throughMs();
+    Map<String, Coverage.Seat> seats = seats(at.group(), number);
     return new Coverage(
         System.currentTimeMillis(),
         at.throughMs(),
@@ -244,7 +264,28 @@ final class Puller implements Chore.Step {
         gap == null
             ? List.of()
             : List.of(new Gap(name.cluster(), gap.fromMs(), gap.throughMs(), number)),
-        joined.stream().collect(Collectors.toMap(cluster -> cluster, _ -> sinceMs)),
-        Map.of(at.group().getClassCount(), sinceMs));
+        seats.entrySet().stream()
+            .filter(each -> each.getValue().batch() == number)
+            .collect(Collectors.toMap(Map.Entry::getKey, _ -> sinceMs)),
+        Map.of(at.group().getClassCount(), sinceMs),
+        seats,
+        run,
+        at.positions());
+  }
+
+  /** A cluster may have joined and left since the last batch. */
+  private Map<String, Coverage.Seat> seats(FeedPages group, long number) {
+    int known =
+        last.seats().values().stream()
+            .mapToInt(Coverage.Seat::number)
+            .max()
+            .orElse(Integer.MAX_VALUE);
+    var seats = new HashMap<String, Coverage.Seat>();
+    for (int seat = 1; seat <= group.getSeatsCount(); seat++) {
+      String cluster = group.getSeats(seat - 1);
+      boolean joined = seat > known || group.getJoinedList().contains(cluster);
+      seats.put(cluster, new Coverage.Seat(seat, joined ? number : 0));
+    }
+    return seats;
   }
 }

@@ -1,9 +1,11 @@
 package io.tenure.archive;
 
+import io.tenure.archive.bucket.Bucket;
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +37,13 @@ final class Tail {
   /** By series, the last batch that has been read. */
   private final Map<String, Long> read;
 
+  /** By series, the run that stored that batch. */
+  private final Map<String, Long> runs;
+
+  private final Set<String> lastStatesRead;
+  private List<Series> all = List.of();
+  private Timeline whole = new Timeline();
+
   private final Map<String, NavigableMap<Change, Series.Name>> waiting = new HashMap<>();
   private final Set<Gap> toldOpen = new HashSet<>();
   private long nowMs;
@@ -45,17 +55,24 @@ final class Tail {
    */
   private record Due(Series series, Series.Piece piece, long fromMs, long earliestMs) {}
 
+  /** How far a reader has come. One of 0.4.0 has only batches. */
+  record Position(Map<String, Long> batches, Map<String, Long> runs, Set<String> lastStates) {
+    static final Position START = new Position(Map.of(), Map.of(), Set.of());
+  }
+
   Tail(
       Archive archive,
       String className,
-      Map<String, Long> cursor,
+      Position cursor,
       Consumer<Change> changes,
       Consumer<Gap> gaps) {
     this.archive = archive;
     this.className = className;
     this.changes = changes;
     this.gaps = gaps;
-    read = new TreeMap<>(cursor);
+    read = new TreeMap<>(cursor.batches());
+    runs = new TreeMap<>(cursor.runs());
+    lastStatesRead = new TreeSet<>(cursor.lastStates());
   }
 
   /** Sets the present, which shows a gap if every cluster is behind. */
@@ -65,7 +82,7 @@ final class Tail {
   }
 
   /** From here, nothing that has yet to be given is missed. */
-  Map<String, Long> cursor() {
+  Position cursor() {
     var cursor = new TreeMap<>(read);
     waiting
         .values()
@@ -74,30 +91,48 @@ final class Tail {
                 line.forEach(
                     (change, series) ->
                         cursor.merge(series.toString(), change.batch() - 1, Math::min)));
-    return cursor;
+    return new Position(cursor, runsAt(cursor), new TreeSet<>(lastStatesRead));
+  }
+
+  private Map<String, Long> runsAt(Map<String, Long> batches) {
+    var found = new TreeMap<>(runs);
+    for (Series series : all) {
+      String name = series.name().toString();
+      found.put(name, whole.runOf(series.name(), batches.getOrDefault(name, 0L)));
+    }
+    return found;
+  }
+
+  /** Goes back if batches that have been read are others now, as when the archive was put back. */
+  private void list() throws IOException {
+    runs.putAll(runsAt(read));
+    List<Series> listed = archive.series(className);
+    whole = archive.timeline(listed);
+    all = listed;
+    for (Series series : all) {
+      Long run = runs.get(series.name().toString());
+      if (run != null) {
+        read.put(series.name().toString(), whole.sharedWith(series.name(), readOf(series), run));
+      }
+    }
   }
 
   /** Gives all that the archive has now, running the listener after each file. */
   void catchUp(Runnable afterFile) throws IOException {
     Erasures erasures = archive.erasures();
-    List<Series> all = archive.series(className);
-    Timeline whole = archive.timeline(all);
-    var seen = new Timeline();
+    list();
+    Timeline seen = archive.timeline(all.stream().map(each -> each.through(readOf(each))).toList());
     var due = new ArrayList<Due>();
     for (Series series : all) {
-      long fromMs = 0;
+      long fromMs = seen.of(series.name()).throughMs();
       boolean overlapped =
           all.stream()
               .anyMatch(
                   other ->
                       overlap(series.name(), other.name()) && other.lastBatch() > readOf(other));
-      for (Series.Piece piece : series.pieces()) {
-        if (piece.last() <= readOf(series)) {
-          seen.add(series.name(), piece, archive.coverage(piece.item()));
-        } else {
-          long earliestMs = overlapped ? archive.earliestMs(piece.item()) : Long.MAX_VALUE;
-          due.add(new Due(series, piece, fromMs, earliestMs));
-        }
+      for (Series.Piece piece : series.after(readOf(series))) {
+        long earliestMs = overlapped ? archive.earliestMs(piece.item()) : Long.MAX_VALUE;
+        due.add(new Due(series, piece, fromMs, earliestMs));
         fromMs = archive.coverage(piece.item()).throughMs();
       }
     }
@@ -111,14 +146,47 @@ final class Tail {
       whole.of(name).gaps().stream()
           .filter(gap -> gap.batch() > after && gap.batch() <= next.piece().last())
           .forEach(gaps);
-      BiPredicate<Change, Series.Name> isEarly = awaitsCluster(seen, whole).or(awaitsParts(due));
+      BiPredicate<Change, Series.Name> isEarly = awaitsCluster(seen).or(awaitsParts(due));
       archive
           .read(next.piece().item(), null, true)
           .where(change -> change.batch() > after && !erasures.hide(className, change))
           .forEach(change -> offer(name, change, isEarly));
       read.put(name.toString(), next.piece().last());
       seen.add(name, next.piece(), archive.coverage(next.piece().item()));
-      release(awaitsCluster(seen, whole).or(awaitsParts(due)));
+      release(awaitsCluster(seen).or(awaitsParts(due)));
+      afterFile.run();
+    }
+    giveLastStates(erasures, afterFile);
+  }
+
+  /** Each file waits until the changes from before its gaps' ends have been given. */
+  private void giveLastStates(Erasures erasures, Runnable afterFile) throws IOException {
+    var lastStates = new LastStates(archive, className);
+    List<Bucket.Item> files = lastStates.files();
+    lastStatesRead.retainAll(files.stream().map(lastStates::idOf).toList());
+    long reachedMs =
+        whole.clustersSince().keySet().stream()
+            .filter(cluster -> !whole.isBehind(cluster))
+            .mapToLong(whole::throughMs)
+            .min()
+            .orElse(0);
+    var due = new ArrayList<Bucket.Item>();
+    for (Bucket.Item file : files) {
+      if (!lastStatesRead.contains(lastStates.idOf(file))
+          && archive.coverage(file).gaps().stream().allMatch(gap -> gap.throughMs() <= reachedMs)) {
+        due.add(file);
+      }
+    }
+    if (!due.isEmpty()) {
+      lastStates.missingFrom(
+          all,
+          due,
+          change -> {
+            if (!erasures.hide(className, change)) {
+              changes.accept(change);
+            }
+          });
+      due.forEach(file -> lastStatesRead.add(lastStates.idOf(file)));
       afterFile.run();
     }
   }
@@ -128,7 +196,7 @@ final class Tail {
   }
 
   /** A cluster that is behind has been named as a gap, and is waited for only as far as it goes. */
-  private static BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen, Timeline whole) {
+  private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen) {
     var passed = new HashMap<String, Long>();
     Function<String, Long> passedIn =
         cluster ->

@@ -10,9 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tenure history tail}. */
 @Command(
@@ -41,33 +45,79 @@ final class TailCommand implements Callable<Integer> {
       names = "--cursor",
       paramLabel = "FILE",
       description =
-          "Notes what has been printed, and goes on from there. Default: from the beginning.")
+          "Notes what has been printed, and goes on from there. Behind a pipe, use --after.")
   @Nullable Path cursor;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description =
+          "Go on after the line that had this `cursor`. Default, or if empty: from the beginning.")
+  String after = "";
 
   @Option(names = "--once", description = "End when all that is archived has been printed.")
   boolean once;
 
-  private record Cursor(long archive, String className, Map<String, Long> batches) {}
+  private record Cursor(
+      long archive,
+      String className,
+      Map<String, Long> batches,
+      @Nullable Map<String, Long> runs,
+      @Nullable Set<String> lastStates) {}
+
+  /** Holds a line back until it is known whether a cursor goes with it. */
+  private static final class Printer {
+    private final PrintWriter out;
+    private @Nullable Object held;
+
+    Printer(PrintWriter out) {
+      this.out = out;
+    }
+
+    void print(@Nullable Object next) {
+      if (held != null) {
+        out.print(Json.TOLERANT.writeValueAsString(held) + "\n");
+      }
+      held = next;
+    }
+
+    void finish(byte[] reached) {
+      if (held != null) {
+        held =
+            Json.TOLERANT
+                .<ObjectNode>valueToTree(held)
+                .put("cursor", Base64.getUrlEncoder().encodeToString(reached));
+      }
+      print(null);
+      if (out.checkError()) {
+        throw CommandFailure.refused(
+            "cannot write the changes: the disk is full, or their reader gone");
+      }
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Archive archive = place.openWith(className);
-    PrintWriter out = command.commandLine().getOut();
-    Consumer<Object> print = line -> out.print(Json.TOLERANT.writeValueAsString(line) + "\n");
+    var out = new Printer(command.commandLine().getOut());
     var tail =
         new Tail(
             archive,
             className,
             load(archive),
-            change -> print.accept(Lines.of(className, change, true)),
-            gap -> print.accept(Lines.of(gap)));
+            change -> out.print(Lines.of(className, change, true)),
+            gap -> out.print(Lines.of(gap)));
+    Supplier<byte[]> reached =
+        () -> {
+          Tail.Position at = tail.cursor();
+          return Json.write(
+              new Cursor(archive.id(), className, at.batches(), at.runs(), at.lastStates()));
+        };
     Runnable checkpoint =
         () -> {
-          if (out.checkError()) {
-            throw CommandFailure.refused(
-                "cannot write the changes: the disk is full, or their reader gone");
-          }
-          save(new Cursor(archive.id(), className, tail.cursor()));
+          byte[] json = reached.get();
+          out.finish(json);
+          save(json);
         };
     while (true) {
       Archive.steadily(
@@ -75,7 +125,7 @@ final class TailCommand implements Callable<Integer> {
             tail.at(System.currentTimeMillis()).catchUp(checkpoint);
             return tail;
           });
-      out.flush();
+      out.finish(reached.get());
       if (once) {
         return 0;
       }
@@ -83,23 +133,36 @@ final class TailCommand implements Callable<Integer> {
     }
   }
 
-  private Map<String, Long> load(Archive archive) throws IOException {
-    if (cursor == null || !Files.exists(cursor)) {
-      return Map.of();
+  private Tail.Position load(Archive archive) throws IOException {
+    if (!after.isBlank()) {
+      try {
+        return parse(archive, "--after", Base64.getUrlDecoder().decode(after.strip()));
+      } catch (IllegalArgumentException foreign) {
+        throw CommandFailure.badInput("--after is not a cursor; give a line's `cursor`, whole");
+      }
     }
+    return cursor == null || !Files.exists(cursor)
+        ? Tail.Position.START
+        : parse(archive, cursor.toString(), Files.readAllBytes(cursor));
+  }
+
+  private Tail.Position parse(Archive archive, String source, byte[] json) {
     try {
-      Cursor saved = Json.bind(Json.STRICT, Files.readAllBytes(cursor), Cursor.class);
+      Cursor saved = Json.bind(Json.STRICT, json, Cursor.class);
       if (saved.archive() != archive.id() || !saved.className().equals(className)) {
         throw CommandFailure.badInput(
-            cursor + " is the cursor of another archive or class; name a new file");
+            source + " is the cursor of another archive or class; begin without it");
       }
-      return saved.batches();
+      return new Tail.Position(
+          saved.batches(),
+          Objects.requireNonNullElse(saved.runs(), Map.of()),
+          Objects.requireNonNullElse(saved.lastStates(), Set.of()));
     } catch (JacksonException foreign) {
-      throw CommandFailure.badInput(cursor + " is not a cursor: " + Json.explain(foreign));
+      throw CommandFailure.badInput(source + " is not a cursor: " + Json.explain(foreign));
     }
   }
 
-  private void save(Cursor reached) {
+  private void save(byte[] reached) {
     if (cursor == null) {
       return;
     }
@@ -107,7 +170,7 @@ final class TailCommand implements Callable<Integer> {
       Path next =
           Files.write(
               Path.of(cursor + ".new"),
-              Json.write(reached),
+              reached,
               StandardOpenOption.CREATE,
               StandardOpenOption.TRUNCATE_EXISTING,
               StandardOpenOption.DSYNC);

@@ -40,7 +40,7 @@ class ArchiveTest {
   private Archive archive;
   private final List<String> told = new ArrayList<>();
   private final Map<String, Long> batches = new HashMap<>();
-  private Map<String, Long> cursor = Map.of();
+  private Tail.Position cursor = Tail.Position.START;
 
   @BeforeEach
   void make() throws IOException {
@@ -78,7 +78,7 @@ class ArchiveTest {
 
     new Upkeep(archive).tend(name("a"), 400);
     told.clear();
-    cursor = Map.of();
+    cursor = Tail.Position.START;
     assertThat(tail()).containsExactly("gap in a from 0", "40", "41");
   }
 
@@ -174,7 +174,10 @@ class ArchiveTest {
         List.of("a", "b"),
         gaps,
         Map.of("a", 0L, "b", 0L),
-        Map.of(1, 0L));
+        Map.of(1, 0L),
+        Map.of(),
+        Map.of(),
+        Map.of());
   }
 
   private static Series.Name name(String cluster) {

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,7 @@ class ReleasedArchiveTest {
     new Tail(
             archive,
             "inventory",
-            Map.of(),
+            Tail.Position.START,
             row -> told.add(row.id() + " " + row.kind() + " " + new String(row.state(), UTF_8)),
             gap -> told.add("gap from " + gap.fromMs()))
         .catchUp(() -> {});

@@ -9,10 +9,13 @@ import io.tenure.archive.files.Base;
 import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Coverage;
+import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.FeedChange;
+import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Stamp;
 import io.tenure.host.json.Json;
 import java.io.IOException;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Made-up files that are damaged, stalled, split or erased from. */
 class SoundnessTest {
@@ -31,10 +35,14 @@ class SoundnessTest {
   private static final Series.Name A = new Series.Name(CLASS, "a", 1, 1);
   private static final Series.Name HALF_OF_A = new Series.Name(CLASS, "a", 1, 2);
   private static final Series.Name B = new Series.Name(CLASS, "b", 1, 1);
+  private static final long FAR_MS = 1L << 50;
   private static final List<String> SEATS = List.of("a", "b");
 
   private final Path folder;
   private final Archive archive;
+  private List<String> joined = SEATS;
+  private Map<String, Coverage.Seat> seats = Map.of();
+  private Map<Long, Long> run = Map.of(1L, 11L);
 
   SoundnessTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -115,21 +123,123 @@ class SoundnessTest {
     new Upkeep(archive).scrub(CLASS, List.of("ann"));
     assertThat(archive.append(A, 1, List.of(), Coverage.NOTHING)).isFalse();
     assertThat(archive.series(A).covered()).isEmpty();
+    assertThat(archive.positions(archive.series(A))).isEqualTo(Map.of(7L, 1L));
   }
 
   @Test
   void anErasureAppliesToTheBasesBeforeItWhateverTheClocksSay() throws IOException {
-    Change before = archive.erasures().placeAfter(CLASS, inBase(Long.MAX_VALUE));
+    Change before = Change.inBase(atCut(ann(1, 0, 0)), "a", Long.MAX_VALUE);
     archive.noteErased(CLASS, "ann", new Visit.Reach(1, 0));
-    Change after = archive.erasures().placeAfter(CLASS, inBase(1));
+    Change after = Change.inBase(atCut(ann(2, 0, 0)), "a", 1);
     assertThat(archive.erasures().hide(CLASS, before)).isTrue();
     assertThat(archive.erasures().hide(CLASS, after)).isFalse();
     archive.noteErased(CLASS, "ann", new Visit.Reach(2, 0));
     assertThat(archive.erasures().hide(CLASS, after)).isTrue();
   }
 
-  private static Change inBase(long timeMs) {
-    return Change.of(ann(0, timeMs, 0), "a", List.of(), 0);
+  @Test
+  void aBatchThatWasPulledBeforeAnErasureIsStoredWithoutItsStates() throws IOException {
+    store(A, 500);
+    Archive elsewhere = Archive.open(folder.resolve("archive").toString());
+    elsewhere.noteErased(CLASS, "ann", new Visit.Reach(1, 0));
+    new Upkeep(elsewhere).scrub(CLASS, List.of("ann"));
+    store(A, 3000, ann(1, 1000, 0));
+    assertThat(archive.read(archive.series(A).pieces().getLast().item(), null, true).next())
+        .isNull();
+  }
+
+  @Test
+  void theEndOfAClustersFirstStayIsNotTheEndOfItsSecond() throws IOException {
+    joined = List.of("a");
+    seats = Map.of("b", new Coverage.Seat(2, 0));
+    store(B, 3000);
+    store(A, 50_000);
+    assertThat(tail(0)).isEmpty();
+    seats = Map.of("b", new Coverage.Seat(3, 2));
+    store(A, 60_000);
+    assertThat(tail(0)).containsExactly("gap in b from 3000");
+  }
+
+  @Test
+  void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
+    store(A, 1500, ann(1, 1000, 0));
+    store(B, 1500);
+    var base =
+        new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))));
+    base.writer(CLASS, "b").appendRecords(List.of(atCut(ann(2, 2000, 1000))));
+    base.seal(
+        new Bases(ReleasedArchiveTest.unpack(folder.resolve("old"))).all().getFirst().manifest());
+    assertThat(tail(0)).containsExactly("1");
+    store(A, 3000);
+    store(B, 3000);
+    assertThat(tail(0)).containsExactly("1", "2");
+    assertThat(archive.past(CLASS, "ann", 0, 9000, false).changes()).hasSize(2);
+    assertThat(printed(cursorIn(printed("").getLast()))).isEmpty();
+    store(B, 5000, ann(3, 4000, 2000));
+    assertThat(tail(0)).containsExactly("1", "3");
+  }
+
+  @Test
+  void aConsumerGoesOnFromTheLastLineThatItHandled() throws IOException {
+    store(A, FAR_MS, ann(1, 1000, 0));
+    store(A, FAR_MS, ann(2, 2000, 1000));
+    assertThat(printed(cursorIn(printed("").getFirst())))
+        .extracting(line -> line.get("version").asInt())
+        .containsExactly(2);
+    assertThat(HistoryTest.run(2, tailAfter("!"))).contains("not a cursor");
+  }
+
+  @Test
+  void aCursorGoesBackWithAnArchiveThatWasPutBack() throws IOException {
+    store(A, FAR_MS, ann(1, 1000, 0));
+    store(A, FAR_MS, ann(2, 2000, 1000));
+    String cursor = cursorIn(printed("").getLast());
+    Files.delete(fileOf(archive.series(A).pieces().getLast()));
+    run = Map.of(2L, 12L);
+    store(A, FAR_MS, ann(3, 3000, 2000));
+    assertThat(printed(cursor)).extracting(line -> line.get("version").asInt()).containsExactly(3);
+  }
+
+  @Test
+  void aDamagedFooterStopsOnlyThoseWhoNeedItsFile() throws IOException {
+    store(A, FAR_MS, ann(1, 1000, 0));
+    String cursor = cursorIn(printed("").getLast());
+    store(A, FAR_MS, ann(2, 2000, 1000));
+    Files.writeString(fileOf(archive.series(A).pieces().getFirst()), "torn");
+    assertThat(printed(cursor)).hasSize(1);
+    assertThat(archive.timeline(archive.series(CLASS)).of(A).gaps()).hasSize(1);
+    assertThatThrownBy(() -> tail(0))
+        .hasMessageContaining("is damaged")
+        .hasMessageContaining("delete it");
+  }
+
+  private Path fileOf(Series.Piece piece) {
+    return folder.resolve("archive").resolve(piece.item().name());
+  }
+
+  private String tailAfter(String cursor) {
+    return "history tail inventory --once --archive %s --after %s"
+        .formatted(folder.resolve("archive"), cursor);
+  }
+
+  private List<JsonNode> printed(String cursor) {
+    return HistoryTest.run(0, tailAfter(cursor))
+        .lines()
+        .map(Json.TOLERANT::readTree)
+        .filter(line -> line.has("id"))
+        .toList();
+  }
+
+  private static String cursorIn(JsonNode line) {
+    return line.get("cursor").asString();
+  }
+
+  private static CutRecord atCut(FeedChange last) {
+    return CutRecord.newBuilder()
+        .setObject(SavedObject.newBuilder().setId(last.getId()).setVersion(last.getVersion()))
+        .setGeneration(last.getStamp().getEntry().getGeneration())
+        .setStamp(last.getStamp())
+        .build();
   }
 
   private List<String> tail(long nowMs) throws IOException {
@@ -137,7 +247,7 @@ class SoundnessTest {
     new Tail(
             archive,
             CLASS,
-            Map.of(),
+            Tail.Position.START,
             row -> lines.add(Long.toString(row.version())),
             gap -> lines.add("gap in %s from %d".formatted(gap.cluster(), gap.fromMs())))
         .at(nowMs)
@@ -163,6 +273,17 @@ class SoundnessTest {
         name,
         batch,
         Stream.of(changes).map(each -> Change.of(each, name.cluster(), SEATS, batch)).toList(),
-        new Coverage(0, throughMs, false, 0, SEATS, List.of(), Map.of("a", 0L, "b", 0L), Map.of()));
+        new Coverage(
+            0,
+            throughMs,
+            !joined.contains(name.cluster()),
+            0,
+            joined,
+            List.of(),
+            Map.of("a", 0L, "b", 0L),
+            Map.of(),
+            seats,
+            run,
+            Map.of(7L, batch)));
   }
 }

@@ -2,8 +2,8 @@ package io.tenure.archive.bucket;
 
 import io.tenure.cli.CommandFailure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -30,14 +30,14 @@ public interface Bucket {
   List<Item> list(String prefix) throws IOException;
 
   /** Durable and whole once it returns. False if the name is taken. */
-  boolean create(String name, Path contents) throws IOException;
+  boolean create(String name, Spool contents) throws IOException;
 
   default boolean create(String name, byte[] contents) throws IOException {
-    Path file = Files.createTempFile("tenure-archive-", "");
-    try {
-      return create(name, Files.write(file, contents));
-    } finally {
-      Files.delete(file);
+    try (Spool spool = Spool.open()) {
+      try (OutputStream out = spool.output()) {
+        out.write(contents);
+      }
+      return create(name, spool);
     }
   }
 

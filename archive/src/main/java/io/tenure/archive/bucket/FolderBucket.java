@@ -57,12 +57,12 @@ record FolderBucket(Path root) implements Bucket {
   }
 
   @Override
-  public boolean create(String name, Path contents) throws IOException {
+  public boolean create(String name, Spool contents) throws IOException {
     Path file = root.resolve(name);
     Path partial = folder(root.resolve(PARTIAL)).resolve(UUID.randomUUID().toString());
-    try (var in = FileChannel.open(contents);
-        var out =
-            OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+    FileChannel in = contents.file();
+    try (var out =
+        OwnerOnly.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       do {
         in.transferTo(out.position(), SYNC_BYTES, out);
         out.force(true);

@@ -5,7 +5,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -73,11 +73,14 @@ final class S3Bucket implements Bucket {
   }
 
   @Override
-  public boolean create(String name, Path contents) throws IOException {
+  public boolean create(String name, Spool contents) throws IOException {
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            contents::input, contents.file().size(), "application/octet-stream");
     return call(
         () -> {
           try {
-            s3.putObject(to -> to.bucket(bucket).key(root + name).ifNoneMatch("*"), contents);
+            s3.putObject(to -> to.bucket(bucket).key(root + name).ifNoneMatch("*"), body);
             return true;
           } catch (S3Exception refused) {
             if (refused.statusCode() == NAME_IS_TAKEN) {

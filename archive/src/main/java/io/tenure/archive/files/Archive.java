@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -32,7 +34,8 @@ public final class Archive {
 
   final Bucket bucket;
   private final Label label;
-  private final Map<String, Coverage> footers = new ConcurrentHashMap<>();
+  private final Map<Bucket.Item, Coverage> footers = new ConcurrentHashMap<>();
+  final Scrubs scrubs;
 
   /** The id is random. Hosts give their changes to one archive only. */
   private record Label(int format, String group, long id) {}
@@ -48,6 +51,7 @@ public final class Archive {
 
   private Archive(String place, Bucket bucket) throws IOException {
     this.bucket = bucket;
+    scrubs = new Scrubs(bucket, this::erasures);
     Bucket.Item item =
         bucket.list("label/").stream()
             .filter(each -> each.name().equals(LABEL))
@@ -112,7 +116,15 @@ public final class Archive {
   }
 
   public List<Series> series(String className) throws IOException {
-    return Series.among(bucket.list("changes/" + HostClient.encode(className) + "/"));
+    // A listing may show a new file and miss the one that was made before it.
+    for (Set<String> holes = Set.of(); ; ) {
+      List<Series> all = Series.among(bucket.list("changes/" + HostClient.encode(className) + "/"));
+      Set<String> found = all.stream().flatMap(Series::holes).collect(Collectors.toSet());
+      if (holes.containsAll(found)) {
+        return all;
+      }
+      holes = found;
+    }
   }
 
   public Series series(Series.Name name) throws IOException {
@@ -128,13 +140,23 @@ public final class Archive {
   public boolean append(Series.Name name, long batch, List<Change> changes, Coverage coverage)
       throws IOException {
     String file = name.file(batch, batch, 0);
-    if (series(name).lastBatch() >= batch || !create(file, Changes.sorted(changes), coverage)) {
+    // Changes that were pulled before a pause may have been erased during it.
+    Erasures erasures = scrubs.erasures();
+    if (!create(
+        file,
+        Changes.sorted(changes).where(change -> !erasures.hide(name.className(), change)),
+        coverage)) {
       return false;
     }
     Series series = series(name);
     Predicate<Series.Piece> isOurs = piece -> piece.item().name().equals(file);
     if (series.covered().stream().anyMatch(isOurs)) {
       bucket.delete(file);
+    }
+    if (!erasures.equals(scrubs.erasures())) {
+      for (Series.Piece ours : series.pieces().stream().filter(isOurs).toList()) {
+        new Upkeep(this).rewrite(name.className(), ours.item());
+      }
     }
     return series.lastBatch() == batch && isOurs.test(series.pieces().getLast());
   }
@@ -144,8 +166,17 @@ public final class Archive {
   }
 
   public Coverage coverage(Bucket.Item item) throws IOException {
-    Coverage known = footers.get(item.name());
-    return known != null ? known : noteFooter(item, new ParquetIn(bucket, item, null, false));
+    Coverage known = footers.get(item);
+    return known != null ? known : footer(item).withoutPositions();
+  }
+
+  /** By feed, the last serial that a series has. */
+  public Map<Long, Long> positions(Series series) throws IOException {
+    return footer(series.pieces().getLast().item()).positions();
+  }
+
+  Coverage footer(Bucket.Item item) throws IOException {
+    return noteFooter(item, new ParquetIn(bucket, item, null, false));
   }
 
   private Coverage noteFooter(Bucket.Item item, ParquetIn file) throws IOException {
@@ -154,7 +185,7 @@ public final class Archive {
     }
     Coverage coverage =
         json(item.name(), file.note().getBytes(StandardCharsets.UTF_8), Coverage.class);
-    footers.put(item.name(), coverage);
+    footers.put(item, coverage.withoutPositions());
     return coverage;
   }
 
@@ -163,11 +194,16 @@ public final class Archive {
     return new ParquetIn(bucket, item, null, false).earliestMs();
   }
 
+  /** A file with a damaged footer counts as missing, so that only its own readers fail. */
   public Timeline timeline(List<Series> all) throws IOException {
     var timeline = new Timeline();
     for (Series series : all) {
       for (Series.Piece piece : series.pieces()) {
-        timeline.add(series.name(), piece, coverage(piece.item()));
+        try {
+          timeline.add(series.name(), piece, coverage(piece.item()));
+        } catch (DamagedFile skipped) {
+          // The next file shows the gap.
+        }
       }
     }
     return timeline;
@@ -177,7 +213,9 @@ public final class Archive {
   public Changes read(Bucket.Item item, @Nullable String onlyId, boolean bodies)
       throws IOException {
     var file = new ParquetIn(bucket, item, onlyId, bodies);
-    noteFooter(item, file);
+    if (!footers.containsKey(item)) {
+      noteFooter(item, file);
+    }
     return file;
   }
 
@@ -198,10 +236,12 @@ public final class Archive {
           var found = new ConcurrentSkipListSet<>(Change.ORDER);
           var workers = new Workers(READS_AT_ONCE);
           try {
-            all.stream()
-                .flatMap(series -> series.pieces().stream())
-                .forEach(
-                    piece -> workers.run(() -> collect(piece.item(), id, bodies, wanted, found)));
+            Stream.concat(
+                    all.stream()
+                        .flatMap(series -> series.pieces().stream())
+                        .map(Series.Piece::item),
+                    new LastStates(this, className).files().stream())
+                .forEach(item -> workers.run(() -> collect(item, id, bodies, wanted, found)));
             workers.finish();
           } catch (UncheckedIOException failed) {
             throw requireNonNull(failed.getCause());

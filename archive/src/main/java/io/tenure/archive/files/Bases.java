@@ -60,6 +60,13 @@ public record Bases(Archive archive) {
         Base.folder(base.beganMs()) + Base.FILE, Checksums.addToJson(Json.write(base)));
   }
 
+  /** For one that will not be sealed. */
+  public void discard(long beganMs) throws IOException {
+    for (Bucket.Item item : archive.bucket.list(Base.folder(beganMs))) {
+      archive.bucket.delete(item.name());
+    }
+  }
+
   /** The latest revision of each. */
   public List<Bucket.Item> runs(Base base, String className) throws IOException {
     String folder = Base.folder(base.beganMs()) + className + "/";

@@ -2,9 +2,11 @@ package io.tenure.archive.files;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.FeedEntry;
+import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Stamp;
 import io.tenure.host.api.BackupRoutes;
 import java.util.Comparator;
@@ -18,7 +20,7 @@ import java.util.Objects;
  * @param kind a stamp's cause, {@link #TRANSFER} or {@link #UNCONFIRMED}; in a base, {@link #BASE}
  *     or {@link #LOST}
  * @param batch the number of the file that it first came in
- * @param serial its place in the feed; in a base, see {@link Erasures#placeAfter}
+ * @param serial its place in the feed; in a base, the object's generation, or zero from 0.4.0
  * @param previousCluster where the change before it was made; empty if that is in no feed
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
@@ -79,13 +81,13 @@ public record Change(
         change.getState().toByteArray());
   }
 
-  public static Change inBase(BackupRoutes.Line line, String cluster, long timeMs) {
-    byte[] envelope = Objects.requireNonNullElse(line.envelope(), new byte[0]);
+  public static Change inBase(CutRecord record, String cluster, long timeMs) {
+    SavedObject object = record.getObject();
     return new Change(
-        line.id(),
+        object.getId(),
         0,
         0,
-        line.version(),
+        object.getVersion(),
         BASE,
         false,
         timeMs,
@@ -94,11 +96,11 @@ public record Change(
         cluster,
         0,
         0,
-        0,
+        record.getGeneration(),
         "",
         0,
-        envelope,
-        line.state());
+        object.getEnvelope().toByteArray(),
+        object.getState().toByteArray());
   }
 
   public static Change inBase(BackupRoutes.Absent absent, long timeMs) {
@@ -122,27 +124,6 @@ public record Change(
         0,
         envelope,
         new byte[0]);
-  }
-
-  Change withSerial(long number) {
-    return new Change(
-        id,
-        generation,
-        sequence,
-        version,
-        kind,
-        deleted,
-        timeMs,
-        writer,
-        certificate,
-        cluster,
-        batch,
-        feed,
-        number,
-        previousCluster,
-        previousMs,
-        envelope,
-        state);
   }
 
   public boolean isInBase() {

@@ -2,11 +2,12 @@ package io.tenure.archive.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Path;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
@@ -30,16 +31,13 @@ final class Checksums {
     return summed(Arrays.copyOfRange(object, 1, object.length));
   }
 
-  static void addToFooter(Path parquet) throws IOException {
-    try (var file = new RandomAccessFile(parquet.toFile(), "rw")) {
-      file.seek(file.length() - END_BYTES);
-      var footer = new byte[Integer.reverseBytes(file.readInt()) + END_BYTES];
-      long start = file.length() - footer.length;
-      file.seek(start);
-      file.readFully(footer);
-      file.seek(start);
-      file.write(summed(footer));
-    }
+  static void addToFooter(FileChannel parquet) throws IOException {
+    var in = new DataInputStream(Channels.newInputStream(parquet));
+    parquet.position(parquet.size() - END_BYTES);
+    long start = parquet.size() - END_BYTES - Integer.reverseBytes(in.readInt());
+    parquet.position(start);
+    byte[] footer = summed(in.readAllBytes());
+    Channels.newOutputStream(parquet.position(start)).write(footer);
   }
 
   static void checkFooter(BucketFile file, SeekableInputStream in) throws IOException {
@@ -51,7 +49,7 @@ final class Checksums {
     }
     int length = end.getInt();
     if (length <= 0 || length > room + PREFIX_BYTES) {
-      throw new IOException(file + " is damaged: it has no footer");
+      throw new DamagedFile(file.toString(), "it has no footer");
     }
     // A file of 0.4.0 with no rows has next to nothing before its footer.
     if (length <= room) {
@@ -66,7 +64,7 @@ final class Checksums {
     if (bytes.length >= PREFIX_BYTES
         && new String(bytes, 0, TAG.length(), ISO_8859_1).equals(TAG)
         && !Arrays.equals(bytes, summed(Arrays.copyOfRange(bytes, PREFIX_BYTES, bytes.length)))) {
-      throw new IOException(file + " is damaged: it fails its checksum");
+      throw new DamagedFile(file, "it fails its checksum");
     }
   }
 

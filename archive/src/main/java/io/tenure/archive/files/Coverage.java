@@ -3,6 +3,8 @@ package io.tenure.archive.files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +15,10 @@ import java.util.stream.Stream;
  * @param ended the cluster is retired, and has no more to give
  * @param clustersSince for each cluster that was joined meanwhile, a time before it was seen to be
  * @param classCountsSince the same for each number of classes
+ * @param seats of each cluster that has ever joined. Files of 0.4.0 lack this and what follows
+ * @param runs by its first batch, a random number for each run of an archiver. An archive that is
+ *     put back uses batches again, but in another run
+ * @param positions by feed, the last serial that it and the files before it have
  */
 public record Coverage(
     long storedMs,
@@ -22,9 +28,49 @@ public record Coverage(
     List<String> joined,
     List<Gap> gaps,
     Map<String, Long> clustersSince,
-    Map<Integer, Long> classCountsSince) {
-  public static final Coverage NOTHING =
-      new Coverage(0, 0, false, -1, List.of(), List.of(), Map.of(), Map.of());
+    Map<Integer, Long> classCountsSince,
+    Map<String, Seat> seats,
+    Map<Long, Long> runs,
+    Map<Long, Long> positions) {
+  public static final Coverage NOTHING = ofGaps(List.of());
+
+  /**
+   * A cluster's latest seat. It gets another each time that it joins.
+   *
+   * @param batch the file's last in whose time the cluster was joined; zero if none
+   */
+  public record Seat(int number, long batch) {
+    private Seat or(Seat other) {
+      return new Seat(Math.max(number, other.number), Math.max(batch, other.batch));
+    }
+  }
+
+  public Coverage {
+    seats = Objects.requireNonNullElse(seats, Map.of());
+    runs = Objects.requireNonNullElse(runs, Map.of());
+    positions = Objects.requireNonNullElse(positions, Map.of());
+  }
+
+  static Coverage ofGaps(List<Gap> gaps) {
+    return new Coverage(
+        0, 0, false, -1, List.of(), gaps, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+  }
+
+  /** Positions are most of a footer, and only a series' last file is asked for them. */
+  Coverage withoutPositions() {
+    return new Coverage(
+        storedMs,
+        throughMs,
+        ended,
+        era,
+        joined,
+        gaps,
+        clustersSince,
+        classCountsSince,
+        seats,
+        runs,
+        Map.of());
+  }
 
   Coverage then(Coverage later) {
     return new Coverage(
@@ -34,13 +80,16 @@ public record Coverage(
         later.era,
         later.joined,
         Stream.concat(gaps.stream(), later.gaps.stream()).toList(),
-        earliest(clustersSince, later.clustersSince),
-        earliest(classCountsSince, later.classCountsSince));
+        union(clustersSince, later.clustersSince, Math::min),
+        union(classCountsSince, later.classCountsSince, Math::min),
+        union(seats, later.seats, Seat::or),
+        union(runs, later.runs, (_, run) -> run),
+        later.positions);
   }
 
-  private static <K> Map<K, Long> earliest(Map<K, Long> some, Map<K, Long> more) {
+  private static <K, V> Map<K, V> union(Map<K, V> some, Map<K, V> more, BinaryOperator<V> ofBoth) {
     var all = new HashMap<>(some);
-    more.forEach((key, timeMs) -> all.merge(key, timeMs, Math::min));
+    more.forEach((key, value) -> all.merge(key, value, ofBoth));
     return all;
   }
 }

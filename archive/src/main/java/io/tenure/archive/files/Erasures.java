@@ -20,7 +20,7 @@ public final class Erasures implements Erased {
       Pattern.compile(FOLDER + "([0-9a-f]+)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /** A name loses its mark with its tombstone, so a backup that is this much later is believed. */
-  private static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
+  static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
   /** For {@code tenure restore}. */
   public static final class Provider implements Reader {
@@ -31,21 +31,20 @@ public final class Erasures implements Erased {
   }
 
   /** All of one name's erasures. Its changes up to a generation are erased. */
-  private record Erasure(long generation, long timeMs, long mark, int count) {
+  private record Erasure(long generation, long timeMs, long mark) {
     boolean covers(Change change) {
       if (!change.isInBase()) {
         return change.generation() <= generation;
       }
       // A base of 0.4.0 has only its time to go by.
-      return change.serial() == 0 ? change.timeMs() <= timeMs : change.serial() <= count;
+      return change.serial() == 0 ? change.timeMs() <= timeMs : change.serial() <= generation;
     }
 
     Erasure and(Erasure other) {
       return new Erasure(
           Math.max(generation, other.generation),
           Math.max(timeMs, other.timeMs),
-          Math.max(mark, other.mark),
-          count + other.count);
+          Math.max(mark, other.mark));
     }
   }
 
@@ -64,8 +63,7 @@ public final class Erasures implements Erased {
             new Erasure(
                 Long.parseLong(at.group(2)),
                 Long.parseLong(at.group(3)),
-                Long.parseLong(at.group(4)),
-                1),
+                Long.parseLong(at.group(4))),
             Erasure::and);
       }
     }
@@ -116,15 +114,6 @@ public final class Erasures implements Erased {
   public boolean hide(String className, Change change) {
     Erasure erasure = find(className, change.id());
     return erasure != null && !change.kind().equals(Change.ERASE) && erasure.covers(change);
-  }
-
-  /**
-   * For a row of a base whose cut came after this list was read. Its serial becomes the number of
-   * its name's next erasure, which is the first that applies to it.
-   */
-  public Change placeAfter(String className, Change row) {
-    Erasure erasure = find(className, row.id());
-    return row.withSerial(erasure == null ? 1 : erasure.count() + 1L);
   }
 
   private @Nullable Erasure find(String className, String id) {

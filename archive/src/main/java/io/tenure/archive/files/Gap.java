@@ -17,7 +17,7 @@ public record Gap(String cluster, long fromMs, long throughMs, long batch) {
             cluster,
             fromMs == 0 ? "" : " from " + Instant.ofEpochMilli(fromMs),
             throughMs == OPEN
-                ? ", as no archiver has had all of its shards since"
+                ? ", as no archiver has had all of its shards since, or history is off"
                 : " until " + Instant.ofEpochMilli(throughMs));
   }
 }

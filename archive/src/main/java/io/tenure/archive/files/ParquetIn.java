@@ -89,7 +89,7 @@ final class ParquetIn implements Changes {
     // A footer of 0.4.0 has no checksum.
     BlockMetaData group = groups.get(nextGroup);
     if (group.getRowCount() != group.getColumns().getFirst().getValueCount()) {
-      throw new IOException(name + " is damaged: its counts of rows differ");
+      throw new DamagedFile(name, "its counts of rows differ");
     }
     PageReadStore pages = file.readRowGroup(nextGroup++);
     var store =
@@ -160,7 +160,7 @@ final class ParquetIn implements Changes {
     try {
       return reading.get();
     } catch (RuntimeException damage) {
-      throw new IOException(name + " is damaged: " + damage.getMessage(), damage);
+      throw new DamagedFile(name, damage);
     }
   }
 }

@@ -4,15 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tenure.archive.bucket.Bucket;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
@@ -60,11 +56,39 @@ final class ParquetOut extends WriteSupport<Change> {
     this.note = note;
   }
 
+  private record SpoolFile(Spool spool) implements OutputFile {
+    @Override
+    public PositionOutputStream create(long blockSizeHint) {
+      return new DelegatingPositionOutputStream(spool.output()) {
+        @Override
+        public long getPos() throws IOException {
+          flush();
+          return spool.file().position();
+        }
+      };
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite(long blockSizeHint) {
+      return create(blockSizeHint);
+    }
+
+    @Override
+    public boolean supportsBlockSize() {
+      return false;
+    }
+
+    @Override
+    public long defaultBlockSize() {
+      return -1;
+    }
+  }
+
   private static final class Builder extends ParquetWriter.Builder<Change, Builder> {
     private final String note;
 
-    Builder(Path file, String note) {
-      super(new LocalOutputFile(file));
+    Builder(Spool file, String note) {
+      super(new SpoolFile(file));
       this.note = note;
     }
 
@@ -83,11 +107,9 @@ final class ParquetOut extends WriteSupport<Change> {
   /** False if the name is taken. The note goes into the footer. */
   static boolean create(Bucket bucket, String name, Changes changes, String note)
       throws IOException {
-    Path file = Files.createTempFile("tenure-archive-", ".parquet");
-    try {
+    try (Spool file = Spool.open()) {
       try (ParquetWriter<Change> out =
           new Builder(file, note)
-              .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
               .withCodecFactory(new ZstdPages())
               .withCompressionCodec(CompressionCodecName.ZSTD)
               .withRowGroupSize(ROW_GROUP_BYTES)
@@ -103,10 +125,8 @@ final class ParquetOut extends WriteSupport<Change> {
           out.write(change);
         }
       }
-      Checksums.addToFooter(file);
+      Checksums.addToFooter(file.file());
       return bucket.create(name, file);
-    } finally {
-      Files.deleteIfExists(file);
     }
   }
 

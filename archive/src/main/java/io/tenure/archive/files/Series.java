@@ -11,6 +11,8 @@ import java.util.Locale;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The files of one class, cluster and part, as one listing found them. Each has a range of batches.
@@ -77,6 +79,19 @@ public record Series(Name name, List<Piece> pieces, List<Piece> covered) {
   /** Zero if there is none. */
   public long lastBatch() {
     return pieces.isEmpty() ? 0 : pieces.getLast().last();
+  }
+
+  /** Names each batch that follows missing ones, unless those have expired. */
+  Stream<String> holes() {
+    return IntStream.range(1, pieces.size())
+        .filter(at -> pieces.get(at).first() > pieces.get(at - 1).last() + 1)
+        .mapToObj(at -> name + "/" + pieces.get(at).first());
+  }
+
+  /** As it was when that batch was its last. */
+  public Series through(long batch) {
+    return new Series(
+        name, pieces.stream().filter(piece -> piece.last() <= batch).toList(), List.of());
   }
 
   public List<Piece> after(long batch) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -17,17 +18,42 @@ public final class Timeline {
   private final Map<Series.Name, Coverage> bySeries = new HashMap<>();
   private final Map<Series.Name, Long> lastBatches = new HashMap<>();
 
+  /** By cluster: its latest seat, and the highest that an end in a file of 0.4.0 can be of. */
+  private final Map<String, Integer> lastSeats = new HashMap<>();
+
+  private final Map<String, Integer> earlySeats = new HashMap<>();
+
   /** For each series, in order. Batches that are skipped have expired or were lost: a gap. */
   public void add(Series.Name name, Series.Piece piece, Coverage coverage) {
     Coverage before = of(name);
     if (piece.first() > lastBatches.getOrDefault(name, 0L) + 1) {
       var gap =
           new Gap(name.cluster(), before.throughMs(), coverage.throughMs(), piece.first() - 1);
-      before =
-          before.then(new Coverage(0, 0, false, 0, List.of(), List.of(gap), Map.of(), Map.of()));
+      before = before.then(Coverage.ofGaps(List.of(gap)));
     }
     bySeries.put(name, before.then(coverage));
     lastBatches.put(name, piece.last());
+    coverage
+        .seats()
+        .forEach(
+            (cluster, seat) -> {
+              lastSeats.merge(cluster, seat.number(), Math::max);
+              earlySeats.merge(cluster, seat.number() - Long.signum(seat.batch()), Math::min);
+            });
+  }
+
+  /** The run that stored a batch; zero for one of 0.4.0. */
+  public long runOf(Series.Name name, long batch) {
+    Map.Entry<Long, Long> run = new TreeMap<>(of(name).runs()).floorEntry(batch);
+    return run == null ? 0 : run.getValue();
+  }
+
+  /** The last batch that is still as it was for one who read up to that batch of that run. */
+  public long sharedWith(Series.Name name, long batch, long run) {
+    return Stream.concat(
+            Stream.of(batch), of(name).runs().keySet().stream().map(first -> first - 1))
+        .filter(last -> last <= batch && runOf(name, last) == run)
+        .reduce(0L, Math::max);
   }
 
   public Coverage of(Series.Name name) {
@@ -51,8 +77,15 @@ public final class Timeline {
   public long throughMs(String cluster) {
     boolean retired = !latest().joined().contains(cluster);
     ToLongFunction<Coverage> throughMs =
-        coverage -> retired && coverage.ended() ? Long.MAX_VALUE : coverage.throughMs();
+        coverage ->
+            retired && endsLastSeat(cluster, coverage) ? Long.MAX_VALUE : coverage.throughMs();
     return throughMs.applyAsLong(reached(cluster, throughMs));
+  }
+
+  private boolean endsLastSeat(String cluster, Coverage coverage) {
+    Coverage.Seat seat = coverage.seats().get(cluster);
+    int ended = seat == null ? earlySeats.getOrDefault(cluster, 0) : seat.number();
+    return coverage.ended() && ended == lastSeats.getOrDefault(cluster, 0);
   }
 
   /** What a series goes on from: its own files, or those of other parts if they reach further. */

@@ -120,13 +120,13 @@ public record Upkeep(Archive archive) {
     }
   }
 
-  private void rewrite(String className, Bucket.Item item) throws IOException {
+  void rewrite(String className, Bucket.Item item) throws IOException {
     createWithoutErased(
         className,
         revision -> REVISION.matcher(item.name()).replaceFirst("." + revision + ".parquet"),
         revision(item) + 1,
         () -> archive.read(item, null, true),
-        archive.coverage(item));
+        archive.footer(item));
     archive.bucket.delete(item.name());
   }
 
@@ -137,6 +137,7 @@ public record Upkeep(Archive archive) {
 
   /** Rewrites the files that have erased changes of these objects, until it finds none. */
   public void scrub(String className, List<String> ids) throws IOException {
+    archive.scrubs.announce();
     boolean found = true;
     while (found) {
       found = Archive.steadily(() -> scrubOnce(className, ids));

@@ -14,16 +14,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Has the group make a cut, and reads it into a folder. */
-public record Backup(
-    HostClient named, Path dir, Predicate<String> classes, Consumer<String> progress) {
+/** Has the group make a cut, and reads it. */
+public record Backup(HostClient named, Predicate<String> classes, Consumer<String> progress) {
   private static final int MOST_CUTS = 3;
 
-  public BackupFolder.Manifest take() throws IOException {
+  public BackupFolder.Manifest take(Path dir) throws IOException {
     makeFolder(dir);
-    return save(MOST_CUTS);
+    return take(() -> new BackupFolder(dir));
+  }
+
+  /** Each cut that it tries gets a sink of its own. */
+  public BackupFolder.Manifest take(Supplier<CutSink> sinks) throws IOException {
+    return save(sinks, MOST_CUTS);
   }
 
   public static void makeFolder(Path dir) throws IOException {
@@ -37,39 +42,38 @@ public record Backup(
     }
   }
 
-  private BackupFolder.Manifest save(int cutsLeft) throws IOException {
+  private BackupFolder.Manifest save(Supplier<CutSink> sinks, int cutsLeft) throws IOException {
     BackupRoutes.Taken cut =
         Pending.begin(
             progress,
             () -> named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class));
-    var folder = new BackupFolder(dir);
+    CutSink sink = sinks.get();
     try {
-      return read(only(cut), folder);
+      return read(only(cut), sink);
     } catch (CommandFailure failure) {
       if (failure.code() != ErrorCode.CONFLICT || cutsLeft == 1) {
         throw failure;
       }
       progress.accept("The group has changed too much for that cut to be read; making another");
-      folder.discard();
-      return save(cutsLeft - 1);
+      sink.discard();
+      return save(sinks, cutsLeft - 1);
     }
   }
 
-  private BackupFolder.Manifest read(BackupRoutes.Taken cut, BackupFolder folder)
-      throws IOException {
+  private BackupFolder.Manifest read(BackupRoutes.Taken cut, CutSink sink) throws IOException {
     String taken = Instant.now().toString();
     try (var reader = new CutReader(named, cut, CutReader.PATIENCE, progress);
-        var absent = folder.absentWriter()) {
+        var absent = sink.absentWriter()) {
       reader.findHosts();
       progress.accept(
           "The cut is made. Answers to writes paused for at most " + cut.pausedMs() + " ms");
       List<LostIds> lostIds = cut.lostIds();
       List<ClassSize> parts =
-          reader.readInto(folder, lostIds == null ? _ -> {} : absent::appendAbsent);
+          reader.readInto(sink, lostIds == null ? _ -> {} : absent::appendAbsent);
       long absentIds = absent.finish();
       var manifest =
           new BackupFolder.Manifest(
-              folder.format(lostIds != null && (absentIds > 0 || !lostIds.isEmpty())),
+              sink.format(lostIds != null && (absentIds > 0 || !lostIds.isEmpty())),
               taken,
               cut.version(),
               cut.era(),
@@ -78,11 +82,11 @@ public record Backup(
               cut.pausedMs(),
               parts,
               lostIds == null ? null : new BackupFolder.Losses(absentIds, lostIds),
-              folder.feeds(),
+              reader.feeds(),
               false,
               cut.origin(),
               null);
-      folder.seal(manifest);
+      sink.seal(manifest);
       return manifest;
     }
   }

@@ -28,7 +28,7 @@ public final class BackupCommand implements Subcommand, Runnable {
   public void run() {
     HostClient named = host.client();
     try {
-      BackupFolder.Manifest manifest = new Backup(named, dir, _ -> true, out::progress).take();
+      BackupFolder.Manifest manifest = new Backup(named, _ -> true, out::progress).take(dir);
       out.print(manifest, () -> describe(manifest));
     } catch (IOException | UncheckedIOException failure) {
       throw CommandFailure.refused("cannot write to " + dir + ": " + failure.getMessage());

@@ -6,7 +6,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.FeedPosition;
+import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
@@ -15,7 +15,6 @@ import io.tenure.host.json.Json;
 import io.tenure.protocol.Requests;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
@@ -37,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -50,7 +48,7 @@ import tools.jackson.core.JacksonException;
  * a manifest, and the checksums of them all. The checksums are written last, so a folder without
  * them is incomplete.
  */
-public final class BackupFolder {
+public final class BackupFolder implements CutSink {
   static final int FORMAT = 1;
 
   /** Release 0.3.0 must refuse a backup with losses, as it would restore them as deleted. */
@@ -72,7 +70,6 @@ public final class BackupFolder {
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
   private final Map<String, String> sums = new TreeMap<>();
-  private final Map<Long, Long> feeds = new ConcurrentSkipListMap<>();
   private volatile boolean hasEnvelopes;
   private volatile BiPredicate<String, BackupRoutes.Line> leftOut = (_, _) -> false;
   private volatile UnaryOperator<BackupRoutes.Line> settled = line -> line;
@@ -139,7 +136,7 @@ public final class BackupFolder {
   }
 
   /** Takes one file's lines, from several threads. */
-  public final class Writer implements Closeable {
+  public final class Writer implements Part {
     private final String name;
     private final MessageDigest digest = sha256();
     private final FileChannel file;
@@ -156,8 +153,9 @@ public final class BackupFolder {
       file = create(name);
     }
 
-    void note(FeedPosition atCut) {
-      feeds.put(atCut.getFeed(), atCut.getSerial());
+    @Override
+    public void appendRecords(List<CutRecord> records) {
+      append(records.stream().map(CutRecord::getObject).toList());
     }
 
     /** Base64 needs no escapes, and the JDK's is many times faster than a JSON writer's. */
@@ -181,6 +179,7 @@ public final class BackupFolder {
       append(text.toByteArray(), lines.size(), stateBytes);
     }
 
+    @Override
     public void appendAbsent(List<BackupRoutes.Absent> lines) {
       var text = new ByteArrayOutputStream();
       for (BackupRoutes.Absent line : lines) {
@@ -214,13 +213,14 @@ public final class BackupFolder {
       return unsynced == 0 && block.length > 0;
     }
 
-    /** Gives the number of lines. */
+    @Override
     public synchronized long finish() throws IOException {
       file.force(true);
       sums.put(name, HexFormat.of().formatHex(digest.digest()));
       return objects;
     }
 
+    @Override
     public synchronized long stateBytes() {
       return bytes;
     }
@@ -231,30 +231,34 @@ public final class BackupFolder {
     }
   }
 
-  @Nullable Map<Long, Long> feeds() {
-    return feeds.isEmpty() ? null : feeds;
+  @Override
+  public Writer writer(String className, String cluster) throws IOException {
+    return new Writer(className, cluster);
   }
 
   /** The oldest format that can hold what has been written. */
-  int format(boolean withLosses) {
+  @Override
+  public int format(boolean withLosses) {
     if (hasEnvelopes) {
       return FORMAT_WITH_ENVELOPES;
     }
     return withLosses ? FORMAT_WITH_LOSSES : FORMAT;
   }
 
+  @Override
   public Writer absentWriter() throws IOException {
     return new Writer(ABSENT);
   }
 
   /** Deletes what this one has written. Its first file keeps other backups out, so goes last. */
+  @Override
   public void discard() throws IOException {
     for (Path file : created.reversed()) {
       Files.delete(file);
     }
   }
 
-  /** Makes the backup whole, once every part is finished. */
+  @Override
   public void seal(Manifest manifest) throws IOException {
     byte[] json = Json.TOLERANT.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest);
     sums.put(MANIFEST, sum(json));

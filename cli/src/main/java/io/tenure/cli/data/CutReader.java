@@ -7,6 +7,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.backup.Source;
+import io.tenure.core.wire.FeedPosition;
 import io.tenure.host.api.BackupRoutes;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,10 +41,11 @@ final class CutReader implements AutoCloseable {
   private final Ticker ticker;
   private final Map<Source, Entrances> entrances = new ConcurrentHashMap<>();
   private final ScheduledExecutorService keeper = Executors.newSingleThreadScheduledExecutor();
+  private final Map<Long, Long> feeds = new ConcurrentSkipListMap<>();
   private final long shards;
   private final Watch watch = new Watch();
 
-  private record Part(String className, String cluster, BackupFolder.Writer writer) {}
+  private record Part(String className, String cluster, CutSink.Part writer) {}
 
   CutReader(
       HostClient named, BackupRoutes.Taken cut, Duration patience, Consumer<String> progress) {
@@ -66,7 +69,7 @@ final class CutReader implements AutoCloseable {
   }
 
   /** After {@link #findHosts}. */
-  List<ClassSize> readInto(BackupFolder folder, Consumer<List<BackupRoutes.Absent>> absent)
+  List<ClassSize> readInto(CutSink sink, Consumer<List<BackupRoutes.Absent>> absent)
       throws IOException {
     var writers = new ArrayList<Part>();
     var clusters = new Workers(cut.sources().size());
@@ -77,10 +80,10 @@ final class CutReader implements AutoCloseable {
           cut.sources().stream()
               .collect(groupingBy(Source::cluster, LinkedHashMap::new, toList()))
               .entrySet()) {
-        var byClass = new HashMap<String, BackupFolder.Writer>();
+        var byClass = new HashMap<String, CutSink.Part>();
         for (String className : cut.classes().keySet()) {
           String cluster = namesakes.getKey();
-          writers.add(new Part(className, cluster, folder.new Writer(className, cluster)));
+          writers.add(new Part(className, cluster, sink.writer(className, cluster)));
           byClass.put(className, writers.getLast().writer());
         }
         namesakes
@@ -100,6 +103,11 @@ final class CutReader implements AutoCloseable {
         part.writer().close();
       }
     }
+  }
+
+  /** As in the manifest, once all has been read. */
+  @Nullable Map<Long, Long> feeds() {
+    return feeds.isEmpty() ? null : feeds;
   }
 
   @Override
@@ -127,7 +135,7 @@ final class CutReader implements AutoCloseable {
 
   private void readCluster(
       Source source,
-      Map<String, BackupFolder.Writer> byClass,
+      Map<String, CutSink.Part> byClass,
       Consumer<List<BackupRoutes.Absent>> absent) {
     Entrances hosts = Objects.requireNonNull(entrances.get(source));
     var workers = new Workers(CALLS_AT_ONCE_FOR_A_HOST * hosts.count());
@@ -155,6 +163,10 @@ final class CutReader implements AutoCloseable {
       objects.add(moreObjects);
       shardsRead.add(moreShards);
       ticker.accept(shardsRead.sum() * 100 / shards + "% read, " + objects.sum() + " objects");
+    }
+
+    void note(FeedPosition atCut) {
+      feeds.put(atCut.getFeed(), atCut.getSerial());
     }
 
     void waitFor(Source source, CommandFailure refusal) {

@@ -8,7 +8,6 @@ import io.tenure.core.backup.Backups;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.CutRecord;
-import io.tenure.core.wire.SavedObject;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class PartReader {
   private final Entrances hosts;
   private final Backups.Reading reading;
-  private final BackupFolder.Writer writer;
+  private final CutSink.Part writer;
   private final Consumer<List<BackupRoutes.Absent>> absent;
   private final CutReader.Watch watch;
 
@@ -58,7 +57,7 @@ final class PartReader {
   PartReader(
       Entrances hosts,
       Backups.Reading reading,
-      BackupFolder.Writer writer,
+      CutSink.Part writer,
       Consumer<List<BackupRoutes.Absent>> absent,
       CutReader.Watch watch) {
     this.hosts = hosts;
@@ -170,14 +169,14 @@ final class PartReader {
 
   /** Returns the shards that have more. */
   private List<Shard> save(List<Shard> shards, List<CutPage> pages) {
-    var fresh = new ArrayList<SavedObject>();
+    var fresh = new ArrayList<CutRecord>();
     var left = new ArrayList<Shard>();
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
       for (CutRecord record : pages.get(i).getRecordsList()) {
         shard.bytes += record.getSerializedSize();
         if (shard.seen.add(record.getObject().getId())) {
-          fresh.add(record.getObject());
+          fresh.add(record);
         }
       }
       absent.accept(
@@ -185,7 +184,7 @@ final class PartReader {
               .map(each -> BackupRoutes.Absent.of(reading.className(), each))
               .toList());
       if (pages.get(i).hasPosition()) {
-        writer.note(pages.get(i).getPosition());
+        watch.note(pages.get(i).getPosition());
       }
       shard.token = pages.get(i).getNext();
       if (shard.token == 0) {
@@ -194,7 +193,7 @@ final class PartReader {
         left.add(shard);
       }
     }
-    writer.append(fresh);
+    writer.appendRecords(fresh);
     watch.advance(fresh.size(), shards.size() - left.size());
     return left;
   }

@@ -3,6 +3,7 @@ package io.tenure.core.backup;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
@@ -156,13 +157,17 @@ final class ShardReading {
     if (unread == null) {
       read(place, head, object);
     }
-    draft.addRecords(
+    CutRecord.Builder record =
         CutRecord.newBuilder()
             .setObject(object)
             .setSeat(key.subject())
             .setHolderSince(key.list())
             .setCarriedTo(head.getKind() == Head.Kind.HELD ? 0 : head.getMovedTo())
-            .setGeneration(head.getGeneration()));
+            .setGeneration(head.getGeneration());
+    if (served.feed() != null) {
+      record.setStamp(Stamps.of(head));
+    }
+    draft.addRecords(record);
     return bytes;
   }
 

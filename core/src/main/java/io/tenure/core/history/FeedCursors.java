@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An archiver's place in the feeds of one class, cluster and part. It is only in memory: the shards
- * know what is stored, so an archiver that begins again only repeats what was not confirmed.
+ * know what is stored, so an archiver that begins again only repeats what was not confirmed. If
+ * they say that more is stored than the archive has, that is a gap.
  */
 public final class FeedCursors {
   private final FeedPull blank;
   private final Map<Integer, Shard> shards = new TreeMap<>();
+
+  /** By feed, the last serial that the archive is known to have, but for gaps. */
+  private final Map<Long, Long> archived = new TreeMap<>();
+
   private FeedPages group = FeedPages.getDefaultInstance();
   private long storedThroughMs;
   private long endStoredIn;
@@ -32,6 +37,11 @@ public final class FeedCursors {
     long throughMs;
     long gapThroughMs;
     long endedIn;
+
+    /** What it has passed over as stored, though that is not known here; and when it said so. */
+    @Nullable FeedPosition skipped;
+
+    long skippedMs;
   }
 
   /**
@@ -71,6 +81,10 @@ public final class FeedCursors {
       cursor
           .setShard(page.getShard())
           .setRead(Math.max(cursor.getRead(), page.getRead().getSerial()));
+      if (page.hasNoted() && !isArchived(page.getNoted())) {
+        shard.skipped = page.getNoted();
+        shard.skippedMs = pages.getNowMs();
+      }
       shard.host = host;
       shard.throughMs = Math.max(shard.throughMs, page.getThroughMs());
       shard.endedIn = page.getThroughMs() >= pages.getNowMs() ? pages.getEndedIn() : 0;
@@ -86,8 +100,42 @@ public final class FeedCursors {
       }
       era = pages.getEra();
       group = pages.toBuilder().clearPages().build();
+      // A cluster that is formed anew may have fewer.
+      shards.keySet().removeIf(index -> index >= pages.getShardCount());
     }
     return fresh;
+  }
+
+  /** Takes in the {@link #positions} that a file names, which another archiver may have stored. */
+  public void learn(Map<Long, Long> positions) {
+    positions.forEach((feed, serial) -> archived.merge(feed, serial, Math::max));
+  }
+
+  /** What the archive has of each feed, once all that has been given is stored. */
+  public Map<Long, Long> positions() {
+    var positions = new TreeMap<Long, Long>(hasEveryShard() ? Map.of() : archived);
+    shards
+        .values()
+        .forEach(
+            shard -> positions.merge(shard.cursor.getFeed(), shard.cursor.getRead(), Math::max));
+    return positions;
+  }
+
+  /** Whether a shard has passed over changes that the archive is not known to have. */
+  public boolean hasHole() {
+    return holeThroughMs() > 0;
+  }
+
+  private long holeThroughMs() {
+    return shards.values().stream()
+        .filter(shard -> shard.skipped != null && !isArchived(shard.skipped))
+        .mapToLong(shard -> shard.skippedMs)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isArchived(FeedPosition position) {
+    return archived.getOrDefault(position.getFeed(), -1L) >= position.getSerial();
   }
 
   /** What a host last said of its cluster and group. */
@@ -118,9 +166,10 @@ public final class FeedCursors {
 
   /** One that has yet to be stored. */
   public @Nullable Gap gap() {
-    return gapThroughMs == 0
+    long endMs = Math.max(gapThroughMs, holeThroughMs());
+    return endMs == 0
         ? null
-        : new Gap(Math.min(storedThroughMs, gapThroughMs), Math.max(storedThroughMs, gapThroughMs));
+        : new Gap(Math.min(storedThroughMs, endMs), Math.max(storedThroughMs, endMs));
   }
 
   /** Whether a shard waits to hear that more is stored, though it may have given no change. */
@@ -130,16 +179,20 @@ public final class FeedCursors {
             .anyMatch(shard -> shard.cursor.getRead() > shard.cursor.getStored());
   }
 
-  /** All that has been given is durable, with the {@link #gap}. */
+  /** All that has been given is durable, with the {@link #gap} and the {@link #positions}. */
   public void stored() {
     storedThroughMs = throughMs();
     endStoredIn = Math.max(endStoredIn, endedIn());
     gapThroughMs = 0;
-    shards
-        .values()
-        .forEach(
-            shard ->
-                shard.cursor.setStored(shard.cursor.getRead()).setGapStoredMs(shard.gapThroughMs));
+    learn(positions());
+    for (Shard shard : shards.values()) {
+      shard
+          .cursor
+          .setStored(shard.cursor.getRead())
+          .setGapStoredMs(shard.gapThroughMs)
+          .setNoted(true);
+      shard.skipped = null;
+    }
   }
 
   private boolean hasEveryShard() {

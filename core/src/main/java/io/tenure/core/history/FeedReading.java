@@ -83,6 +83,9 @@ final class FeedReading {
     boolean isOurs = cursor.getFeed() == last.getFeed() && cursor.getRead() <= last.getSerial();
     long after = Math.max(feed.stored(), isOurs ? cursor.getRead() : 0);
     var page = FeedPage.newBuilder().setShard(served.index()).setRead(feed.at(after));
+    if (feed.mark().hasNoted()) {
+      page.setNoted(feed.mark().getNoted());
+    }
     if (feed.mark().getLapsed()) {
       throw Refusals.unavailable("a member of the shard is short of room");
     }

@@ -204,6 +204,12 @@ final class ShardFeed implements Feed {
         unarchived.removeThrough(stored());
         markIsDue = true;
       }
+      if (cursor.getNoted()
+          && cursor.getStored() == stored()
+          && !mark.getNoted().equals(mark.getStored())) {
+        mark.setNoted(mark.getStored());
+        markIsDue = true;
+      }
       if (mark.getGapThroughMs() != 0 && cursor.getGapStoredMs() == mark.getGapThroughMs()) {
         mark.clearGapThroughMs();
         markIsDue = true;

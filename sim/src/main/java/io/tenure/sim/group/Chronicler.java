@@ -30,9 +30,19 @@ public final class Chronicler {
     final List<FeedChange> unstored = new ArrayList<>();
     final List<FeedCursors.Gap> gaps = new ArrayList<>();
     FeedCursors cursors = new FeedCursors(blank, 0, -1);
+    Map<Long, Long> positions = Map.of();
     long throughMs;
     int era = -1;
     boolean advanced;
+
+    Runnable snapshot() {
+      Map<Long, Long> positionsThen = positions;
+      long thenMs = throughMs;
+      return () -> {
+        positions = positionsThen;
+        throughMs = thenMs;
+      };
+    }
 
     void store() {
       stored.addAll(unstored);
@@ -41,6 +51,7 @@ public final class Chronicler {
       advanced = cursors.throughMs() > throughMs;
       throughMs = cursors.throughMs();
       era = cursors.era();
+      positions = cursors.positions();
       cursors.stored();
     }
   }
@@ -57,7 +68,20 @@ public final class Chronicler {
     for (Source source : sources.values()) {
       source.unstored.clear();
       source.cursors = new FeedCursors(blank, source.throughMs, source.era);
+      source.cursors.learn(source.positions);
     }
+  }
+
+  /** Gives what kills it and puts the archive back as it is now. */
+  public Runnable snapshot() {
+    int changes = stored.size();
+    var steps = new ArrayList<Runnable>();
+    sources.values().forEach(source -> steps.add(source.snapshot()));
+    return () -> {
+      stored.subList(changes, stored.size()).clear();
+      steps.forEach(Runnable::run);
+      kill();
+    };
   }
 
   public void start() {

@@ -167,6 +167,24 @@ class FeedTest {
   }
 
   @Test
+  void anArchiveThatIsPutBackHasAGapWhereItLacksChanges() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+    stage.put("a", RACK, "ann", "1");
+    stage.run(4);
+    Runnable putBack = chronicler.snapshot();
+    long lostAt = stage.world.wallMillis();
+    stage.put("a", RACK, "ann", "2");
+    stage.run(4);
+    putBack.run();
+    chronicler.start();
+    stage.put("a", RACK, "ann", "3");
+    assertThat(told(chronicler)).containsExactly("CREATE", "1", "3");
+    assertThat(chronicler.vouchesFor("a", lostAt, lostAt)).isFalse();
+    assertThat(chronicler.gaps("a")).hasSize(2);
+    assertThat(chronicler.vouchesFor("b", lostAt, lostAt)).isTrue();
+  }
+
+  @Test
   void aChangeIsHeldBackUntilAStandbyHasIt() {
     Chronicler chronicler = archive(SimGroup.ESCROW);
     Hold hold = stage.holdDeaf("a", CLUSTER, "ann");
