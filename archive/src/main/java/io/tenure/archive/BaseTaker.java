@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 /** Takes a base when the last is old, after a gap, and when the classes have changed. */
 final class BaseTaker implements Chore.Step {
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(3);
-  private static final long RUN_BYTES = 128 << 20;
 
   /** However often gaps come or cuts fail, bases take the hosts' time only so much of the time. */
   private static final int REST_FACTOR = 10;

@@ -8,6 +8,7 @@ import io.tenure.archive.files.Base;
 import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Changes;
+import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
@@ -98,7 +99,6 @@ final class Moment {
     List<Series> all = archive.series(className);
     Timeline timeline = archive.timeline(all);
     var clusters = new TreeSet<>(base.manifest().parts().stream().map(ClassSize::cluster).toList());
-    clusters.addAll(base.manifest().clusters());
     var gaps = new ArrayList<Gap>();
     for (Series each : all) {
       for (Series.Piece piece : each.after(base.batchOf(each))) {

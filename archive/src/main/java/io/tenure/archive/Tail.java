@@ -195,14 +195,13 @@ final class Tail {
     return read.getOrDefault(series.name().toString(), 0L);
   }
 
-  /** A cluster that is behind has been named as a gap, and is waited for only as far as it goes. */
+  /** One that has ended, or is behind and so named as a gap, is waited for only as far as it goes. */
   private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen) {
     var passed = new HashMap<String, Long>();
     Function<String, Long> passedIn =
         cluster ->
-            whole.isBehind(cluster) && seen.throughMs(cluster) == whole.throughMs(cluster)
-                ? Long.MAX_VALUE
-                : seen.throughMs(cluster);
+            (whole.isBehind(cluster) || whole.throughMs(cluster) == Long.MAX_VALUE)
+  && seen.storedThroughMs(cluster) == whole.storedThroughMs(cluster) ? Long.MAX_VALUE : seen.storedThroughMs(cluster);
     Set<String> clusters = whole.clustersSince().keySet();
     return (change, _) -> {
       BiPredicate<String, Long> awaits =

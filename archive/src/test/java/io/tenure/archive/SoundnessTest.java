@@ -161,7 +161,17 @@ class SoundnessTest {
   }
 
   @Test
-  void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
+  void aChangeWaitsForAClusterThatHadEndedAndJoinedAgain() throws IOException {
+    joined = List.of("b");
+    store(B, 400);
+    store(A, 500);
+    joined = SEATS;
+    store(B, 3000, ann(2, 2000, 1000));
+    store(A, 3000, ann(1, 1000, 0));
+    assertThat(tail(0)).containsExactly("1", "2");
+  }
+
+  @Test void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
     store(A, 1500, ann(1, 1000, 0));
     store(B, 1500);
     var base =

@@ -82,6 +82,11 @@ public final class Timeline {
     return throughMs.applyAsLong(reached(cluster, throughMs));
   }
 
+  /** The same, whether or not the cluster has ended. */
+  public long storedThroughMs(String cluster) {
+    return reached(cluster, Coverage::throughMs).throughMs();
+  }
+
   private boolean endsLastSeat(String cluster, Coverage coverage) {
     Coverage.Seat seat = coverage.seats().get(cluster);
     int ended = seat == null ? earlySeats.getOrDefault(cluster, 0) : seat.number();

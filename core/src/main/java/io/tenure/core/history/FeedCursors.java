@@ -3,6 +3,7 @@ package io.tenure.core.history;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.FeedPage;
 import io.tenure.core.wire.FeedPages;
+import io.tenure.core.wire.FeedPosition;
 import io.tenure.core.wire.FeedPull;
 import java.util.ArrayList;
 import java.util.List;

@@ -139,6 +139,13 @@ final class Courier {
     return round != null && round.appliedTicket == ticket;
   }
 
+  /** For an erasure, which cannot wait as long as a letter may. */
+  void returnWhatFindsNoRoom(Place place) {
+    Round round = round(place);
+    round.returnsIfFull = true;
+    round.reviewIn(HURRY_NANOS);
+  }
+
   /** Makes a call, and again for a while if an open ticket holds it up. */
   <T> Async<T> patiently(Place place, Supplier<Async<T>> call) {
     return until(ports.scheduler().nowNanos() + PATIENCE_NANOS, true, place, call);
@@ -202,6 +209,7 @@ final class Courier {
     private Scheduler.@Nullable Timer timer;
     private long dueNanos;
     private boolean hurried;
+private boolean returnsIfFull;
     private boolean ended;
 
     Round(Place place) {
@@ -353,8 +361,7 @@ final class Courier {
                 return change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket()));
               },
               refusal -> {
-                if (!Finder.isGone(refusal)
-                    && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
+                if (!Finder.isGone(refusal) && !(returnsIfFull && refusal.code() == ErrorCode.FULL) && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
                   throw refusal;
                 }
                 ports.probe().count("transfer_letter_returned");

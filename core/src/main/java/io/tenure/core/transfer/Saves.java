@@ -145,7 +145,11 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
         hold,
         Access.Owner.SAVE,
         draft -> {
-          Refusal bar = draft.record.head().getOwned() ? barToDeleting(draft, hold) : null;
+          boolean owned = draft.record.head().getOwned();
+          if (owned && hold.getErase() && hold.getDiscard() && draft.envelope.getOutboxCount() > 0) {
+            courier.returnWhatFindsNoRoom(place(served, hold));
+          }
+          Refusal bar = owned ? barToDeleting(draft, hold) : null;
           return bar != null
               ? served.refuse(bar)
               : ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored());
