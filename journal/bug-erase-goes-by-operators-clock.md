@@ -4,6 +4,8 @@
 
 **Cause.** A base's rows had no generation, so the erasure's time was compared with the base's.
 
-**Fix.** Each row holds the number of its name's next erasure. Bases of 0.4.0 still go by the time.
+**Fix.** Each row holds its object's generation, as the cut gives it. Bases of 0.4.0 still go by the time.
 
 **Test.** `SoundnessTest.anErasureAppliesToTheBasesBeforeItWhateverTheClocksSay`.
+
+**Tried first.** Counting the name's erasures before the cut. That hid an object that was erased and made anew between the count and the cut.

@@ -8,6 +8,7 @@ import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
+import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -195,25 +196,42 @@ final class Tail {
     return read.getOrDefault(series.name().toString(), 0L);
   }
 
-  /** One that has ended, or is behind and so named as a gap, is waited for only as far as it goes. */
+  /**
+   * One that has ended, or is behind and so named as a gap, is waited for only as far as it goes.
+   */
   private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen) {
     var passed = new HashMap<String, Long>();
     Function<String, Long> passedIn =
         cluster ->
             (whole.isBehind(cluster) || whole.throughMs(cluster) == Long.MAX_VALUE)
-  && seen.storedThroughMs(cluster) == whole.storedThroughMs(cluster) ? Long.MAX_VALUE : seen.storedThroughMs(cluster);
-    Set<String> clusters = whole.clustersSince().keySet();
+                    && seen.storedThroughMs(cluster) == whole.storedThroughMs(cluster)
+                ? Long.MAX_VALUE
+                : seen.storedThroughMs(cluster);
+    var eras = new HashMap<String, Integer>();
+    whole.clustersSince().keySet().forEach(cluster -> eras.put(cluster, seen.era(cluster)));
     return (change, _) -> {
       BiPredicate<String, Long> awaits =
           (cluster, timeMs) ->
               !cluster.isEmpty()
                   && !cluster.equals(change.cluster())
                   && timeMs >= passed.computeIfAbsent(cluster, passedIn);
-      // A restore does not know where the changes that it undoes were made.
       return awaits.test(change.previousCluster(), change.previousMs())
-          || (change.kind().equals(Change.RESTORE)
-              && clusters.stream().anyMatch(cluster -> awaits.test(cluster, change.timeMs())));
+          || eras.entrySet().stream()
+              .anyMatch(
+                  era ->
+                      mayFollowAny(change, era.getValue())
+                          && awaits.test(era.getKey(), change.timeMs()));
     };
+  }
+
+  /**
+   * A restore does not know where the changes that it undoes were made. Nor does the first change
+   * after a loss, which begins an era.
+   */
+  private static boolean mayFollowAny(Change change, int eraRead) {
+    return change.kind().equals(Change.RESTORE)
+        || (change.previousMs() == 0
+            && change.generation() >= Epochs.generationOfEra(Math.max(0, eraRead) + 1));
   }
 
   private static BiPredicate<Change, Series.Name> awaitsParts(List<Due> unread) {

@@ -13,6 +13,7 @@ import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.CutRecord;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.SavedObject;
@@ -117,6 +118,15 @@ class SoundnessTest {
   }
 
   @Test
+  void aNewStartAfterALossWaitsForTheSavesThatWereLost() throws IOException {
+    FeedChange.Builder anew = ann(2, 2000, 0).toBuilder();
+    anew.getStampBuilder().getEntryBuilder().setGeneration(Epochs.generationOfEra(1));
+    store(A, 3000, anew.build());
+    store(B, 3000, ann(1, 1000, 0));
+    assertThat(tail(0)).containsExactly("1", "2");
+  }
+
+  @Test
   void aBatchThatAnErasureRewroteIsStillTaken() throws IOException {
     store(A, 3000, ann(1, 1000, 0));
     archive.noteErased(CLASS, "ann", new Visit.Reach(1, 0));
@@ -171,7 +181,8 @@ class SoundnessTest {
     assertThat(tail(0)).containsExactly("1", "2");
   }
 
-  @Test void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
+  @Test
+  void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
     store(A, 1500, ann(1, 1000, 0));
     store(B, 1500);
     var base =

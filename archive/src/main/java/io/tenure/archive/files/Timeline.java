@@ -87,6 +87,11 @@ public final class Timeline {
     return reached(cluster, Coverage::throughMs).throughMs();
   }
 
+  /** Negative if it has nothing of the cluster. */
+  public int era(String cluster) {
+    return reached(cluster, Coverage::throughMs).era();
+  }
+
   private boolean endsLastSeat(String cluster, Coverage coverage) {
     Coverage.Seat seat = coverage.seats().get(cluster);
     int ended = seat == null ? earlySeats.getOrDefault(cluster, 0) : seat.number();

@@ -209,7 +209,7 @@ final class Courier {
     private Scheduler.@Nullable Timer timer;
     private long dueNanos;
     private boolean hurried;
-private boolean returnsIfFull;
+    private boolean returnsIfFull;
     private boolean ended;
 
     Round(Place place) {
@@ -361,7 +361,9 @@ private boolean returnsIfFull;
                 return change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket()));
               },
               refusal -> {
-                if (!Finder.isGone(refusal) && !(returnsIfFull && refusal.code() == ErrorCode.FULL) && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
+                if (!Finder.isGone(refusal)
+                    && !(returnsIfFull && refusal.code() == ErrorCode.FULL)
+                    && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
                   throw refusal;
                 }
                 ports.probe().count("transfer_letter_returned");

@@ -146,7 +146,10 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
         Access.Owner.SAVE,
         draft -> {
           boolean owned = draft.record.head().getOwned();
-          if (owned && hold.getErase() && hold.getDiscard() && draft.envelope.getOutboxCount() > 0) {
+          if (owned
+              && hold.getErase()
+              && hold.getDiscard()
+              && draft.envelope.getOutboxCount() > 0) {
             courier.returnWhatFindsNoRoom(place(served, hold));
           }
           Refusal bar = owned ? barToDeleting(draft, hold) : null;

@@ -5,6 +5,7 @@ import static io.tenure.sim.objects.Exchanges.RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.GroupStatus;
@@ -18,6 +19,7 @@ import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Spotlight;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -283,6 +285,34 @@ class FeedTest {
     assertThatThrownBy(
             () -> stage.group.hosts("a").forEach(host -> host.get().objects().feeds().pull(pull)))
         .hasMessageContaining("--take-over");
+  }
+
+  @Test
+  void anErasureDoesNotWaitForALetterToAFullInbox() {
+    stage.put("b", RACK, "bob", "");
+    String body = "x".repeat(Limits.LETTER_BYTES);
+    var story = new Exchanges(stage);
+    long now = stage.world.wallMillis();
+    IntStream.range(0, 15)
+        .forEach(
+            i ->
+                stage.await(
+                    stage
+                        .client("b")
+                        .post(RACK, "bob", "k" + i, now, ByteString.copyFromUtf8(body))));
+    Holding ann = story.holding("a", RACK, "ann", body);
+    stage.await(story.give("a", ann, "bob"));
+    stage.await(stage.client("a").release(ann));
+    stage.run(40);
+    Hold.Builder hold = stage.holdPastTheLibrary("a", RACK, "ann").toBuilder().setDiscard(true);
+    assertThat(stage.raw("a", Request.newBuilder().setDelete(hold)).hasFailure()).isTrue();
+    assertThat(
+            stage
+                .raw("a", Request.newBuilder().setDelete(hold.setErase(true)))
+                .getFailure()
+                .getMessage())
+        .isEmpty();
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("NOT_FOUND");
   }
 
   @Test
