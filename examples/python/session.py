@@ -1,6 +1,7 @@
 """A session: its lease, the calls made under it, and the objects that it holds or awaits."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import time
@@ -100,6 +101,7 @@ class Slot:
     unclaimed: bool = False  # A mint whose id the game has not learned, and so cannot delete.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
+    settled: asyncio.Event = field(default_factory=asyncio.Event)  # Given to the game, or vacated.
 
 
 class Session:
@@ -164,6 +166,13 @@ class Session:
     def _heed(self, failure: wire.Failure) -> None:
         self._ended |= failure.code == wire.SESSION_EXPIRED
 
+    async def finish_mints(self) -> None:
+        """Only this session can delete the object of a mint that was cancelled."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self.timeout):
+                for slot in [slot for slot in self.slots.values() if slot.unclaimed]:
+                    await slot.settled.wait()
+
     async def close(self) -> None:
         """Until the cluster is told, or its lease runs out there, the objects stay owned."""
         self._ended = True
@@ -205,6 +214,7 @@ class Session:
             await self._try(end, name)
         del self.slots[name]
         slot.vacated.set()
+        slot.settled.set()
 
     async def _try(self, request: wire.Request, name: Name | None) -> wire.Response | None:
         """If it fails, the next `wanted` or the end of the lease frees the object."""

@@ -172,8 +172,12 @@ class Tenure:
         self._closed = True
         if self._opening:
             self._opening.cancel()
-        await self._end_session()
-        self._hosts.close()
+        try:
+            if self._session:
+                await self._session.finish_mints()
+        finally:
+            await self._end_session()
+            self._hosts.close()
 
     async def activate(
         self,
@@ -273,6 +277,7 @@ class Tenure:
             session.let_go(name, slot)
             raise TenureError(wire.UNKNOWN, "the grant was revoked or had lapsed when it arrived")
         slot.unclaimed = False
+        slot.settled.set()
         if slot.wanted_epoch == grant.epoch:
             slot.wanted.set()
         return Owned(session, name, slot, grant)

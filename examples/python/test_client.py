@@ -71,7 +71,7 @@ class FakeHost:
                 return wire.Response(id=request.id, lease=lease)
             case "write" if request.write.hold.session in self.expired:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
-            case "activate":
+            case "activate" | "mint":
                 return wire.Response(id=request.id, grant=wire.Grant(epoch=1))
             case "routes":
                 return wire.Response(id=request.id, routes=self.routes)
@@ -347,6 +347,17 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                         await asyncio.sleep(0)
                     await leave
                     self.assertEqual((owned.state, owned.is_owned()), (b"last", False))
+
+    async def test_a_cancelled_mint_is_deleted_though_the_client_closes_at_once(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 1
+        async with Tenure(host.address) as tenure:
+            mint = asyncio.create_task(tenure.mint("c"))
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            mint.cancel()
+        kinds = [call.WhichOneof("call") for call in host.calls]
+        self.assertIn("delete", kinds[: kinds.index("close_session")])
 
     async def test_a_closed_client_opens_no_session(self) -> None:
         host = self.hosts[0]

@@ -139,8 +139,8 @@ TENURE_API tenure_code tenure_connect(const tenure_options* options, uint64_t ta
                                       tenure_client* client);
 
 /**
- * Ends ownership of every object at once, and refuses further calls. Writes and deletes that were
- * made before it get up to the timeout to finish. Then the session is closed, which frees its
+ * Ends ownership of every object at once, and refuses further calls. Writes, mints and deletes
+ * under way get up to the timeout to finish. Then the session is closed, which frees its
  * objects, and any other call fails. This call's event is the client's last.
  */
 TENURE_API tenure_code tenure_close(tenure_client client, uint64_t tag);
@@ -193,7 +193,8 @@ TENURE_API tenure_code tenure_mint(tenure_client client, tenure_bytes class_name
 /**
  * Gives up the activations and mints with this tag. If it returns TENURE_OK, their events say
  * TENURE_CANCELLED: any grant is released, and a minted object is deleted. An activation may still
- * have created its object. TENURE_NOT_FOUND means that the event has already been polled.
+ * have created its object. TENURE_NOT_FOUND means that the event has already been polled. After
+ * tenure_close it is too late for a mint, and the answer is TENURE_CLOSED.
  */
 TENURE_API tenure_code tenure_cancel(tenure_client client, uint64_t tag);
 

@@ -17,6 +17,8 @@ internal sealed class LayerTests(string hosts)
         await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
         await tests.APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing();
         await tests.ACancelledClaimLeavesTheObjectFree();
+        await tests.ATokenThatIsCancelledAlreadyStartsNothing();
+        await tests.MailIsDueAgainAfterAnInboxCallThatFailed();
         await tests.DisposingOfAClientEndsItsWritesFirst();
         await tests.ACollectionReleasesNothing();
         await tests.WhatWasDisposedOfGivesErrors();
@@ -123,6 +125,35 @@ internal sealed class LayerTests(string hosts)
         await first.ReleaseAsync();
         using var again = await one.ActivateAsync(Class, first.Id, Claim.Wait);
         Check(again.IsOwned);
+    }
+
+    private async Task ATokenThatIsCancelledAlreadyStartsNothing()
+    {
+        using Client one = Connect(), other = Connect(polled: true);
+        using var first = await one.MintAsync(Class);
+        var cancelled = new CancellationToken(true);
+        // A call that had started could end only inside Poll.
+        Check(other.ActivateAsync(Class, first.Id, Claim.Take, cancelled).IsCanceled);
+        Check(other.ActivateAllAsync(Class, [first.Id], Claim.Take, cancelled).IsCanceled);
+        Check(other.MintAsync(Class, Sword, cancelled).IsCanceled);
+    }
+
+    private async Task MailIsDueAgainAfterAnInboxCallThatFailed()
+    {
+        await using var client = Connect();
+        using var ann = await client.MintAsync(Class, []);
+        Task<Letter[]> inbox;
+        do
+        {
+            await client.PostAsync(Class, ann.Id, Guid.NewGuid().ToString(), DateTimeOffset.UtcNow, Sword);
+            await ann.Mail;
+            // These fill the object's queue of calls.
+            var reads = Enumerable.Range(0, 5_000).Select(_ => (Task)ann.ReadAsync()).ToList();
+            inbox = ann.InboxAsync();
+            await Task.WhenAny(Task.WhenAll(reads.Append(inbox)));
+        }
+        while (!inbox.IsFaulted);
+        Check(ann.Mail.IsCompletedSuccessfully);
     }
 
     private async Task DisposingOfAClientEndsItsWritesFirst()

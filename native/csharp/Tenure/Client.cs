@@ -64,6 +64,10 @@ namespace Tenure
         public Task<Owned> ActivateAsync(string className, string id, Claim claim = default, CancellationToken cancel = default)
         {
             byte[] type = Arguments.Utf8(className), name = Arguments.Utf8(id);
+            if (cancel.IsCancellationRequested)
+            {
+                return Task.FromCanceled<Owned>(cancel);
+            }
             var call = ExpectGrant();
             fixed (byte* typeAt = type, nameAt = name)
             {
@@ -88,6 +92,10 @@ namespace Tenure
         public Task<Owned> MintAsync(string className, byte[]? state = null, CancellationToken cancel = default)
         {
             byte[] type = Arguments.Utf8(className);
+            if (cancel.IsCancellationRequested)
+            {
+                return Task.FromCanceled<Owned>(cancel);
+            }
             var call = ExpectGrant();
             fixed (byte* typeAt = type, stateAt = state)
             {

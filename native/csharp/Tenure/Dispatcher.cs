@@ -1,4 +1,5 @@
 #nullable enable
+using System;
 using System.Collections.Concurrent;
 using System.Threading;
 using System.Threading.Tasks;
@@ -42,7 +43,7 @@ namespace Tenure
             if (code != ErrorCode.Ok)
             {
                 calls.TryRemove(call.Tag, out _);
-                call.SetException(TenureException.Last(code));
+                call.Fail(TenureException.Last(code));
             }
             return call.Task;
         }
@@ -84,6 +85,15 @@ namespace Tenure
 
             internal ulong Tag { get; }
 
+            /// <summary>Runs before the game hears of a failure.</summary>
+            internal Action? Failing { get; set; }
+
+            internal void Fail(TenureException failure)
+            {
+                Failing?.Invoke();
+                SetException(failure);
+            }
+
             public void End(Dispatcher dispatcher, in Native.Event done)
             {
                 if (done.Code == ErrorCode.Ok)
@@ -96,7 +106,7 @@ namespace Tenure
                 }
                 else
                 {
-                    SetException(TenureException.Of(done));
+                    Fail(TenureException.Of(done));
                 }
             }
         }

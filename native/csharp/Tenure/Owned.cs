@@ -65,8 +65,8 @@ namespace Tenure
         public Task<Loss> Lost => lost.Task;
 
         /// <summary>
-        /// Ends when the inbox may have a new letter, and <see cref="InboxAsync"/> begins the next wait. It is cancelled
-        /// when ownership ends.
+        /// Ends when the inbox may have a new letter, and an <see cref="InboxAsync"/> that succeeds begins the next wait.
+        /// It is cancelled when ownership ends.
         /// </summary>
         public Task Mail => Volatile.Read(ref mail).Task;
 
@@ -111,6 +111,7 @@ namespace Tenure
                 }
             }
             var call = dispatcher.Expect<Letter[]>(Letter.AllOf);
+            call.Failing = HearOfMail;
             return dispatcher.Started(call, Native.Inbox(Handle, call.Tag));
         }
 
@@ -163,9 +164,9 @@ namespace Tenure
             {
                 (notice.Kind == Native.EventKind.Taking ? taking : wanted).TrySetResult(true);
             }
-            else if (notice.Kind == Native.EventKind.Mail && IsOwned)
+            else if (notice.Kind == Native.EventKind.Mail)
             {
-                Volatile.Read(ref mail).TrySetResult(true);
+                HearOfMail();
             }
         }
 
@@ -183,6 +184,14 @@ namespace Tenure
             fixed (byte* data = state)
             {
                 return Write(new Native.Part { Object = Handle, State = new Native.Bytes(data, state.Length) }, how);
+            }
+        }
+
+        private void HearOfMail()
+        {
+            if (IsOwned)
+            {
+                Volatile.Read(ref mail).TrySetResult(true);
             }
         }
 

@@ -16,7 +16,9 @@ bool Mailbox::begin(const EventPtr& call) {
   const std::lock_guard lock(mutex_);
   if (closing_) throw Refusal(TENURE_CLOSED, core::client_closed().message());
   if (calls_.size() >= kMaxOpenCalls && !call->lets_go()) {
-    throw Refusal(TENURE_OVERLOADED, "too many calls are under way or unpolled; call tenure_poll");
+    // A post may repeat one that was delivered.
+    throw Refusal(call->call == TENURE_CALL_POST ? TENURE_UNKNOWN : TENURE_OVERLOADED,
+                  "too many calls are under way or unpolled; call tenure_poll");
   }
   call->number = ++last_number_;
   calls_.emplace(std::pair(call->tag, call->number), call);
@@ -67,7 +69,11 @@ std::vector<Mailbox::Cancelled> Mailbox::cancel(uint64_t first_tag, uint64_t las
   std::vector<Cancelled> cancelled;
   const std::lock_guard lock(mutex_);
   const auto end = calls_.upper_bound({last_tag, UINT64_MAX});
-  for (auto each = calls_.lower_bound({first_tag, 0}); each != end; ++each) {
+  const auto first = calls_.lower_bound({first_tag, 0});
+  const auto mints = [](const auto& each) { return each.second->call == TENURE_CALL_MINT; };
+  if (closing_ && std::any_of(first, end, mints))
+    throw Refusal(TENURE_CLOSED, "a closing client can delete nothing; poll for the mint's event");
+  for (auto each = first; each != end; ++each) {
     const EventPtr& call = each->second;
     if (!call->is_claim()) continue;
     cancelled.emplace_back(call, call->outcome.granted);

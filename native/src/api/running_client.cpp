@@ -42,6 +42,8 @@ void RunningClient::run() noexcept {
 }
 
 void RunningClient::begin(const EventPtr& call) {
+  std::unique_lock lock(cancelling_, std::defer_lock);
+  if (call->call == TENURE_CALL_CLOSE) lock.lock();
   if (mailbox_.begin(call)) loop_->post([this] { start_some(); });
 }
 
@@ -146,11 +148,14 @@ void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::
         [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
   } else {
     Handles<Object>::all().remove(handle);
-    discard(holding, call->call == TENURE_CALL_MINT);
+    // At once, since a close may be waiting only for this claim.
+    const core::Reply unheard = [](const Response&) {};
+    call->call == TENURE_CALL_MINT ? holding->erase(unheard) : holding->release(unheard);
   }
 }
 
 bool RunningClient::cancel(uint64_t first_tag, uint64_t last_tag) {
+  const std::lock_guard lock(cancelling_);
   const auto cancelled = mailbox_.cancel(first_tag, last_tag);
   for (const auto& [call, unseen] : cancelled) {
     // Nobody has learned a minted id, so nobody else could delete its object.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -61,6 +62,8 @@ class RunningClient : public std::enable_shared_from_this<RunningClient> {
   /// Its tasks hold no share of this, so that this is never destroyed on its own thread.
   const std::unique_ptr<net::EventLoop> loop_;
   Mailbox mailbox_;
+  /// Keeps a close from coming between the cancelling of a mint and its delete.
+  std::mutex cancelling_;
   /// Once the thread has started, only that touches these three.
   std::optional<core::Client> core_;
   std::vector<EventPtr> starting_;

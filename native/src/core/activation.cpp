@@ -30,7 +30,9 @@ Activation::Activation(std::shared_ptr<Slot> slot, std::shared_ptr<Claimant> cla
       slot_(std::move(slot)),
       claimant_(std::move(claimant)),
       number_(number),
-      behind_(slot_->queued()) {}
+      behind_(slot_->queued()) {
+  if (claimant_->mints()) context().saves.begin();
+}
 
 void Activation::yield_to_taker() {
   yielding_ = true;
@@ -121,6 +123,7 @@ void Activation::finish(Response verdict) {
   } else {
     finish_without_grant(verdict.failure());
   }
+  if (claimant_->mints()) context().saves.end();
 }
 
 void Activation::finish_without_grant(const Failure& why) {

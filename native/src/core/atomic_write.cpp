@@ -28,7 +28,10 @@ void AtomicWrite::turn_came(const std::shared_ptr<Holding>& holding, Response tu
   }
   if (--awaited_ > 0) return;
   if (refusal_) {
-    end(std::move(*refusal_));
+    reply_(std::move(*refusal_));
+    // The writes that wait behind this one may be refused in turn, in a chain of any length.
+    for (const auto& each : std::exchange(ready_, {}))
+      each->context().ports.after(0s, [each] { each->end_turn(); });
   } else {
     send();
   }

@@ -88,10 +88,10 @@ void Claimant::delete_orphan(const ObjectName& name) {
   claim.class_name = name.class_name();
   claim.id = name.id();
   claim.if_owned = WAIT;
-  const auto erase = [](const std::shared_ptr<Holding>& orphan, const Failure&) {
+  const ClaimReply erase = [](const std::shared_ptr<Holding>& orphan, const Failure&) {
     if (orphan) orphan->erase([](const Response&) {});
   };
-  std::make_shared<Claimant>(context_, keeper_, claim, erase)->submit();
+  std::make_shared<Claimant>(context_, keeper_, claim, context_.saves.track(erase))->submit();
 }
 
 void Claimant::grant(const std::shared_ptr<Holding>& holding) {

@@ -52,7 +52,10 @@ Failure behind_unknown_write(Failure last) {
 }
 
 Failure of_post(Failure last) {
-  return is_passing(last) || is_mending(last) ? after_unknown(std::move(last)) : last;
+  for (const ErrorCode verdict : {INVALID, TOO_LARGE, FORBIDDEN, FULL, TOO_OLD, NOT_FOUND, LOST}) {
+    if (last.code() == verdict) return last;
+  }
+  return after_unknown(std::move(last));
 }
 
 bool is_passing(const Failure& why) {

@@ -6,15 +6,23 @@
 
 namespace tenure::core {
 
-/// Counts the writes and deletes that have no verdict yet, so that closing does not overtake them.
+/// Counts the writes, mints and deletes with no verdict yet, so that closing does not overtake
+/// them.
 class OpenSaves {
  public:
+  void begin() { count_++; }
+
+  void end() {
+    if (--count_ == 0 && on_none_) std::exchange(on_none_, nullptr)();
+  }
+
   /// Counts a save until the returned reply is called.
-  Reply track(Reply reply) {
-    count_++;
-    return [this, reply = std::move(reply)](Response verdict) {
-      reply(std::move(verdict));
-      if (--count_ == 0 && on_none_) std::exchange(on_none_, nullptr)();
+  template <typename Callback>
+  Callback track(Callback reply) {
+    begin();
+    return [this, reply = std::move(reply)](auto&&... verdict) {
+      reply(std::forward<decltype(verdict)>(verdict)...);
+      end();
     };
   }
 

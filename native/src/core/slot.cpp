@@ -57,11 +57,12 @@ std::shared_ptr<Holding> Slot::hold(Grant grant, Demand demand) {
 void Slot::let_go(uint64_t epoch, bool erase) {
   auto request = std::make_shared<Request>();
   prove(epoch, erase ? *request->mutable_delete_() : *request->mutable_release());
-  tidy(request, [self = shared_from_this()](const Response&, const Failure&) { self->vacate(); });
+  tidy(request, erase,
+       [self = shared_from_this()](const Response&, const Failure&) { self->vacate(); });
 }
 
 void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant) {
-  tidy(std::move(withdrawal),
+  tidy(std::move(withdrawal), claimant->mints(),
        [self = shared_from_this(), claimant](const Response& verdict, const Failure&) {
          claimant->withdrawn(failed_with(verdict, STALE_EPOCH));
          if (!verdict.has_grant()) {
@@ -75,13 +76,13 @@ void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& clai
 }
 
 // Makes a call that nobody waits for, to free an object that the session may own by accident.
-void Slot::tidy(std::shared_ptr<Request> request, FixedCall::Finish finish) {
+void Slot::tidy(std::shared_ptr<Request> request, bool undoes_mint, FixedCall::Finish finish) {
   clear();
   leaving_ = true;
   watch_expiries();
-  if (session_->valid()) {
-    call(std::move(request), context().now() + kTidyingEffort, std::move(finish))->start();
-  }
+  if (!session_->valid()) return;
+  if (undoes_mint) finish = context().saves.track(std::move(finish));
+  call(std::move(request), context().now() + kTidyingEffort, std::move(finish))->start();
 }
 
 void Slot::vacate() {

@@ -68,7 +68,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
   bool held() const { return holding_ && holding_->ownership().is_owned(); }
   bool holds(uint64_t epoch) const { return holding_ && holding_->ownership().epoch == epoch; }
   void let_go(uint64_t epoch, bool erase);
-  void tidy(std::shared_ptr<Request> request, FixedCall::Finish finish);
+  void tidy(std::shared_ptr<Request> request, bool undoes_mint, FixedCall::Finish finish);
   void clear();
 
   bool is_queued(const ClaimantPtr& claimant) const;

@@ -111,6 +111,32 @@ TEST_F(Calls, AClaimCancelledAtAnyMomentLeavesNothingOwnedOrMinted) {
   }));
 }
 
+TEST_F(Calls, AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted) {
+  size_t kept = 0;
+  for (uint64_t round = 0; round < 60; round++) {
+    Game leaving(host.address());
+    tenure_mint(leaving.client, tenure_text("bag"), nullptr, 1);
+    std::this_thread::sleep_for(std::chrono::microseconds(round * round / 4));
+    if (round % 3 == 0) tenure_close(leaving.client, 2);
+    if (tenure_cancel(leaving.client, 1) != TENURE_OK) kept++;
+    tenure_destroy(std::exchange(leaving.client, 0), 20'000);
+  }
+  EXPECT_EQ(kept, 20);
+  host.with_cluster([&](ModelCluster& cluster) {
+    const auto exists = [](const auto& each) { return each.second.exists; };
+    EXPECT_EQ(std::count_if(cluster.objects.begin(), cluster.objects.end(), exists), kept);
+  });
+}
+
+TEST_F(Calls, APostIsNotDeniedForTheNumberOfOtherCalls) {
+  const tenure_object bag = game.own("ada");
+  EXPECT_EQ(game.outcome(tenure_release(bag, 0)), TENURE_OK);
+  while (tenure_read(bag, 0) != TENURE_OVERLOADED) {
+  }
+  const tenure_bytes word = tenure_text("bag");
+  EXPECT_EQ(tenure_post(game.client, word, word, word, 1, word, 0), TENURE_UNKNOWN);
+}
+
 TEST_F(Calls, ClosingSavesWhatWasWrittenAndEndsEveryOtherCallFirst) {
   const tenure_object bag = game.own("ada");
   leave_unanswered(Request::kActivate);

@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -105,6 +107,20 @@ TEST_F(TlsDeathTest, AHostIsDialledWhileTheProcessExits) {
   };
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(run(), testing::ExitedWithCode(TENURE_OK), "");
+}
+
+TEST_F(TlsDeathTest, TheEndOfTheGamesOwnOpenSslLeavesTheLibrarysAlone) {
+  const auto run = [this] {
+    const StubHost plain;
+    install(issue("ours", "clientAuth"));
+    OPENSSL_init_crypto(0, nullptr);
+    OPENSSL_cleanup();
+    std::fputs(refusal(plain.address()).c_str(), stderr);
+    std::filesystem::remove_all(folder);
+    std::_Exit(0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "no session could be opened");
 }
 
 TEST_F(Tls, AnUnfitFileIsRefusedAtOnce) {

@@ -39,6 +39,24 @@ struct Transfers : testing::Test {
   const Result& bob = rig.activate("bob");
 };
 
+TEST_F(Transfers, ALongChainOfAtomicWritesIsRefusedWhenTheSessionEnds) {
+  std::vector<const Result*> chain;
+  for (int i = 0; i < 200; i++) chain.push_back(&rig.activate(std::to_string(i)));
+  std::vector<const char*> frames;
+  for (size_t i = 1; i < chain.size(); i++) {
+    core::AtomicWrite::start(
+        {{chain[i - 1]->holding, draft("a")}, {chain[i]->holding, draft("b")}},
+        [&](const Response& verdict) {
+          EXPECT_EQ(verdict.failure().code(), SESSION_EXPIRED);
+          frames.push_back(static_cast<const char*>(__builtin_frame_address(0)));
+        });
+  }
+  rig.run();
+  answer_last(failed(SESSION_EXPIRED, "gone"));
+  ASSERT_EQ(frames.size(), chain.size() - 1);
+  EXPECT_EQ(frames.at(2) - frames.back(), 0) << "the stack must not grow with the chain";
+}
+
 TEST_F(Transfers, AnAtomicWriteWaitsForEarlierCallsAndHoldsLaterOnesUp) {
   rig.ignore(Request::kWrite);
   rig.write(bob, "first");

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Part;
@@ -66,7 +67,10 @@ public final class AtomicWrite {
     }
     Failure known = refusal;
     if (known != null) {
-      end(() -> callback.failed(known));
+      callback.failed(known);
+      // The writes that wait behind this one may be refused in turn, in a chain of any length.
+      ClientPorts ports = entries.get(0).holding().slot().session().context().ports();
+      ready.forEach(holding -> ports.after(0, holding::callEnded));
       return;
     }
     // Only the one that decides need not keep its old state beside the new.

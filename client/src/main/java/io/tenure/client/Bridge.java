@@ -1,8 +1,10 @@
 package io.tenure.client;
 
 import io.tenure.client.net.EventLoop;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Posted;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,24 +18,23 @@ import java.util.function.Supplier;
 /** Carries calls from the application's threads to the client's, and outcomes back. */
 final class Bridge {
   private static final int MAX_OPEN_CALLS = 200_000;
+  private static final Failure TOO_MANY =
+      Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CALLS + " calls are under way");
   private static final long THREAD_RETRY_NANOS = 100_000_000L;
   private static final int THREADS_FOR_LOSSES = 256;
-  private static final int THREADS_FOR_STEPS = 256;
 
   private final EventLoop loop;
   private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
-  private final Listeners wanted;
+  private final Listeners urgent;
   private final Listeners lost;
-  private final Listeners steps;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   Bridge(EventLoop loop) {
     this.loop = loop;
     var threads = Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener"));
     Consumer<Runnable> later = again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again));
-    wanted = new Listeners(Integer.MAX_VALUE, threads, later);
+    urgent = new Listeners(Integer.MAX_VALUE, threads, later);
     lost = new Listeners(THREADS_FOR_LOSSES, threads, later);
-    steps = new Listeners(THREADS_FOR_STEPS, threads, later);
   }
 
   <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
@@ -43,12 +44,19 @@ final class Bridge {
   /** {@code unclaimed} gets a result whose future the application cancelled or timed out. */
   <T, R> CompletableFuture<R> call(
       Consumer<Callback<T>> call, Function<T, R> convert, Consumer<T> unclaimed) {
-    if (open.size() >= MAX_OPEN_CALLS) {
-      return CompletableFuture.failedFuture(
-          new TenureException(
-              Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CALLS + " calls are under way")));
-    }
-    return start(call, convert, unclaimed);
+    return isFull() ? refused(TOO_MANY) : start(call, convert, unclaimed);
+  }
+
+  <R> CompletableFuture<R> post(Consumer<Callback<Posted>> call, Function<Posted, R> convert) {
+    return isFull() ? refused(Repeats.ofPost(TOO_MANY)) : start(call, convert, unclaimed -> {});
+  }
+
+  private boolean isFull() {
+    return open.size() >= MAX_OPEN_CALLS;
+  }
+
+  private static <R> CompletableFuture<R> refused(Failure failure) {
+    return CompletableFuture.failedFuture(new TenureException(failure));
   }
 
   /** A call that lets an object go. Refusing it for the number of others would keep the object. */
@@ -123,7 +131,7 @@ final class Bridge {
 
   /** The owner has 2 s to save, so its listener waits only if the process can start no thread. */
   void tellWanted(Runnable listener) {
-    wanted.run(listener);
+    urgent.run(listener);
   }
 
   /** For a loss or a letter, which may concern every object at once, and have no deadline. */
@@ -131,9 +139,9 @@ final class Bridge {
     lost.run(listener);
   }
 
-  /** For a live object's work. Listeners wait for it, so it shares no bound with them. */
+  /** For a live object's work. The game's stages may wait there for more, so it has no bound. */
   void runStep(Runnable step) {
-    steps.run(step);
+    urgent.run(step);
   }
 
   /** Completes once the client is closed, and no call is open. */

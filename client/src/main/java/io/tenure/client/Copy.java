@@ -3,6 +3,7 @@ package io.tenure.client;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Letter;
+import io.tenure.protocol.wire.Written;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -184,7 +185,7 @@ final class Copy<T> {
               Snapshot last = unsaved();
               return last == null
                   ? owned.releaseAsync().exceptionally(keepsTrying -> null)
-                  : last.save().writeAndReleaseAsync().thenRun(last::noteSaved);
+                  : noting(last, last.save().writeAndReleaseAsync()).thenRun(() -> {});
             },
             owned::runStep);
   }
@@ -219,9 +220,12 @@ final class Copy<T> {
   }
 
   private CompletableFuture<List<Letter>> write(Snapshot snapshot) {
-    return snapshot
-        .save()
-        .writeAsync()
+    return noting(snapshot, snapshot.save().writeAsync());
+  }
+
+  private CompletableFuture<List<Letter>> noting(
+      Snapshot snapshot, CompletableFuture<Written> write) {
+    return write
         .whenComplete(
             (written, failure) -> {
               if (failure == null) {

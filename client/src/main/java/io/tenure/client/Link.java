@@ -219,7 +219,9 @@ final class Link implements Connection.Listener {
     Request request = call.setId(++lastId).setTimeoutMs((int) leftMs).build();
     if (request.getSerializedSize() > Limits.FRAME_BYTES) {
       // The host would hang up, on every other call too.
-      answer.accept(Failures.response(ErrorCode.TOO_LARGE, "an id has at most 256 bytes"));
+      String limits =
+          "a call's states and letters have at most 4 MiB together, and an id has at most 256 bytes";
+      answer.accept(Failures.response(ErrorCode.TOO_LARGE, limits));
       return;
     }
     if (!connection.send(request)) {

@@ -3,7 +3,6 @@ package io.tenure.client;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Contents;
-import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Written;
 import java.time.Instant;
 import java.util.Collection;
@@ -33,10 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class Tenure implements AutoCloseable {
   private final Bridge bridge;
   private final ClientCore core;
+  private final Mints mints;
   private final AtomicBoolean closing = new AtomicBoolean();
 
   Tenure(Options options, EventLoop loop) {
     bridge = new Bridge(loop);
+    mints = new Mints(bridge);
     core = CompletableFuture.supplyAsync(() -> new ClientCore(loop, options), loop).join();
     loop.onCrash(this::crashed);
   }
@@ -167,7 +168,7 @@ public final class Tenure implements AutoCloseable {
 
   public CompletableFuture<Owned> mintAsync(String className) {
     Objects.requireNonNull(className, "className");
-    return minted(done -> core.mint(className, done));
+    return mints.start(done -> core.mint(className, done));
   }
 
   /** Mints an object whose first state is saved, as version 1, in the same commit. */
@@ -178,7 +179,7 @@ public final class Tenure implements AutoCloseable {
   public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
     Objects.requireNonNull(className, "className");
     ByteString copy = ByteString.copyFrom(state);
-    return minted(done -> core.mint(className, copy, done));
+    return mints.start(done -> core.mint(className, copy, done));
   }
 
   /**
@@ -244,8 +245,8 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(key, "key");
     long issuedAtMs = issuedAt.toEpochMilli();
     ByteString copy = ByteString.copyFrom(body);
-    return bridge.call(
-        (Callback<Posted> done) -> core.post(className, id, key, issuedAtMs, copy, done),
+    return bridge.post(
+        done -> core.post(className, id, key, issuedAtMs, copy, done),
         posted -> !posted.getRepeat());
   }
 
@@ -267,7 +268,7 @@ public final class Tenure implements AutoCloseable {
   @Override
   public void close() {
     if (closing.compareAndSet(false, true)) {
-      bridge.tryRun(() -> core.close(bridge::close));
+      mints.afterDeletions(() -> bridge.tryRun(() -> core.close(bridge::close)));
     }
     bridge.awaitIfAble(bridge.closed());
   }
@@ -298,16 +299,6 @@ public final class Tenure implements AutoCloseable {
         call,
         holding -> new Owned(bridge, holding),
         unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
-  }
-
-  /**
-   * If the future is given up, nobody has learned the id, so nobody else could delete the object.
-   */
-  private CompletableFuture<Owned> minted(Consumer<Callback<Holding>> call) {
-    return bridge.call(
-        call,
-        holding -> new Owned(bridge, holding),
-        unclaimed -> unclaimed.delete(Callback.of(done -> {}, leftBehind -> {})));
   }
 
   private Tenure awaitSession() {

@@ -3,7 +3,10 @@ package io.tenure.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request.CallCase;
+import io.tenure.protocol.wire.Written;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -34,6 +37,23 @@ class BurstTest {
       rig.pass(250);
     }
     assertThat(held).allMatch(Holding::isOwned);
+  }
+
+  @Test
+  void aLongChainOfAtomicWritesIsRefusedWhenTheSessionEnds() {
+    List<Holding> held = hold(5_000);
+    var last = new Rig.Result<Written>();
+    for (int i = 1; i < held.size(); i++) {
+      last = new Rig.Result<>();
+      AtomicWrite.start(
+          held.subList(i - 1, i + 1).stream()
+              .map(holding -> new AtomicWrite.Entry(holding, Part.getDefaultInstance()))
+              .toList(),
+          last);
+    }
+    rig.next(CallCase.TRANSACT).refuse(ErrorCode.SESSION_EXPIRED);
+    rig.pass(1);
+    assertThat(last.code).isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
 
   @Test

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -226,6 +229,38 @@ class LiveTest {
     wanted.join();
     party.cancel(false);
     assertThat(here.activateAsync("purse", "bob", Claim.WAIT.orCreate())).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  void aChangeThatAnUnknownLastSaveCarriedIsNotDenied() {
+    ann.change(coins -> 5);
+    cluster.failNextWrite(Fault.UNKNOWN_AND_SAVED);
+    assertThat(open(there, "ann").get()).isEqualTo(5);
+    assertThatThrownBy(ann::save).hasMessageStartingWith("UNKNOWN");
+  }
+
+  @Test
+  void stagesThatWaitForAnotherStepHoldUpNone() throws InterruptedException {
+    var begun = new CountDownLatch(300);
+    var resume = new CompletableFuture<Integer>();
+    var closings = new ArrayList<CompletableFuture<?>>();
+    for (int i = 0; i < 300; i++) {
+      Live<Integer> purse = open(here, "purse" + i);
+      UnaryOperator<Integer> unaffordable =
+          coins -> {
+            begun.countDown();
+            return resume.join();
+          };
+      closings.add(
+          purse
+              .sendAsync("purse", "ann", bytes(1), unaffordable)
+              .exceptionally(refused -> purse.closeAsync().join()));
+    }
+    boolean allBegan = begun.await(5, TimeUnit.SECONDS);
+    resume.completeExceptionally(new ArithmeticException());
+    assertThat(CompletableFuture.allOf(closings.toArray(CompletableFuture[]::new)))
+        .as("all began at once: %s", allBegan)
+        .succeedsWithin(PATIENCE);
   }
 
   private static Live<Integer> open(Tenure server, String id) {

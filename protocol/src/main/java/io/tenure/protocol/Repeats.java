@@ -35,8 +35,14 @@ public final class Repeats {
     return failure.getCode() == ErrorCode.RULES_UNMET && failure.getRetryAfterMs() > 0;
   }
 
-  /** Any post may repeat one that was delivered, even by another process. */
+  /**
+   * Any post may repeat one that was delivered, even by another process. So only a verdict on the
+   * post itself or on its receiver is reported as a refusal.
+   */
   public static Failure ofPost(Failure last) {
-    return passing(last) || mending(last) ? afterUnknown(last) : last;
+    return switch (last.getCode()) {
+      case INVALID, TOO_LARGE, FORBIDDEN, FULL, TOO_OLD, NOT_FOUND, LOST -> last;
+      default -> afterUnknown(last);
+    };
   }
 }

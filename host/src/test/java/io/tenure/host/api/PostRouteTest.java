@@ -14,7 +14,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PostRouteTest {
   @ParameterizedTest
-  @CsvSource({"UNAVAILABLE, UNKNOWN", "OVERLOADED, UNKNOWN", "NOT_FOUND, NOT_FOUND", "FULL, FULL"})
+  @CsvSource({
+    "UNAVAILABLE, UNKNOWN",
+    "OVERLOADED, UNKNOWN",
+    "STRANDED, UNKNOWN",
+    "NOT_JOINED, UNKNOWN",
+    "NOT_FOUND, NOT_FOUND",
+    "FULL, FULL"
+  })
   void troubleThatPassesDoesNotDenyAPost(ErrorCode met, ErrorCode told) {
     var failure = Failure.newBuilder().setCode(met).setRetryAfterMs(200);
     Response refused = Response.newBuilder().setFailure(failure).build();

@@ -1,0 +1,60 @@
+package io.tenure.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.client.net.EventLoop;
+import io.tenure.client.testing.InProcessTenure;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Calls that the game or the client ends before a host has seen them. */
+@Timeout(60)
+class GivingUpTest {
+  private final InProcessTenure cluster = new InProcessTenure("purse");
+  private final EventLoop loop = new EventLoop(null);
+  private final Tenure client = new Tenure(Options.of(cluster.hosts()), loop);
+  private final CompletableFuture<Boolean> resume = new CompletableFuture<>();
+
+  @AfterEach
+  void close() {
+    resume.complete(true);
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void aCancelledMintIsDeletedThoughTheClientClosesAtOnce() {
+    String next = client.mint("purse").id().replaceFirst("1$", "2");
+    loop.execute(resume::join);
+    assertThat(client.mintAsync("purse", new byte[1]).cancel(false)).isTrue();
+    resume.complete(true);
+    client.close();
+    try (Tenure other = cluster.connect()) {
+      assertThatThrownBy(() -> other.look("purse", next)).hasMessageStartingWith("NOT_FOUND");
+    }
+  }
+
+  @Test
+  void aPostIsNotDeniedForTheNumberOfOtherCalls() {
+    loop.execute(resume::join);
+    CompletableFuture<?> look;
+    do {
+      look = client.lookAsync("purse", "\ud83d");
+    } while (!look.isDone());
+    assertThatThrownBy(look::join).hasMessageContaining("OVERLOADED");
+    assertThatThrownBy(() -> client.post("purse", "ann", "order", Instant.now(), new byte[1]))
+        .hasMessageStartingWith("UNKNOWN");
+  }
+
+  @Test
+  void anAtomicWriteThatFitsNoFrameBlamesItsStates() {
+    Save one = client.mint("purse").saving(new byte[3 << 20]);
+    Save other = client.mint("purse").saving(new byte[3 << 20]);
+    assertThatThrownBy(() -> client.writeAll(one, other))
+        .hasMessageContainingAll("TOO_LARGE", "4 MiB");
+  }
+}
