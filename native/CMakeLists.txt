@@ -19,6 +19,9 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 # A copy of its own. The game's may be freed at exit, before a global client has made its last saves.
 set(OPENSSL_USE_STATIC_LIBS ON)
+# An older build in the same folder has cached the shared ones.
+unset(OPENSSL_CRYPTO_LIBRARY CACHE)
+unset(OPENSSL_SSL_LIBRARY CACHE)
 find_package(OpenSSL 1.1.1 REQUIRED)
 # From release 22, only protobuf's own package knows what it must be linked with.
 find_package(Protobuf CONFIG QUIET)

@@ -27,6 +27,9 @@ std::string read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file.read(contents.data(), static_cast<std::streamsize>(size)))
     throw std::runtime_error("it cannot be read");
+  // An append to a file with no last newline leaves two markers on one line, which OpenSSL refuses.
+  for (size_t at = 0; (at = contents.find("----------BEGIN", at)) != std::string::npos;)
+    contents.insert(at + 5, "\n");
   return contents;
 }
 

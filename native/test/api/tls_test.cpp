@@ -89,6 +89,14 @@ TEST_F(Tls, AReplacedFileIsUsedForTheNextConnection) {
   EXPECT_TRUE(tenure_is_owned(game.own("ada")));
 }
 
+TEST_F(Tls, AnAuthorityMayBeAppendedToAFileWithNoLastNewline) {
+  const StubHost host(issue("theirs", "serverAuth"));
+  std::string own = issue("ours", "clientAuth");
+  own.pop_back();
+  install(own + contents("theirs"));
+  EXPECT_EQ(Game(host.address(), 0, file.c_str()).connected, TENURE_OK);
+}
+
 using TlsDeathTest = Tls;
 
 TEST_F(TlsDeathTest, AHostIsDialledWhileTheProcessExits) {

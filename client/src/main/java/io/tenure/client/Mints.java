@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -11,10 +11,10 @@ import java.util.function.Consumer;
  */
 final class Mints {
   private final Bridge bridge;
+  private final Set<Mint> open = ConcurrentHashMap.newKeySet();
 
-  /** From the application's future to the end of all work for it. */
-  private final Map<CompletableFuture<Owned>, CompletableFuture<?>> open =
-      new ConcurrentHashMap<>();
+  /** The application's future, and the end of all work for it. */
+  private record Mint(CompletableFuture<Owned> told, CompletableFuture<?> work) {}
 
   Mints(Bridge bridge) {
     this.bridge = bridge;
@@ -36,8 +36,9 @@ final class Mints {
                     told.complete(owned)
                         ? CompletableFuture.completedFuture(null)
                         : owned.deleteAsync());
-    open.put(told, work);
-    var unused = work.whenComplete((done, failure) -> open.remove(told));
+    var started = new Mint(told, work);
+    open.add(started);
+    var unused = work.whenComplete((done, failure) -> open.remove(started));
     return told;
   }
 
@@ -45,9 +46,9 @@ final class Mints {
   void afterDeletions(Runnable next) {
     var unused =
         CompletableFuture.allOf(
-                open.entrySet().stream()
-                    .filter(mint -> mint.getKey().isDone())
-                    .map(Map.Entry::getValue)
+                open.stream()
+                    .filter(mint -> mint.told().isDone())
+                    .map(Mint::work)
                     .toArray(CompletableFuture[]::new))
             .whenComplete((done, failure) -> next.run());
   }

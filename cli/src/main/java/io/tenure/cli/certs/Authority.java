@@ -9,13 +9,13 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -48,7 +48,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class Authority {
   public static final String CERTIFICATE = "authority.pem";
   static final String KEY = "authority.key";
-  static final String REVOKED = "revoked.pem";
 
   /** So that a machine whose clock is behind accepts a new certificate. */
   private static final Duration BACKDATING = Duration.ofHours(1);
@@ -77,10 +76,11 @@ public final class Authority {
       X509v3CertificateBuilder draft =
           draft(name, name, pair.getPublic(), pair.getPublic(), Instant.now().plus(life))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+              .addExtension(
+                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
       X509Certificate certificate = sign(draft, pair.getPrivate());
       SecretFiles.create(folder.resolve(KEY), Pem.of(pair.getPrivate()));
-      SecretFiles.create(folder.resolve(CERTIFICATE), Pem.of(certificate));
+      SecretFiles.create(folder.resolve(CERTIFICATE), Pem.of(certificate).forAppending());
       return new Authority(List.of(certificate), pair.getPrivate());
     } catch (GeneralSecurityException | IOException failed) {
       throw CommandFailure.refused("cannot make an authority in " + folder + ": " + failed);
@@ -96,7 +96,7 @@ public final class Authority {
               + "`");
     }
     try {
-      List<X509Certificate> trusted = Pem.read(folder.resolve(CERTIFICATE)).certificates();
+      List<X509Certificate> trusted = Revoked.read(folder.resolve(CERTIFICATE)).certificates();
       if (trusted.isEmpty()) {
         throw new GeneralSecurityException(CERTIFICATE + " holds no certificate");
       }
@@ -145,15 +145,8 @@ public final class Authority {
     }
   }
 
-  /** The revocations so far, which a host's file needs. */
-  static Pem revoked(Path folder) {
-    try {
-      return Files.exists(folder.resolve(REVOKED))
-          ? Pem.read(folder.resolve(REVOKED))
-          : new Pem("");
-    } catch (IOException unreadable) {
-      throw CommandFailure.badInput(String.valueOf(unreadable.getMessage()));
-    }
+  List<X509Certificate> trusted() {
+    return trusted;
   }
 
   /** Adds the first certificate of a file to the folder's revocations, and gives what was added. */
@@ -171,20 +164,20 @@ public final class Authority {
                 + " has issued");
       }
       Date now = Date.from(Instant.now());
-      var list =
+      X509Certificate revoked = all.getFirst();
+      int reason =
+          Identity.of(revoked).kind() == Identity.Kind.HOST
+              ? CRLReason.keyCompromise
+              : CRLReason.privilegeWithdrawn;
+      var draft =
           new JcaX509v2CRLBuilder(own, now)
-              .addCRLEntry(all.getFirst().getSerialNumber(), now, CRLReason.unspecified);
-      Pem added =
-          Pem.of(
-              new JcaX509CRLConverter()
-                  .getCRL(list.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))));
-      Files.writeString(
-          folder.resolve(REVOKED),
-          added.text(),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND,
-          StandardOpenOption.SYNC);
-      return added;
+              .setNextUpdate(revoked.getNotAfter())
+              .addCRLEntry(revoked.getSerialNumber(), now, reason);
+      X509CRL list =
+          new JcaX509CRLConverter()
+              .getCRL(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+      new Revoked(folder).add(list);
+      return Pem.of(list).forAppending();
     } catch (GeneralSecurityException
         | IOException
         | OperatorCreationException

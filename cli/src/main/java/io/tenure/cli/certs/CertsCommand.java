@@ -63,9 +63,10 @@ public final class CertsCommand implements Subcommand {
     }
 
     Pem issue(Identity holder, List<String> addresses) {
-      Pem issued =
-          Authority.open(folder.path).issue(holder, addresses, Instant.now().plus(checked(life)));
-      return holder.kind() == Kind.HOST ? issued.plus(Authority.revoked(folder.path)) : issued;
+      Authority authority = Authority.open(folder.path);
+      return authority
+          .issue(holder, addresses, Instant.now().plus(checked(life)))
+          .plus(new Revoked(folder.path).neededBy(holder.kind(), authority.trusted()));
     }
 
     private Identity holder(Kind kind) {
@@ -210,7 +211,7 @@ public final class CertsCommand implements Subcommand {
         "Hosts refuse "
             + file
             + " once this is appended to their own files. Those made from now on have it");
-    output.print(added, () -> added.text().strip());
+    output.print(added, () -> added.text().stripTrailing());
   }
 
   @Command(description = "Check a certificate file, and say whose it is and when it expires.")

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 
 /** The text of a file of keys and certificates. */
 public record Pem(String text) {
-  private static final int MAX_BYTES = 64 << 10;
+  private static final int MAX_BYTES = 1 << 20;
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String REVOCATIONS = "X509 CRL";
   private static final String KEY = "PRIVATE KEY";
@@ -30,7 +30,8 @@ public record Pem(String text) {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
-        throw new IOException("it is larger than the limit of 64 KiB");
+        throw new IOException(
+            "it is larger than the limit of 1 MiB; a new file has no expired revocations, and a new authority has none");
       }
       return new Pem(new String(bytes, StandardCharsets.ISO_8859_1));
     } catch (NoSuchFileException missing) {
@@ -59,6 +60,11 @@ public record Pem(String text) {
       lists.add((X509CRL) factory.generateCRL(new ByteArrayInputStream(bytes)));
     }
     return lists;
+  }
+
+  /** It begins on a line of its own even after a file with no last newline, as OpenSSL needs. */
+  public Pem forAppending() {
+    return new Pem("\n" + text);
   }
 
   public Pem plus(Pem more) {
