@@ -13,7 +13,8 @@ import java.time.Duration;
 
 /**
  * The rules for letters that no object sends. The receiver remembers the latest keys, and refuses
- * any post that is as old as one that it has forgotten.
+ * any post that is as old as one that it has forgotten. It forgets no key that is fresh by its own
+ * clock, so no poster can make another's new post too old.
  */
 final class Posts {
   private static final int KEYS_KEPT = 64;
@@ -23,9 +24,12 @@ final class Posts {
 
   private static final long KEPT_MS = Duration.ofMinutes(10).toMillis();
 
+  /** As long as a client repeats a call. */
+  private static final long FRESH_MS = Duration.ofSeconds(15).toMillis();
+
   private Posts() {}
 
-  static Posted take(Draft draft, Post post, long id) {
+  static Posted take(Draft draft, Post post, long id, long nowMs) {
     long hash = Digests.ofKey(post);
     Envelope.Builder envelope = draft.envelope;
     if (envelope.getKeysList().stream().anyMatch(key -> key.getHash() == hash)) {
@@ -48,9 +52,10 @@ final class Posts {
               + fence.throughMs());
     }
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
+    requireRoomForKey(envelope, post, nowMs);
     envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));
     draft.noteMail();
-    remember(draft, PostKey.newBuilder().setHash(hash).setIssuedAtMs(post.getIssuedAtMs()));
+    remember(draft, PostKey.newBuilder().setHash(hash).setIssuedAtMs(post.getIssuedAtMs()), nowMs);
     return Posted.getDefaultInstance();
   }
 
@@ -65,18 +70,42 @@ final class Posts {
         Math.max(draft.envelope.getPostsAfterMs(), draft.record.head().getPostsAfterMs()));
   }
 
-  private static void remember(Draft draft, PostKey.Builder key) {
+  /** Keys that are dated ahead stay fresh for minutes, so they get only half of the room. */
+  private static void requireRoomForKey(Envelope.Builder envelope, Post post, long nowMs) {
+    if (post.getIssuedAtMs() > nowMs && issuedAfter(envelope, nowMs) >= MOST_KEYS_KEPT) {
+      throw new Refusal(
+          ErrorCode.FULL,
+          "the receiver has %d keys that are dated ahead of its clock; try again once issuedAt has passed"
+              .formatted(MOST_KEYS_KEPT));
+    }
+    if (issuedAfter(envelope, nowMs - FRESH_MS) >= 2 * MOST_KEYS_KEPT) {
+      throw new Refusal(
+          ErrorCode.FULL,
+          "a receiver takes %d posts that were issued in the last %d s; try again in a second"
+              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000));
+    }
+  }
+
+  private static long issuedAfter(Envelope.Builder envelope, long timeMs) {
+    return envelope.getKeysList().stream().filter(key -> key.getIssuedAtMs() > timeMs).count();
+  }
+
+  private static void remember(Draft draft, PostKey.Builder key, long nowMs) {
     Envelope.Builder envelope = draft.envelope;
     int at = envelope.getKeysCount();
     while (at > 0 && envelope.getKeys(at - 1).getIssuedAtMs() > key.getIssuedAtMs()) {
       at--;
     }
     envelope.addKeys(at, key);
-    long latest = envelope.getKeys(envelope.getKeysCount() - 1).getIssuedAtMs();
-    while (envelope.getKeysCount() > MOST_KEYS_KEPT
-        || (envelope.getKeysCount() > KEYS_KEPT
-            && envelope.getKeys(0).getIssuedAtMs() < latest - KEPT_MS)) {
-      PostFence raised = fence(draft).through(envelope.getKeys(0).getIssuedAtMs());
+    long latest = Math.min(nowMs, envelope.getKeysList().getLast().getIssuedAtMs());
+    long ahead = Math.min(issuedAfter(envelope, nowMs), MOST_KEYS_KEPT);
+    while (true) {
+      long oldest = envelope.getKeys(0).getIssuedAtMs();
+      int room = oldest < latest - KEPT_MS ? KEYS_KEPT : MOST_KEYS_KEPT;
+      if (oldest > nowMs - FRESH_MS || envelope.getKeysCount() - ahead <= room) {
+        return;
+      }
+      PostFence raised = fence(draft).through(oldest);
       envelope.setPostsAfterMs(raised.stored()).removeKeys(0);
     }
   }

@@ -68,7 +68,10 @@ record Reception(
       case BOOK -> answer.setTicket(mail.book(draft, step.getBook()));
       case DELIVER -> Mail.deliver(draft, step.getDeliver());
       case CHECK -> answer.setYes(Mail.mayUse(draft, step.getCheck()));
-      case POST -> answer.setPosted(Posts.take(draft, step.getPost(), mail.newId()));
+      case POST -> {
+        long nowMs = mail.ports().scheduler().wallMillis();
+        answer.setPosted(Posts.take(draft, step.getPost(), mail.newId(), nowMs));
+      }
       case LOOK -> {
         Tickets.requireSettled(draft);
         Stamp stamp = Stamps.of(draft.record.head());

@@ -1,0 +1,80 @@
+package io.tenure.sim.objects;
+
+import static io.tenure.sim.objects.Exchanges.RACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
+import io.tenure.core.rpc.Async;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One poster's keys make no other's new post too old. */
+class PostFloodTest {
+  private final Stage stage = Stage.of("a", "b", "c");
+  private final Exchanges story = new Exchanges(stage);
+  private final Holding bob = story.holding("a", RACK, "bob", "");
+  private final long ahead = stage.world.wallMillis() + Duration.ofMinutes(4).toMillis();
+  private int keys;
+
+  @Test
+  void ifTheyAreDatedAhead() {
+    long earlier = stage.world.wallMillis() - Duration.ofMinutes(8).toMillis();
+    assertThat(post("first", earlier)).isEqualTo("new");
+    List<String> answers = flood(2304, ahead);
+
+    assertThat(post("honest", stage.world.wallMillis() - 100)).isEqualTo("new");
+    assertThat(post("first", earlier)).isEqualTo("repeat");
+    assertThat(answers).containsOnly("new", "FULL").filteredOn("new"::equals).hasSize(2048);
+  }
+
+  @Test
+  void orComeFast() {
+    long ordered = stage.world.wallMillis() - 100;
+    List<String> answers = flood(2304, ordered + 1);
+    assertThat(post("honest", ordered)).isEqualTo("new");
+
+    answers.addAll(flood(2048, ordered + 1));
+    assertThat(answers).containsOnly("new", "FULL").filteredOn("new"::equals).hasSize(4095);
+    stage.run(15);
+    assertThat(post("later", stage.world.wallMillis())).isEqualTo("new");
+    assertThat(post("honest", ordered)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tombstone-fences-ahead: a deleted object keeps only the time of its latest key",
+      withExceptions = AssertionError.class)
+  void orWereTakenByADeletedObjectOfTheName() {
+    post("early", ahead);
+    stage.await(stage.client("a").deleteWithLetters(bob));
+    stage.put("a", RACK, "bob", "new");
+    assertThat(post("honest", stage.world.wallMillis())).isEqualTo("new");
+  }
+
+  private String post(String key, long issuedAtMs) {
+    return story.post("a", RACK, "bob", key, issuedAtMs);
+  }
+
+  /** The owner consumes them as they come. */
+  private List<String> flood(int count, long issuedAtMs) {
+    var answers = new ArrayList<String>();
+    while (answers.size() < count) {
+      answers.addAll(
+          stage.await(Async.all(Stream.generate(() -> send(issuedAtMs)).limit(256).toList())));
+      story.consumeAll("a", bob, "");
+    }
+    return answers;
+  }
+
+  private Async<String> send(long issuedAtMs) {
+    return stage
+        .client("a")
+        .post(RACK, "bob", "k" + keys++, issuedAtMs, ByteString.EMPTY)
+        .handle(_ -> Async.of("new"), refusal -> Async.of(refusal.code().name()));
+  }
+}
