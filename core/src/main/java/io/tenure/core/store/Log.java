@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,13 @@ final class Log {
 
   private final Deque<ByteBuffer> spareBuffers = new ArrayDeque<>(2);
   private final LastPage lastPage = new LastPage();
+
+  /** Those whose {@link HeaderCopies} have yet to be written. */
+  private final List<Segment> uncopied = new ArrayList<>(1);
+
+  /** No frame may come between staged ones and the one that takes them. */
+  private boolean staging;
+
   private ByteBuffer scratch = ByteBuffer.allocate(0);
   private Runnable onNewSegment = () -> {};
   private Runnable onNewBatch = () -> {};
@@ -117,7 +125,7 @@ final class Log {
   }
 
   /**
-   * Gives a frame its address, but may ask for it only when it is written or read. So any amount
+   * Gives a staged frame its address, but may ask for it only when it is written or read. So any amount
    * may be copied from earlier in the log in one step, and only a batch of it is ever in the heap.
    *
    * @param bytes exactly what the frame will take
@@ -130,17 +138,33 @@ final class Log {
     } else {
       batch.addLater(bytes, frame);
     }
+    staging = true;
     return appended(batch);
   }
 
   private Batch gathering(int frameBytes) {
-    Segment segment = active;
-    if (segment == null || isFullFor(frameBytes)) {
-      segment = beginSegment();
+    if (active == null || isFullFor(frameBytes)) {
+      beginSegment();
     }
+    copyHeaders();
+    staging = false;
+    return lastBatch();
+  }
+
+  /** Must come before a mark, which has only the newest header. */
+  void copyHeaders() {
+    if (!uncopied.isEmpty() && !staging) {
+      Batch batch = lastBatch();
+      batch.add(HeaderCopies.of(uncopied));
+      uncopied.clear();
+      end = batch.end();
+    }
+  }
+
+  private Batch lastBatch() {
     Batch batch = unwritten.peekLast();
     if (batch == null || batch.bytes() >= Batch.FULL_BYTES) {
-      batch = beginBatch(segment, Segment.offsetOf(end));
+      batch = beginBatch(Objects.requireNonNull(active), Segment.offsetOf(end));
     }
     return batch;
   }
@@ -167,6 +191,7 @@ final class Log {
   void anchor(long segmentNumber) {
     replayFrom = segmentNumber;
     beginSegment();
+    copyHeaders();
     echoes.writeAll(this);
   }
 
@@ -324,16 +349,30 @@ final class Log {
     echoes.shrink();
   }
 
-  private Segment beginSegment() {
+  private void beginSegment() {
     var header =
         new SegmentHeader(
             Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
+    uncopied.addAll(headersToCopy());
     Segment segment = segments.begin(header, unsyncedBytes());
     active = segment;
     segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);
     end = beginBatch(segment, 0).end();
     ports.scheduler().soon(onNewSegment);
-    return segment;
+  }
+
+  /** The newest one's. When replay moves on, also those whose copies may now be deleted. */
+  private List<Segment> headersToCopy() {
+    Segment newest = segments.newest();
+    if (newest == null) {
+      return List.of();
+    }
+    return newest.header.replayFrom() == replayFrom
+        ? List.of(newest)
+        : segments.all().stream()
+            .filter(
+                each -> each.equals(newest) || (each.number() < replayFrom && each.liveBytes > 0))
+            .toList();
   }
 
   private Batch beginBatch(Segment segment, int offset) {

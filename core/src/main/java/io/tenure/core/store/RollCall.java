@@ -112,6 +112,7 @@ final class RollCall {
   void writeSecondCopies() {
     for (long end = 0; end != log.end(); ) {
       end = log.end();
+      log.copyHeaders();
       log.echoes.writeDue(log);
       if (ledger.isDueAt(log.end())) {
         append(NOBODY, false);

@@ -7,14 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a segment, written twice so that one flipped bit does not cost all of it. The
- * headers are the whole catalogue of the log: there is no manifest to lose or to wait for.
+ * headers are the whole catalogue of the log: there is no manifest to lose or to wait for. A bad
+ * one is taken from the {@link HeaderCopies}.
  *
  * @param previousEnd where the frames of the segment before this one end
  * @param replayFrom the first segment that recovery must replay
  */
 record SegmentHeader(long number, int salt, int previousEnd, long replayFrom) {
   private static final int FORMAT = 1;
-  private static final int COPY_BYTES = 32;
+  static final int COPY_BYTES = 32;
   static final int BYTES = 2 * COPY_BYTES;
 
   /** Null if the file has no sound header. */

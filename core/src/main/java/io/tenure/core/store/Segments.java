@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The log's files, and how much of each is still needed. */
@@ -43,6 +44,7 @@ final class Segments {
     baseBytes = Math.clamp(disk.capacityBytes() / 1024, LEAST_BYTES, USUAL_BYTES);
     spares = new Spares(disk);
     var found = new ArrayList<Segment>();
+    var headless = new ArrayList<String>();
     for (String name : disk.list()) {
       if (Spares.isLogFile(name)) {
         Disk.File file = disk.open(name);
@@ -53,12 +55,24 @@ final class Segments {
           header = marked.header();
         }
         if (header == null) {
-          spares.add(name);
+          headless.add(name);
           foundBadHeader |= !SegmentHeader.isBlank(file);
           mayLackNewest |= !Spares.isUnused(file);
         } else {
           found.add(new Segment(name, file, header));
         }
+      }
+    }
+    Map<String, SegmentHeader> copies = mayLackNewest ? HeaderCopies.in(found) : Map.of();
+    for (String name : headless) {
+      SegmentHeader copy = copies.get(name);
+      if (copy == null) {
+        spares.add(name);
+      } else {
+        // If the file was emptied or used again since, no record points into it, and it is
+        // released.
+        found.add(new Segment(name, disk.open(name), copy));
+        found.getLast().restored = true;
       }
     }
     found.sort(Comparator.comparingLong(Segment::number));

@@ -34,15 +34,19 @@ final class Spares {
   Spares(Disk disk) {
     this.disk = disk;
     lastName =
-        disk.list().stream()
-            .filter(Spares::isLogFile)
-            .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
-            .max()
-            .orElse(0);
+        disk.list().stream().filter(Spares::isLogFile).mapToLong(Spares::numberOf).max().orElse(0);
   }
 
   static boolean isLogFile(String name) {
     return name.matches(PREFIX + "[0-9]{1,18}");
+  }
+
+  static long numberOf(String name) {
+    return Long.parseLong(name.substring(PREFIX.length()));
+  }
+
+  static String nameOf(long number) {
+    return PREFIX + number;
   }
 
   static boolean isUnused(Disk.File file) {
@@ -150,6 +154,6 @@ final class Spares {
   }
 
   private String newName() {
-    return PREFIX + ++lastName;
+    return nameOf(++lastName);
   }
 }

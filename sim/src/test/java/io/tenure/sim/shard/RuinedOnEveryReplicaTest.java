@@ -53,10 +53,26 @@ class RuinedOnEveryReplicaTest extends OnSpareHosts {
     assertThat(cluster.read("other")).isEqualTo("never acknowledged");
   }
 
-  /** Both copies of an older segment's header, or frames together with their echoes. */
+  @Test
+  void aBadSectorOverAnOlderSegmentsHeaderCostsNoShard() {
+    spoilAnOlderSegment(0, 512);
+    cluster.world.runUntil(() -> cluster.primary(SHARD) != null);
+    assertThat(cluster.read("sound")).isEqualTo("kept");
+  }
+
+  /** Frames together with their echoes. */
   @ParameterizedTest
-  @CsvSource({"0, 512", "64, 32000"})
+  @CsvSource({"0, 32000", "64, 32000"})
   void damagePastMendingOnEveryDiskIsReportedAsALoss(int from, int length) {
+    spoilAnOlderSegment(from, length);
+
+    assertThat(cluster.world.runWithin(ofSeconds(30), () -> cluster.primary(SHARD) != null))
+        .isFalse();
+    assertThat(cluster.leader().control.unavailable())
+        .anyMatch(outage -> outage.shard().equals(SHARD) && outage.lost());
+  }
+
+  private void spoilAnOlderSegment(int from, int length) {
     List<String> members = List.of(a, b, c);
     cluster.save("early", "x".repeat(30_000));
     members.forEach(name -> cluster.machine(name).restart());
@@ -66,11 +82,6 @@ class RuinedOnEveryReplicaTest extends OnSpareHosts {
       cluster.machine(name).disk().spoil("log-1", from, length, SimDisk.Spoiling.GARBLED);
       cluster.machine(name).start();
     }
-
-    assertThat(cluster.world.runWithin(ofSeconds(30), () -> cluster.primary(SHARD) != null))
-        .isFalse();
-    assertThat(cluster.leader().control.unavailable())
-        .anyMatch(outage -> outage.shard().equals(SHARD) && outage.lost());
   }
 
   private void assertASoundRecordIsServedAfter(Hit hit, List<String> unlucky) {

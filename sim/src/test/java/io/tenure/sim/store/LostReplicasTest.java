@@ -63,6 +63,8 @@ class LostReplicasTest {
     rig.put(2, 1, 50_000);
     rig.rest();
     rig.machine.disk().spoil("log-1", 0, 512, SimDisk.Spoiling.GARBLED);
+    // The header's copy.
+    rig.machine.disk().spoil("log-2", 64, 100, SimDisk.Spoiling.GARBLED);
     rig.noteLoss =
         () -> {
           notes.incrementAndGet();

@@ -94,10 +94,9 @@ class StoreModelTest {
     assertThat(lost).isGreaterThanOrEqualTo(onlyBits ? 0 : 1).isLessThan(kept / keptPerLost);
   }
 
-  /** A segment's first page is left out: both copies of its header are there. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noOneBadPageCostsAReplica(boolean rested) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void noOneBadPageCostsAReplica(boolean rested, boolean withAHeader) {
     long restored = 0;
     for (int seed = 0; seed < 4 * SEEDS; seed++) {
       var rig = new Rig(seed, 16L << (20 + seed % 4));
@@ -111,7 +110,7 @@ class StoreModelTest {
         rig.rest();
       }
       rig.machine.kill();
-      spoilAPage(rig);
+      spoilAPage(rig, withAHeader);
       for (int life = 0; life < 2; life++) {
         rig.machine.restart();
         assertThat(rig.world.probe("store_replica_lost")).as("seed %d", seed).isZero();
@@ -136,7 +135,7 @@ class StoreModelTest {
       rig.put(Traffic.REPLICAS, 1, 20_000);
       rig.sync();
       rig.machine.kill();
-      spoilAPage(rig);
+      spoilAPage(rig, false);
       rig.machine.start();
       for (Store.Replica replica : rig.store().replicas()) {
         if (traffic.models.containsKey(replica.id())) {
@@ -148,14 +147,14 @@ class StoreModelTest {
     assertThat(kept).isGreaterThan(4 * SEEDS);
   }
 
-  private static void spoilAPage(Rig rig) {
+  private static void spoilAPage(Rig rig, boolean withAHeader) {
     SimDisk disk = rig.machine.disk();
     List<String> files =
         disk.list().stream()
             .filter(name -> name.startsWith("log-") && disk.contents(name).size() > PAGE)
             .toList();
     String file = files.get(rig.random.nextInt(files.size()));
-    long page = rig.random.nextInt(1, disk.contents(file).size() / PAGE);
+    long page = withAHeader ? 0 : rig.random.nextInt(1, disk.contents(file).size() / PAGE);
     disk.spoil(file, page * PAGE, PAGE, SimDisk.Spoiling.GARBLED);
   }
 
