@@ -1,6 +1,6 @@
 # A ruined pin can still close its shard until it is given up
 
-**Open for the directory; fixed for a retired cluster.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
+**Fixed, but for a keeper that is leaving the directory's slot 0.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
 
 **How it showed.** The record that pins a shard's configuration was ruined on every replica, and the hosts restarted.
 
@@ -14,6 +14,9 @@ Where the list needs this keeper in order to finish, each waits for the other. A
 
 **Fix.** A retired cluster could ask all along: half of the joined clusters show that there is no later version, whoever asks. Only the check that it borrowed, of a refusal, left them out for a cluster that is not joined.
 
-**Not tried.** A keeper could close every earlier list. That was not proved safe.
+**The directory, in 0.4.1.** A keeper closes a list only in order to let go of its entries, and only one that leaves the slot does that. So one that stays, or joins, writes the pin anew with the unfinished lists open.
+Closing every earlier list is unsafe: `Keeping.recall` takes a closed list for a finished one, and tells the group so.
 
-**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither`. `norDoesThePinOfTheDirectory` is expected to fail, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.
+A leaver may have let go upon news that a power cut has since taken, which looks the same as not having done so. It still waits until the others have finished the list, or for a give-up if they cannot.
+
+**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither` and `norDoesThePinOfTheDirectory`, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.

@@ -155,6 +155,17 @@ public final class Heir implements SeatRecords.Inheritance {
     return head.getKind() == Head.Kind.HELD || head.getCarrying() == Head.Kind.HELD;
   }
 
+  /**
+   * Before release 0.3.1 standbys kept a reservation as an object, and heard nothing of its mint.
+   * No other copy names a session that it was never granted to.
+   */
+  private static boolean isOfAReservation(Head copy) {
+    return copy.getKind() == Head.Kind.HELD
+        && copy.getGeneration() == 1
+        && copy.getSession() != 0
+        && copy.getGrant() == 0;
+  }
+
   private final class Reading {
     private final SeatRecord record;
     private final Access.Current terms;
@@ -336,10 +347,9 @@ public final class Heir implements SeatRecords.Inheritance {
                 ClusterAnswer latest =
                     Collections.max(
                         answers, Comparator.comparing(ClusterAnswer::getHead, Standby.COPY_ORDER));
-                return Async.of(
-                    isMinted() && finished.onlyClaims(record.chain(), list)
-                        ? unvouched(list, latest)
-                        : latest);
+                boolean mayBeNoObject =
+                    finished.onlyClaims(record.chain(), list) || isOfAReservation(latest.getHead());
+                return Async.of(isMinted() && mayBeNoObject ? unvouched(list, latest) : latest);
               },
               refusal -> {
                 throw new Refusal(
@@ -351,8 +361,9 @@ public final class Heir implements SeatRecords.Inheritance {
     }
 
     /**
-     * For a copy that is either the object, or a leftover of one that was deleted and forgotten
-     * since. Only the holder knows which, so the object waits until an operator writes that off.
+     * For a copy that is either the object, or a leftover of one that was never minted, or deleted
+     * and forgotten since. Only the holder knows which, so the object waits until an operator
+     * writes that off.
      */
     private ClusterAnswer unvouched(KeeperList list, ClusterAnswer copy) {
       if (!hasState(copy.getHead())) {
@@ -375,7 +386,7 @@ public final class Heir implements SeatRecords.Inheritance {
         configView.control().announce(List.of(stuck));
       }
       throw Refusals.unavailable(
-          ("only cluster %s can tell whether this object was deleted, and it does not answer; bring"
+          ("only cluster %s can tell whether this object exists, and it does not answer; bring"
                   + " it back, or abandon it")
               .formatted(holder.getCluster()));
     }

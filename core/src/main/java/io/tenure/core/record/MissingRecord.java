@@ -6,6 +6,7 @@ import io.tenure.core.config.change.Gate;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Loss;
 import io.tenure.core.config.change.Rebuilds;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -13,6 +14,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
 import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.RuinedRecords;
+import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
@@ -163,10 +165,19 @@ public final class MissingRecord {
             .containsAll(ruined.getPositionsList());
     // The seat's mark stands for every id that was deleted and forgotten.
     Predicate<Ruin> isMark =
-        ruin -> Store.isKeyOf(ruin, ServedShard.seatMark(chain.getSubject()).bytes());
+        ruin ->
+            !endedTheSeat(giveUp.change)
+                && Store.isKeyOf(ruin, ServedShard.seatMark(chain.getSubject()).bytes());
     return allAreKnown && digests.stream().noneMatch(isItsRecord.or(isMark))
         ? Loss.NOTHING
         : Loss.RECORD;
+  }
+
+  /** Until then the seat had one holder, so no other can bring back an id that this one forgot. */
+  private boolean endedTheSeat(ShardLoss change) {
+    Seat seat = Seats.byId(configuration, chain.getSubject());
+    return seat.getClusterId() == change.getClusterId()
+        && seat.getRemovedVersion() == change.getVersion();
   }
 
   private static Loss greatest(Stream<Loss> atStandbys) {

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -9,6 +10,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
@@ -190,8 +192,21 @@ public final class Standby {
     if (Rebuilds.of(configView.group().configuration(), request.getToSeat()) != null) {
       throw Refusals.unavailable("the standby has been rebuilt since the list was made");
     }
-    configView.losses().requireMemory(request.getToSeat(), list, served);
+    // One that gave up only other records still knows its seals, and which copies are late.
+    if (request.hasParcel() || mayHaveForgotten(request, list)) {
+      configView.losses().requireMemory(request.getToSeat(), list, served);
+    }
     return ClusterRpc.DONE;
+  }
+
+  private boolean mayHaveForgotten(ClusterRequest request, KeeperList list) {
+    Losses losses = configView.losses();
+    // The first test spares each save the second.
+    return losses.gone().lost(request.getToSeat(), request.getTable(), Gone.Part.ANY).isWrittenOff()
+        && losses
+            .missing(request.getTable(), request.getSubject(), request.getId())
+            .atMember(list, request.getToSeat())
+            .isWrittenOff();
   }
 
   private static ByteString key(ClusterRequest request) {

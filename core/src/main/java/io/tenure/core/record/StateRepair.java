@@ -23,7 +23,8 @@ import java.util.List;
  * Takes a damaged state back from a standby, for when no replica of this cluster has it any more.
  *
  * <p>The record's own head must be sound. It alone knows the owner and the epoch, and its sequence
- * number shows whether a standby's state is the very one that was lost.
+ * number shows whether a standby's state is the very one that was lost. A standby's own copy may
+ * also give way to a later one, as it would if the holder had sent that.
  */
 public final class StateRepair {
   private static final long FIRST_PAUSE_NANOS = SECONDS.toNanos(2);
@@ -71,7 +72,7 @@ public final class StateRepair {
   private Async<Done> mend(PrimaryHandle primary, ShardEntry damaged) {
     Key key = Key.parse(damaged.getKey());
     ServedShard served = servedShards.at(primary.shard());
-    if (served == null || key.kind() != Key.Kind.HOME) {
+    if (served == null || (key.kind() != Key.Kind.HOME && key.kind() != Key.Kind.COPY)) {
       return Async.DONE;
     }
     Head head = parse(damaged.getHead());
@@ -84,38 +85,41 @@ public final class StateRepair {
         ClusterRpc.request(served.table(), key.subject(), key.id())
             .setList(head.getList())
             .setLendCopy(Empty.getDefaultInstance());
-    List<Async<ByteString>> offers =
+    List<Async<ClusterAnswer>> offers =
         ConfigView.standbys(list).stream()
-            .map(standby -> rpc.ask(standby, request).map(copy -> stateOf(head, copy)))
+            .map(standby -> rpc.ask(standby, request).map(copy -> ifItMends(key, head, copy)))
             .toList();
     return Async.first(1, offers)
         .map(List::getFirst)
         .then(
-            state ->
+            copy ->
                 rpc.memory()
                     .hold(
                         Memory.Use.ARRIVING,
-                        state.size(),
+                        copy.getBody().size(),
                         () ->
                             served.withKeyLock(
-                                damaged.getKey(), () -> restore(served, damaged, head, state))));
+                                damaged.getKey(), () -> restore(served, damaged, copy))));
   }
 
-  private Async<Done> restore(ServedShard served, ShardEntry damaged, Head head, ByteString state) {
+  private Async<Done> restore(ServedShard served, ShardEntry damaged, ClusterAnswer copy) {
     // Another replica may have mended the record meanwhile, and its owner gone on from there.
     if (!served.primary().headsOfDamaged().contains(damaged)) {
       return Async.DONE;
     }
     ports.probe().count("record_mended_from_standby");
-    return served.commit(ServedShard.saving(damaged.getKey(), head, state));
+    boolean isCopy = Key.parse(damaged.getKey()).kind() == Key.Kind.COPY;
+    Head head = isCopy ? copy.getHead() : parse(damaged.getHead());
+    return served.commit(ServedShard.saving(damaged.getKey(), head, copy.getBody()));
   }
 
-  private static ByteString stateOf(Head head, ClusterAnswer copy) {
-    if (copy.getHead().getKind() != head.getKind()
-        || Standby.COPY_ORDER.compare(copy.getHead(), head) != 0) {
+  private static ClusterAnswer ifItMends(Key key, Head head, ClusterAnswer copy) {
+    int order = Standby.COPY_ORDER.compare(copy.getHead(), head);
+    boolean same = order == 0 && copy.getHead().getKind() == head.getKind();
+    if (!same && !(order > 0 && key.kind() == Key.Kind.COPY)) {
       throw Refusals.unavailable("the standby has another change of the record");
     }
-    return copy.getBody();
+    return copy;
   }
 
   private static Async<ClusterAnswer> lend(ServedShard served, ClusterRequest request) {

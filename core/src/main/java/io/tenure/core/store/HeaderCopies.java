@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A frame near the start of a segment, which has the headers of earlier ones and their files' names. Without
- * it, one bad sector would cost all of a segment.
+ * A frame near the start of a segment, which has the headers of earlier ones and their files'
+ * names. Without it, one bad sector would cost all of a segment.
  *
  * <p>It is written as an {@link Echo} of no frames, which every release passes over.
  */
@@ -31,8 +31,7 @@ final class HeaderCopies {
   /** By file, the header of its latest use that these segments tell of. */
   static Map<String, SegmentHeader> in(List<Segment> segments) {
     var headers = new HashMap<String, SegmentHeader>();
-    long replayFrom =
-        segments.stream().mapToLong(each -> each.header.replayFrom()).max().orElse(0);
+    long replayFrom = segments.stream().mapToLong(each -> each.header.replayFrom()).max().orElse(0);
     for (Segment segment : segments.stream().filter(each -> each.number() >= replayFrom).toList()) {
       ByteBuffer in = body(segment).asReadOnlyByteBuffer();
       for (int at = Integer.BYTES; at < in.limit(); at += LINE_BYTES) {

@@ -125,8 +125,9 @@ final class Log {
   }
 
   /**
-   * Gives a staged frame its address, but may ask for it only when it is written or read. So any amount
-   * may be copied from earlier in the log in one step, and only a batch of it is ever in the heap.
+   * Gives a staged frame its address, but may ask for it only when it is written or read. So any
+   * amount may be copied from earlier in the log in one step, and only a batch of it is ever in the
+   * heap.
    *
    * @param bytes exactly what the frame will take
    */

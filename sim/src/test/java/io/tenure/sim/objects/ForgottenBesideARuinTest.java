@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.shard.Change;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.world.World;
@@ -11,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Giving up a damaged record casts no doubt on other ids that have no record, in any group. */
 class ForgottenBesideARuinTest {
@@ -63,6 +68,40 @@ class ForgottenBesideARuinTest {
 
     assertThatOnlyOneIsLost(restoredElsewhere(stage, 2), damaged, unused);
     assertThatOnlyOneIsLost(stage, damaged, unused);
+  }
+
+  @Test
+  void norDoesGivingUpTheMarkOfASeatThatHadNoHeir() {
+    assertThatNoneIsLostWithTheMark(mintAndForget());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "needless-lost: an heir's mark stands for every id that it has forgotten",
+      withExceptions = AssertionError.class)
+  void norThatOfOneThatWasInherited() {
+    List<String> forgotten = mintAndForget();
+    mintAndGiveUp();
+    assertThatNoneIsLostWithTheMark(forgotten);
+  }
+
+  private void assertThatNoneIsLostWithTheMark(List<String> forgotten) {
+    ByteString key = ServedShard.seatMark(1).bytes();
+    ByteString mark =
+        ShardMark.newBuilder().setForgottenRequest(0x123456789abcL).build().toByteString();
+    var forgetting = new Forgetting(stage);
+    var shard = new ShardId(Forgetting.INVENTORY, 0);
+    stage.await(forgetting.primary("a", shard).commit(new Change.Mark(key, mark)));
+    stage.run(2);
+    stage.group.hosts("a").forEach(host -> host.disk().corrupt(mark));
+    stage.run(90);
+
+    forgetting.giveUpRuins("a");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    for (Stage each : List.of(stage, restoredElsewhere(stage, 2))) {
+      assertThat(forgotten).map(id -> each.shown("a", "inventory", id)).containsOnly("NOT_FOUND");
+    }
   }
 
   private List<String> mintAndForget() {

@@ -3,20 +3,17 @@ package io.tenure.sim.objects;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
-import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.ShardLoop;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
-import io.tenure.core.rpc.Refusal;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
@@ -72,26 +69,46 @@ class OlderReservationsTest {
 
   /** A standby cannot tell it from an empty object whose mint was acknowledged. */
   @Test
-  void isAnEmptyObjectIfItsClusterGoesDarkBeforeItsFirstSweep() {
+  void waitsForItsClusterIfThatGoesDarkBeforeItsFirstSweep() {
     world.runFor(ofSeconds(10));
-    assertThat(claimAfterAnOutage().contents().getState()).isEmpty();
+    assertThat(claimAfterAnOutage()).isEqualTo("UNAVAILABLE");
+
+    world.network().heal();
+    world.runFor(ofSeconds(30));
+    assertThat(claim()).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void andIsLostIfThatIsAbandoned() {
+    world.runFor(ofSeconds(10));
+    assertThat(claimAfterAnOutage()).isEqualTo("UNAVAILABLE");
+
+    world.runFor(ofMinutes(66));
+    group.change("b", new ConfigChange.Abandon("a"));
+    world.runFor(ofSeconds(30));
+    assertThat(claim()).isEqualTo("LOST");
   }
 
   @Test
   void doesNotComeToExistOnceTheClusterIsUpgraded() {
     world.runFor(ofMinutes(2));
 
-    assertThatThrownBy(this::claimAfterAnOutage)
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_FOUND));
+    assertThat(claimAfterAnOutage()).isEqualTo("NOT_FOUND");
   }
 
-  private Holding claimAfterAnOutage() {
+  private String claimAfterAnOutage() {
     group.isolate(group.site("a"));
     world.runFor(ofSeconds(8));
     group.change("b", new ConfigChange.Retire(List.of("a"), true, "b"));
     world.runFor(ofSeconds(60));
+    return claim();
+  }
 
-    return world.await(group.client("b").activate("escrow", id, Claim.FAIL));
+  private String claim() {
+    return world.await(
+        group
+            .client("b")
+            .activate("escrow", id, Claim.FAIL)
+            .handle(_ -> Async.of("granted"), refusal -> Async.of(refusal.code().name())));
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.record.Key;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is the only one left, and gives up a damaged record while b still hands over to it. */
 class RuinAtAnHeirTest {
@@ -70,9 +68,6 @@ class RuinAtAnHeirTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "give-up-stops-last-saves: the only standby may have forgotten that it was sealed",
-      withExceptions = Refusal.class)
   void theRetiredClustersOwnersGoOnSaving() {
     Holding held = stage.hold("b", "escrow", OTHERS.getFirst());
     stage.put("a", "escrow", ID, STATE);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One keeper of a protected class gives up a damaged record, and another is lost as well. */
 class RuinBesideALossTest {
@@ -132,6 +133,37 @@ class RuinBesideALossTest {
 
     GoneKeepersTest.assertHandedOver(stage, staying);
     assertThat(OTHERS).map(this::shown).containsOnly("kept");
+  }
+
+  @Test
+  void aStandbysDamagedStateHoldsUpNoHandover() {
+    save();
+    ByteString state = ByteString.copyFromUtf8("damaged at a keeper");
+    stage.group.hosts(leaving).forEach(host -> host.disk().corrupt(state));
+
+    assertThatAllOutliveADarkHolder();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruin-holds-up-handover: a record with no key may be the latest copy of any object",
+      withExceptions = AssertionError.class)
+  void norDoesItsDamagedKey() {
+    save();
+    ruin(leaving, Key.Kind.COPY, ID);
+
+    assertThatAllOutliveADarkHolder();
+  }
+
+  private void assertThatAllOutliveADarkHolder() {
+    stage.darken("a");
+    stage.retire(staying, "a", staying);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("damaged at a keeper");
+    stage.abandon(staying, "a");
+    GoneKeepersTest.assertHandedOver(stage, staying);
   }
 
   @Test

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -130,9 +129,6 @@ class RuinedRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruined-pin-needs-give-up: the directory's pin also says which lists are closed",
-      withExceptions = TimeoutException.class)
   void norDoesThePinOfTheDirectory() throws TimeoutException {
     assertTheDirectoryOutlastsRuinedMarks(0);
   }

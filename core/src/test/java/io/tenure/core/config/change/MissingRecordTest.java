@@ -37,7 +37,9 @@ class MissingRecordTest {
           rack    | a other*                      | NOTHING
           rack    | a copy                        | NOTHING
           rack    | a record                      | RECORD
-          rack    | a mark                        | RECORD
+          rack    | a mark                        | NOTHING
+          rack    | a other, a mark               | RECORD
+          rack    | a seat, d mark                | RECORD
           rack    | a unknown                     | RECORD
           rack    | a shard                       | SHARD
           rack    | a itself                      | SHARD
