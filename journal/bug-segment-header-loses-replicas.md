@@ -18,4 +18,5 @@ A start that meets a file with no header looks there, and has the segment emptie
 **What is left** takes damage in two places: a frame and its echo, or a header and its copy. Echoes were not moved further from their frames, since a frame has none meanwhile.
 
 **Tests.** `StoreModelTest.noOneBadPageCostsAReplica` now spoils first pages too, and `RuinedOnEveryReplicaTest.aBadSectorOverAnOlderSegmentsHeaderCostsNoShard`.
-Two tests had used this bug to lose a replica, and now do more damage for the same assertions.
+Three tests had used this bug to lose a replica, and now do more damage for the same assertions.
+On three real hosts with that sector zeroed on each, 0.4.0 lost the shard, and this release served it.

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** One rack outlives the others: a voter that was off, and the rack-mate that stood in for it. */
 class ForgetfulSubstituteTest {
   enum Damage {
-    FIRST_SECTOR,
+    HEADER_AND_ITS_COPIES,
     LONG_STRETCH,
     LOG_AND_MARKS_DELETED
   }
@@ -82,7 +82,7 @@ class ForgetfulSubstituteTest {
   void aLossThatTheControllerOutlivedCausesNoDoubt() {
     saveWithoutTheVoter(Stage.of("a"));
     substitute.powerOff();
-    spoil(Damage.FIRST_SECTOR);
+    spoil(Damage.HEADER_AND_ITS_COPIES);
     substitute.start();
     voter.start();
     stage.run(120);
@@ -132,7 +132,7 @@ class ForgetfulSubstituteTest {
         new Stage(
             new World(1), 3, group -> group.host("a/h1").install(Release.V0_3_1), List.of("a")));
     destroyTheOtherRacks();
-    spoil(Damage.FIRST_SECTOR);
+    spoil(Damage.HEADER_AND_ITS_COPIES);
     substitute.start();
     stage.run(10);
     substitute.powerOff();
@@ -172,7 +172,10 @@ class ForgetfulSubstituteTest {
   private void spoil(Damage damage) {
     SimDisk disk = substitute.disk();
     switch (damage) {
-      case FIRST_SECTOR -> disk.spoil("log-1", 0, 512, SimDisk.Spoiling.GARBLED);
+      case HEADER_AND_ITS_COPIES -> {
+        disk.corrupt(disk.contents("log-1").substring(0, 32));
+        disk.spoil("log-1", 0, 512, SimDisk.Spoiling.GARBLED);
+      }
       case LOG_AND_MARKS_DELETED -> disk.wipe(name -> name.matches("(log|mark)-.*"));
       case LONG_STRETCH ->
           disk.spoil("log-1", 64, disk.contents("log-1").size() - 64, SimDisk.Spoiling.GARBLED);
