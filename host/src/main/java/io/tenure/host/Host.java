@@ -269,7 +269,7 @@ public final class Host implements AutoCloseable {
     new SessionRoutes().addTo(router, sessions, new Origins(node.group()::view));
     new ObjectRoutes().addTo(router.on(Side.SHARDS), gateway);
     new TransferRoutes().addTo(router.on(Side.SHARDS), gateway);
-    new PartyRoutes().addTo(router.on(Side.SHARDS), gateway);
+    new PartyRoutes(node.work().memory()).addTo(router.on(Side.SHARDS), gateway);
     ServiceLoader.load(RouteSet.class)
         .forEach(routes -> routes.addTo(router.on(routes.side()), node));
     OpenApi.serve(router, control);
@@ -281,6 +281,8 @@ public final class Host implements AutoCloseable {
     }
     loop.every(TimeUnit.SECONDS.toNanos(1), () -> disk.remap(heap));
     running = node.start();
+    // Control's only large answers are operators' listings.
+    var controlsMemory = new Memory(counters, heap / 4);
     ProtocolDetector.serve(
         listener,
         door,
@@ -289,16 +291,12 @@ public final class Host implements AutoCloseable {
         new ClientListener(
             clients,
             guard,
-            new Entrance(clients, loop, gateway),
-            new Entrance(clients, control, sessions)));
-    serveHttp(node, router);
+            new Entrance(clients, loop, gateway, node.work().memory()), new Entrance(clients, control, sessions, controlsMemory))); serveHttp(node, router, controlsMemory);
   }
 
-  private void serveHttp(Node node, Router router) {
+  private void serveHttp(Node node, Router router, Memory controlsMemory) {
     var ofShards = new Handlers(loop, http, node.work().memory(), node.loop().control()::confirm);
-    // Control's only large answers are operators' listings.
-    var unread = new Memory(counters, node.ports().heapBytes() / 4);
-    var ofControl = new Handlers(control, http, unread, node.group()::confirm);
+    var ofControl = new Handlers(control, http, controlsMemory, node.group()::confirm);
     Function<Side, Handlers> handlers = side -> side == Side.SHARDS ? ofShards : ofControl;
     httpListener.accept(
         connection -> HttpConnection.setUp(http, router, guard, handlers, connection));

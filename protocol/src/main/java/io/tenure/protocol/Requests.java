@@ -24,6 +24,11 @@ public final class Requests {
     };
   }
 
+  /** Whether the call asks for a state or for letters, and changes nothing. */
+  public static boolean onlyReads(RequestOrBuilder request) {
+    return request.hasLook() || request.hasRead() || request.hasInbox();
+  }
+
   public static ObjectRef nameOf(Part part) {
     Hold hold = part.getWrite().getHold();
     return name(hold.getClassName(), hold.getId());

@@ -1,5 +1,6 @@
 package io.tenure.cli.certs;
 
+import io.tenure.core.work.Memory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -143,7 +144,7 @@ class TrustTest {
     TcpNetwork thief = network(new Peer("eu", "h2", 2, ADVERTISED), heard);
     loop.execute(
         () -> {
-          var deaf = new Entrance(loop, loop, (_, _, _) -> {});
+          var deaf = new Entrance(loop, loop, (_, _, _) -> {}, new Memory(_ -> {}, 1L << 30));
           ProtocolDetector.serve(
               listener, loop, guard, _ -> honest, new ClientListener(loop, Guard.NONE, deaf, deaf));
           thief.send(listener.address(), new Packet(0, 0, 0, 0, HostBeat.getDefaultInstance()));

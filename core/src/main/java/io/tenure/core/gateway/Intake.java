@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.protocol.Requests;
 import static io.tenure.protocol.Requests.stateBytes;
 
 import io.tenure.core.ownership.Announcements;
@@ -26,11 +27,16 @@ record Intake(WorkScheduler work, Probe probe) {
     if (kind == Work.CLAIM) {
       work.noteClaim();
     }
-    work.memory().openCall(kind, Memory.Use.WRITING, stateBytes);
+    work.memory().openCall(kind, Memory.Use.WRITING, heldBytes(request, stateBytes));
   }
 
-  void close(int stateBytes) {
-    work.memory().closeCall(Memory.Use.WRITING, stateBytes);
+  void close(Request request, int stateBytes) {
+    work.memory().closeCall(Memory.Use.WRITING, heldBytes(request, stateBytes));
+  }
+
+  /** No permit counts a small state, so a call that is to read one takes the room beforehand. */
+  private static int heldBytes(Request request, int stateBytes) {
+    return Requests.onlyReads(request) ? Memory.SMALL_BYTES : stateBytes;
   }
 
   /** Starts the call now or later, or sheds it. */

@@ -186,7 +186,7 @@ final class ObjectCall extends Job implements Runnable {
   }
 
   private void close() {
-    router.intake().close(bytes());
+    router.intake().close(request, bytes());
     Spotlight spotlight = router.intake().work().spotlight();
     if (spotlight.wantsSample()) {
       objectName().ifPresent(spotlight::sample);

@@ -175,6 +175,9 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
 
   @Override
   public void run() {
+    if (!signature.isDone()) {
+      requireNonNull(record).countStateUntil(signature);
+    }
     Async<Done> lastChange = requireNonNull(record).lastChange();
     if (lastChange.isDone()) {
       end();

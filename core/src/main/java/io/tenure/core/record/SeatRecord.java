@@ -124,12 +124,20 @@ public final class SeatRecord {
     return served.primary().body(keyBytes, Permit.WITHIN_STEP).equals(state);
   }
 
-  /** Counts states until the turn ends, all under the use that is named first. */
+  /** Counts states until the turn ends, all under the use that is named first. An owner's read takes none of the room that changes need. */
   public Permit permit(Memory.Use use) {
     if (permit == null) {
-      permit = rpc.memory().permit(use);
+      permit = rpc.memory().permit(access == Access.Owner.READ ? Memory.Use.SHOWING : use);
     }
     return permit;
+  }
+
+  /** For a state that leaves the turn in an answer, which has more to wait for. */
+  public void countStateUntil(Async<?> answered) {
+    if (permit != null) {
+      answered.always(permit::close);
+      permit = null;
+    }
   }
 
   /** The turn is over. */

@@ -30,7 +30,7 @@ public final class Memory {
   private static final int CALL_BYTES = 1 << 10;
 
   /** A state of up to this size counts with its call, so large ones cannot crowd it out. */
-  private static final int SMALL_BYTES = 4 << 10;
+  public static final int SMALL_BYTES = 4 << 10;
 
   /** What a host with no data and no load needs. */
   private static final long BASE_BYTES = 16 << 20;
@@ -82,6 +82,9 @@ public final class Memory {
     ARRIVING(32, "states that have come from other clusters"),
     PAGING(32, "pages of listings and backups"),
     REPEATING(16, "states that may have to be sent again"),
+    GATHERING(48, "grants that wait for the rest of their party"),
+    SHOWING(32, "states being looked at or read by their owners"),
+    SENDING(32, "answers on their way to a connection"),
     UNREAD(128, "answers that are not yet read");
 
     private final long mostBytes;
@@ -90,6 +93,11 @@ public final class Memory {
     Use(int mebibytes, String what) {
       mostBytes = (long) mebibytes << 20;
       this.what = what;
+    }
+
+    /** Whether callers can fill it at little cost to themselves, or keep it filled. */
+    private boolean yieldsToSaves() {
+      return this == GATHERING || this == SHOWING || this == UNREAD;
     }
   }
 
@@ -262,8 +270,8 @@ public final class Memory {
 
   private boolean fits(Use use, int bytes, long ownBytes) {
     long held = statesByUse.getOrDefault(use, 0L);
-    return held == ownBytes
-        || (held + bytes <= use.mostBytes && statesBytes + bytes <= statesLimit);
+    long limit = use.yieldsToSaves() ? statesLimit / 3 * 2 : statesLimit;
+    return held == ownBytes || (held + bytes <= use.mostBytes && statesBytes + bytes <= limit);
   }
 
   void count(Use use, long bytes) {

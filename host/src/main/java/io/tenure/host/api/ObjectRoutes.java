@@ -1,5 +1,6 @@
 package io.tenure.host.api;
 
+import io.tenure.host.http.Shown;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -95,12 +96,7 @@ public final class ObjectRoutes {
       @Nullable Integer letters,
       @Nullable List<TransferRoutes.Received> inbox) {}
 
-  record State(long version, byte[] state) implements Bulky {
-    @Override
-    public int bytes() {
-      return state.length;
-    }
-  }
+  record State(long version, byte[] state) {}
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
@@ -172,7 +168,7 @@ public final class ObjectRoutes {
                 calls
                     .send(call, Request.newBuilder().setRead(hold(call, body)))
                     .map(Response::getContents)
-                    .map(read -> new State(read.getVersion(), read.getState().toByteArray())))
+                    .map(read -> new Shown(new State(read.getVersion(), read.getState().toByteArray()), read.getSerializedSize())))
         .describe("read", State.class, "Reads the state as its owner");
     router
         .post(

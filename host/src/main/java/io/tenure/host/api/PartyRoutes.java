@@ -1,5 +1,8 @@
 package io.tenure.host.api;
 
+import io.tenure.host.net.Unread;
+import io.tenure.core.work.Permit;
+import io.tenure.core.work.Memory;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartyRoutes {
   private static final int MOST_MEMBERS = 100;
   private static final int MOST_STATE_BYTES = 24 << 20;
+
+ private final Memory memory;
 
   record Member(@JsonProperty("class") String className, String id, @Nullable String request) {}
 
@@ -68,7 +73,9 @@ public final class PartyRoutes {
     }
   }
 
-  public void addTo(Router router, Gateway gateway) {
+  public PartyRoutes(Memory memory) { this.memory = memory; }
+
+ public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
     router
         .post(
@@ -102,7 +109,7 @@ public final class PartyRoutes {
   }
 
   /** Every request is built before any is sent, so that a malformed one claims nothing. */
-  private static Async<Results> sendAll(
+  private Async<Results> sendAll(
       GameCalls calls, Call call, List<Member> members, Function<Member, Request.Builder> request) {
     if (members.size() > MOST_MEMBERS) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a party is at most " + MOST_MEMBERS + " objects");
@@ -110,24 +117,30 @@ public final class PartyRoutes {
     List<Request.Builder> requests =
         TransferRoutes.listed("objects", members).stream().map(request).toList();
     var bytes = new AtomicInteger();
-    return Async.all(
-            requests.stream()
+    Permit permit = memory.permit(Memory.Use.GATHERING);
+ Async<List<Result>> all = Async.all( requests.stream()
                 .map(
                     each ->
                         calls
                             .send(call, each)
-                            .map(response -> result(response, bytes))
+                            .map(response -> result(response, bytes, permit))
                             .recover(
                                 refusal ->
                                     Async.of(new Result(null, Problem.of(refusal.failure())))))
-                .toList())
-        .map(Results::new);
+                .toList());
+ all.always(permit::close);
+ return all.map(Results::new);
   }
 
-  private static Result result(Response response, AtomicInteger bytes) {
+  private static Result result(Response response, AtomicInteger bytes, Permit permit) {
     if (bytes.addAndGet(response.getGrant().getState().size()) > MOST_STATE_BYTES) {
       throw new Refusal(
           ErrorCode.UNKNOWN, "the answer has no room for this state; repeat its activation alone");
+    }
+    try {
+      permit.take(response.getGrant().getState().size());
+    } catch (Refusal full) {
+      throw Unread.dropped(false, full.reason());
     }
     return new Result(response.hasGrant() ? ObjectRoutes.granted(response) : null, null);
   }

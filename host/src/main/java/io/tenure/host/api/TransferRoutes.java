@@ -1,5 +1,7 @@
 package io.tenure.host.api;
 
+import io.tenure.protocol.wire.Contents;
+import io.tenure.host.http.Shown;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -47,12 +49,7 @@ public final class TransferRoutes {
 
   record Received(String letter, @Nullable Name from, byte[] body, @Nullable ErrorCode returned) {}
 
-  record Letters(List<Received> inbox) implements Bulky {
-    @Override
-    public int bytes() {
-      return inbox.stream().mapToInt(letter -> letter.body().length).sum();
-    }
-  }
+  record Letters(List<Received> inbox) {}
 
   record OneWrite(
       @JsonProperty("class") String className,
@@ -66,7 +63,8 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer) {}
+  record Seen(long version, byte[] state, long changedAt, String writer) {
+ static Seen of(Contents seen) { return new Seen(seen.getVersion(), seen.getState().toByteArray(), seen.getChangedAtMs(), seen.getWriter()); } }
 
   record Posting(String key, String issuedAt, byte[] body) {}
 
@@ -97,7 +95,7 @@ public final class TransferRoutes {
             (call, body) ->
                 calls
                     .send(call, Request.newBuilder().setInbox(ObjectRoutes.hold(call, body)))
-                    .map(response -> new Letters(received(response.getInbox()))))
+                    .map(response -> new Shown(new Letters(received(response.getInbox())), response.getSerializedSize())))
         .describe("inbox", Letters.class, "Reads an owned object's letters");
     router
         .post(
@@ -118,13 +116,7 @@ public final class TransferRoutes {
                 calls
                     .send(call, Request.newBuilder().setLook(nameIn(call)))
                     .map(Response::getContents)
-                    .map(
-                        seen ->
-                            new Seen(
-                                seen.getVersion(),
-                                seen.getState().toByteArray(),
-                                seen.getChangedAtMs(),
-                                seen.getWriter())))
+                    .map(seen -> new Shown(Seen.of(seen), seen.getSerializedSize())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.host.http;
 
+import io.tenure.host.net.Unread;
 import com.google.protobuf.MessageLite;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tenure.core.rpc.Async;
@@ -28,22 +29,22 @@ public final class Handlers {
   private final Relay answers;
 
   /** An answer, which {@code encode} may finish on any thread. */
-  private record Answer(int bytes, Supplier<FullHttpResponse> encode) {
+  private record Answer(int bytes, boolean changedNothing, Supplier<FullHttpResponse> encode) {
     static Answer of(Object value) {
       return switch (value) {
-        case Bulky bulky -> new Answer(bulky.bytes(), () -> Answers.of(bulky));
+        case Bulky bulky -> new Answer(bulky.bytes(), bulky instanceof Shown, () -> Answers.of(bulky));
         case MessageLite message ->
-            new Answer(message.getSerializedSize(), () -> Answers.of(message));
+            new Answer(message.getSerializedSize(), false, () -> Answers.of(message));
         default -> {
           // It may be a view of the core's own state.
           FullHttpResponse response = Answers.of(value);
-          yield new Answer(response.content().readableBytes(), () -> response);
+          yield new Answer(response.content().readableBytes(), false, () -> response);
         }
       };
     }
 
     static Answer refusing(Refusal refusal) {
-      return new Answer(0, () -> Answers.refusing(refusal));
+      return new Answer(0, false, () -> Answers.refusing(refusal));
     }
   }
 
@@ -81,8 +82,7 @@ public final class Handlers {
     try {
       memory.hold(Memory.Use.UNREAD, answer.bytes(), () -> pass(answer, send));
     } catch (Refusal full) {
-      String reason = "the answer was dropped: " + full.reason();
-      pass(Answer.refusing(new Refusal(ErrorCode.UNKNOWN, reason, 200)), send);
+      pass(Answer.refusing(Unread.dropped(answer.changedNothing(), full.reason())), send);
     }
   }
 

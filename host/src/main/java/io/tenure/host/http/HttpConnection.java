@@ -1,5 +1,6 @@
 package io.tenure.host.http;
 
+import io.tenure.host.net.Unread;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.buffer.ByteBufUtil;
@@ -49,6 +50,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final RequestLimiter limiter;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(2);
   private boolean busy;
+  private boolean sending;
   private boolean admitted;
   private boolean overrun;
 
@@ -71,7 +73,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            new IdleStateHandler(0, 0, IDLE_SECONDS), Unread.timeout(() -> connection.sending),
             connection.limiter,
             // Past a depth of its own, the codec would close the connection without a word.
             new HttpServerCodec(new HttpDecoderConfig(), Integer.MAX_VALUE),
@@ -191,12 +193,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private Async<Done> send(FullHttpResponse response, boolean keepAlive) {
     var sent = new Async<Done>();
+ sending = true;
     response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     channel
         .writeAndFlush(response)
         .addListener(
             written -> {
-              sent.complete(Done.DONE);
+              sending = false;
+sent.complete(Done.DONE);
               if (!keepAlive && overrun && written.isSuccess()) {
                 closeOnceDrained();
               } else if (!keepAlive || !written.isSuccess()) {

@@ -1,5 +1,7 @@
 package io.tenure.host.net;
 
+import io.tenure.core.work.Permit;
+import io.tenure.core.work.Memory;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -83,7 +85,7 @@ final class ClientConnection extends Framed implements Caller {
 
   void start() {
     channel.config().setWriteBufferWaterMark(UNREAD);
-    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), limiter);
+    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), Unread.timeout(outbox::isFull), limiter);
     install(channel.pipeline(), Limits.FRAME_BYTES);
     outbox.attach(channel);
   }
@@ -199,7 +201,8 @@ final class ClientConnection extends Framed implements Caller {
   /** Runs twice: on the core's loop to begin, and on the connection's to send its answer. */
   private final class Call implements Runnable, Reply {
     private final Entrance entrance;
-    private @Nullable Request request;
+    private final boolean onlyReads;
+private @Nullable Request request;
     private @Nullable Response response;
     private Response.AnswerCase usual = Response.AnswerCase.ANSWER_NOT_SET;
     private long id;
@@ -207,10 +210,12 @@ final class ClientConnection extends Framed implements Caller {
     private long version;
     private boolean relaxed;
     private int accountedBytes;
+ private @Nullable Permit permit;
 
     Call(Entrance entrance, Request request) {
       this.entrance = entrance;
       this.request = request;
+ onlyReads = Requests.onlyReads(request);
     }
 
     @Override
@@ -231,6 +236,9 @@ final class ClientConnection extends Framed implements Caller {
         case WRITTEN -> answers.written(id, version, relaxed);
         case DONE -> answers.done(id);
         default -> answers.respond(Objects.requireNonNull(response));
+      }
+      if (permit != null) {
+        entrance.requests().pass(0, permit::close);
       }
     }
 
@@ -259,19 +267,31 @@ final class ClientConnection extends Framed implements Caller {
     }
 
     private void passBack(long id, Response.AnswerCase usual, int bytes) {
-      if (bytes > SMALL_ANSWER_BYTES && outbox.isFull()) {
-        String reason = "the answer was dropped, as earlier ones are still unread";
-        grant = null;
-        respond(failure(id, new Refusal(ErrorCode.UNKNOWN, reason, 200)));
-        return;
+      if (bytes > SMALL_ANSWER_BYTES) {
+        try {
+          takeRoom(bytes);
+        } catch (Refusal full) {
+          grant = null;
+          respond(failure(id, Unread.dropped(onlyReads, full.reason())));
+          return;
+        }
       }
       this.id = id;
       this.usual = usual;
-      if (bytes > SMALL_ANSWER_BYTES) {
-        accountedBytes = bytes;
-        outbox.account(bytes);
-      }
       entrance.answers().pass(accountedBytes, this);
+    }
+
+    private void takeRoom(int bytes) {
+      if (!outbox.hasRoomFor(bytes)) {
+        throw new Refusal(ErrorCode.OVERLOADED, "earlier ones are still unread");
+      }
+      if (Memory.isLarge(bytes)) {
+        Permit sending = entrance.memory().permit(Memory.Use.SENDING);
+        sending.take(bytes);
+        permit = sending;
+      }
+      accountedBytes = bytes;
+      outbox.account(bytes);
     }
   }
 }

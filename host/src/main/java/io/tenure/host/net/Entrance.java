@@ -1,11 +1,12 @@
 package io.tenure.host.net;
 
+import io.tenure.core.work.Memory;
 import io.tenure.core.gateway.Gateway;
 
 /** A gateway, with the relays between its thread and that of game servers' connections. */
-public record Entrance(Gateway gateway, Relay requests, Relay answers) {
-  /** Answers are bounded by their outboxes, which they count against. */
-  public Entrance(Loop connections, Loop core, Gateway gateway) {
-    this(gateway, new Relay(connections, core), new Relay(core, connections));
+public record Entrance(Gateway gateway, Memory memory, Relay requests, Relay answers) {
+  /** An answer counts against its outbox, and against the core's memory until it is there. */
+  public Entrance(Loop connections, Loop core, Gateway gateway, Memory memory) {
+    this(gateway, memory, new Relay(connections, core), new Relay(core, connections));
   }
 }

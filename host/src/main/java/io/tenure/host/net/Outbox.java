@@ -76,9 +76,14 @@ final class Outbox {
 
   /** From any thread. */
   boolean isFull() {
+    return !hasRoomFor(0);
+  }
+
+  /** From any thread. */
+  boolean hasRoomFor(int bytes) {
     long queued = queuedBytes.get();
-    return queued > MAX_BYTES
-        || (queued > ASSURED_BYTES && pool.queuedBytes.get() > MAX_HOST_BYTES);
+    return queued <= MAX_BYTES
+        && (queued + bytes <= ASSURED_BYTES || pool.queuedBytes.get() <= MAX_HOST_BYTES);
   }
 
   void add(MessageLite body) {

@@ -1,5 +1,6 @@
 package io.tenure.host.net;
 
+import io.tenure.core.work.Memory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,8 +128,7 @@ class TcpNetworkTest {
                     loop,
                     (_, request, reply) -> {
                       handled.add(request);
-                      reply.respond(Response.newBuilder().setId(request.getId()).build());
-                    });
+                      reply.respond(Response.newBuilder().setId(request.getId()).build()); }, new Memory(_ -> {}, 1L << 30));
             ProtocolDetector.serve(
                 listener,
                 loop,
