@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.host.tls.LoggedGateway;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
 import io.tenure.core.controller.WrongRelease;
@@ -263,7 +264,7 @@ public final class Host implements AutoCloseable {
 
     Function<Side, Gateway> gateways =
         Monitor.watch(node, guard, router, control, counters::snapshot)
-            .andThen(metered -> guard.encrypts() ? new LimitedGateway(metered) : metered);
+            .andThen(metered -> guard.encrypts() ? new LimitedGateway(new LoggedGateway(metered)) : metered);
     Gateway gateway = lab.afflict(loop, gateways.apply(Side.SHARDS));
     Gateway sessions = lab.afflict(control, gateways.apply(Side.CONTROL));
     new SessionRoutes().addTo(router, sessions, new Origins(node.group()::view));

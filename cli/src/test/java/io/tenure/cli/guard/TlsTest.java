@@ -1,5 +1,6 @@
 package io.tenure.cli.guard;
 
+import io.tenure.cli.data.Backoff;
 import static io.tenure.cli.guard.LocalGroup.tenure;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -103,6 +104,9 @@ class TlsTest {
     "reader-help, POST /v1/catalog/inventory, 403",
     "reader-help, POST /v1/sessions, 403",
     "reader-help, GET /v1/status, 403",
+"reader-help, GET /v1/top, 403",
+"reader-help, GET /v1/history/inventory/p1, 403",
+"operator-ann, GET /v1/top, 200",
     "game-server-one, GET /v1/sessions, 403",
     "limited-shop, GET /v1/objects/inventory/nobody/look, 404",
     "limited-shop, GET /v1/objects/guild/nobody/look, 403",
@@ -189,22 +193,64 @@ class TlsTest {
             assertThat(tenure("session", "list", "--host", url(), "--tls", ann).output())
                 .containsPattern(session + " +game-server:two +hung"));
 
-    var log = new ByteArrayOutputStream();
-    PrintStream usual = System.err;
-    System.setErr(new PrintStream(log, true, US_ASCII));
-    try {
-      assertThat(tenure("session", "end", session, "--host", url(), "--tls", ann).status())
-          .isZero();
-    } finally {
-      System.setErr(usual);
-    }
-    assertThat(log.toString(US_ASCII)).containsPattern("operator ann at .* POST /v1/sessions/");
+    String log = logOf(() -> assertThat(tenure("session", "end", session, "--host", url(), "--tls", ann).status()).isZero());
+assertThat(log).containsPattern("operator ann at .* POST /v1/sessions/");
     assertThatThrownBy(() -> game.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class))
         .hasMessageContaining("SESSION_EXPIRED");
   }
 
   @Test
-  void aSessionAnswersOnlyToTheCertificateThatOpenedIt() {
+  void anOperatorsEditsAreLoggedOnBothPortsAndAGameServersAreNot() throws Exception {
+    Path ann = file("operator-ann");
+    String log;
+    try (var operator = Tenure.connect(options(), context("operator-ann"));
+        var game = Tenure.connect(options(), context("game-server-one"))) {
+      log =
+          logOf(
+              () -> {
+                operator.activate("inventory", "edited", Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
+                game.activate("inventory", "played", Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
+                tenure("object", "delete", "inventory/edited", "--host", url(), "--tls", ann);
+                assertThatThrownBy(() -> operator.activate("inventory", "a\u2028b", Claim.FAIL));
+              });
+    }
+    assertThat(log)
+        .contains(
+            "operator ann asks to write inventory/edited",
+            "operator ann asks to delete inventory/edited",
+            "operator ann asks to activate inventory/a?b")
+        .doesNotContain("played");
+  }
+
+  @Test
+  void aLimitedOwnerMayDeleteButNotErase() {
+    tenure("certs", "limited", "owner", "--may", "own", "--dir", folder);
+    HostClient owner = client("limited-owner", 0);
+    Object session = owner.post("/v1/sessions", Map.of(), Map.class).get("session");
+    String object = "/v1/objects/inventory/limited/";
+    var claim = Map.of("session", session, "request", 1, "create", true);
+    LocalGroup.until(() -> owner.post(object + "activate", claim, Map.class));
+Object epoch = owner.post(object + "activate", claim, Map.class).get("epoch");
+
+    var erasure = Map.of("session", session, "epoch", epoch, "erase", true);
+    assertThatThrownBy(() -> owner.post(object + "delete", erasure, Map.class))
+        .hasMessageContaining("may not erase");
+    owner.post(object + "delete", Map.of("session", session, "epoch", epoch), Map.class);
+  }
+
+  private static String logOf(Runnable calls) {
+    var log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      calls.run();
+    } finally {
+      System.setErr(usual);
+    }
+    return log.toString(UTF_8);
+  }
+
+  @Test void aSessionAnswersOnlyToTheCertificateThatOpenedIt() {
     Object session =
         client("game-server-one", 0).post("/v1/sessions", Map.of(), Map.class).get("session");
     var claim = Map.of("session", session, "request", 1, "create", true);

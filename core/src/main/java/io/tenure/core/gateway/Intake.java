@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.protocol.Requests;
 import static io.tenure.protocol.Requests.stateBytes;
 
 import io.tenure.core.ownership.Announcements;
@@ -13,6 +12,7 @@ import io.tenure.core.work.Memory;
 import io.tenure.core.work.Timings;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Request;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

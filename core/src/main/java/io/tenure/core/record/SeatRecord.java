@@ -124,7 +124,10 @@ public final class SeatRecord {
     return served.primary().body(keyBytes, Permit.WITHIN_STEP).equals(state);
   }
 
-  /** Counts states until the turn ends, all under the use that is named first. An owner's read takes none of the room that changes need. */
+  /**
+   * Counts states until the turn ends, all under the use that is named first. An owner's read takes
+   * none of the room that changes need.
+   */
   public Permit permit(Memory.Use use) {
     if (permit == null) {
       permit = rpc.memory().permit(access == Access.Owner.READ ? Memory.Use.SHOWING : use);

@@ -18,7 +18,7 @@ public final class TopRoutes implements RouteSet {
   @Override
   public void addTo(Router router, Node node) {
     router
-        .get("/v1/top", Role.READER, _ -> Async.of(node.work().spotlight().top()))
+        .get("/v1/top", Role.OPERATOR, _ -> Async.of(node.work().spotlight().top()))
         .describe(
             "top", Spotlight.Top.class, "Lists this host's hottest objects and slowest calls");
   }

@@ -70,6 +70,11 @@ public record Identity(Kind kind, String name, Rights rights) {
     };
   }
 
+  /** Without TLS no caller has a principal, so none is known to be an operator. */
+  public static boolean isOperator(String principal) {
+    return !principal.isEmpty() && principal.indexOf(':') < 0;
+  }
+
   /** Null unless the principal is a limited certificate's. No name has a colon. */
   public static @Nullable Rights limitsOf(String principal) {
     return principal.startsWith(LIMITED_PREFIX)
