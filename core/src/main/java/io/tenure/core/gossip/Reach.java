@@ -1,5 +1,8 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.wire.ClusterCard;
+import java.util.Comparator;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Address;
 import io.tenure.core.wire.Seat;
 import java.util.HashMap;
@@ -64,6 +67,15 @@ public final class Reach {
   /** Null unless that cluster's packets are turned away. */
   public @Nullable String whyRefused(long cluster) {
     return cards.whyRefused(cluster);
+  }
+
+  /** Whether the latest cluster of that name, joined or not, is known to have reached a release. */
+  public boolean runs(String cluster, Release least) {
+    return cards.all().stream()
+        .filter(card -> card.getName().equals(cluster))
+        .max(Comparator.comparingLong(ClusterCard::getPublishedMs))
+        .filter(card -> cards.release(card.getId()).atLeast(least))
+        .isPresent();
   }
 
   /** The measured round trip from this cluster; a cautious guess until there is one. */
