@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
 public final class Grants {
-  private final RandomGenerator random;
+  
   private final ConfigView configView;
   private final ClosableSessions sessions;
   private final SeatRecords records;
@@ -38,13 +38,13 @@ public final class Grants {
   private final EndedActivations endedActivations;
 
   public Grants(
-      RandomGenerator random,
+      
       ConfigView configView,
       ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
       EndedActivations endedActivations) {
-    this.random = random;
+    
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;
@@ -191,7 +191,7 @@ public final class Grants {
     Head.Builder fresh = fresh(tombstone);
     if (isLost(tombstone, claim) && configView.groupRuns(Release.V0_4)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
-      fresh.setPostsAfterMs(PostFence.afterALoss(random).stored());
+      fresh.setPostsAfterMs(PostFence.afterALoss(configView.group().configuration()).stored());
     }
     return install(record, fresh.build(), ByteString.EMPTY, claim);
   }

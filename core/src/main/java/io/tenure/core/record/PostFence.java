@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import io.tenure.core.wire.Configuration;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,9 +22,9 @@ public record PostFence(long life, long throughMs) {
     return new PostFence(stored >>> TIME_BITS, stored & LAST_MS);
   }
 
-  /** Drawn, not counted, since the number of the last life was lost with it. */
-  public static PostFence afterALoss(RandomGenerator random) {
-    return new PostFence(1 + random.nextLong(LIVES), 0);
+  /** The number of the last life was lost with it, but it began under an earlier configuration than the one that wrote it off. The group's id tells it from a life that was imported. */
+  public static PostFence afterALoss(Configuration present) {
+    return new PostFence(1 + Math.floorMod(present.getGroup() + present.getVersion(), LIVES), 0);
   }
 
   public long stored() {
