@@ -53,7 +53,8 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("later") + here);
 
       assertThat(restore(1, "plain", here)).contains("has erased objects", "--archive");
-      assertThat(restore(1, "later", there)).contains("has erased objects");
+      assertThat(restore(1, "plain", there)).contains("another group", "--revive-erased");
+assertThat(restore(1, "later", there)).contains("has erased objects");
       assertThat(restore(1, "with-history", there)).contains("another group", "--revive-erased");
       restore(0, "with-history", there + " --dry-run --revive-erased");
       assertThat(restore(0, "later", there + archive + " --dry-run"))

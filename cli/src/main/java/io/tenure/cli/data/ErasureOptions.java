@@ -77,10 +77,10 @@ final class ErasureOptions {
   private static void requireOwn(
       BackupFolder.Manifest backup, @Nullable Origin target, List<Erased> lists) {
     Origin origin = backup.origin();
-    if (origin != null
-        && isElsewhere(backup, target)
-        && backup.classes().entrySet().stream()
-            .anyMatch(each -> each.getValue().named(each.getKey()).history())
+    if (origin == null && lists.isEmpty()) {
+      throw lacking("the backup is too old to name its group, and only that one's archive lists what it has erased since");
+    }
+    if (origin != null && isElsewhere(backup, target)
         && lists.stream().noneMatch(list -> list.group().equals(origin.group()))) {
       throw lacking(
           "the backup is of another group, %s, and only that one's archive lists what it has erased since"
@@ -96,7 +96,7 @@ final class ErasureOptions {
   private static CommandFailure lacking(String why) {
     return CommandFailure.refused(
         why
-            + ". Name it with --archive. If it is gone, give --revive-erased, and erase them again");
+            + ". Name it with --archive. If there is none, give --revive-erased, and erase again any that were erased");
   }
 
   private static Erased read(String place) {

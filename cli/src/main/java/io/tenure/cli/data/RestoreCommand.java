@@ -170,12 +170,12 @@ public final class RestoreCommand implements Subcommand, Runnable {
 
   private Selection select(Harms harms) {
     Set<String> saved = manifest.classes().keySet();
-    BackupFolder.OfMoment moment = manifest.moment();
-    if (classes != null || ids != null) {
+    BackupFolder.OfMoment moment = moment();
+ if (classes != null || ids != null) {
       return Selection.of(classes, ids, saved);
     }
     if (moment == null) {
-      return Selection.of(manifest.partial() ? List.copyOf(saved) : null, null, saved);
+      return Selection.of(null, null, saved);
     }
     OldHost.refuse(named);
     Map<String, ClassEntry> live = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
@@ -192,6 +192,17 @@ public final class RestoreCommand implements Subcommand, Runnable {
     harms.add("The moment has no history of these classes, which are left as they are", leftAlone);
     boolean whole = leftAlone.isEmpty() && !manifest.partial();
     return Selection.of(whole ? null : List.copyOf(restored), null, restored);
+  }
+
+  /** Null for a backup. A moment of release 0.4.0 shows by having no place in any feed. */
+  private BackupFolder.@Nullable OfMoment moment() {
+    boolean isUnmarked =
+        manifest.moment() == null
+            && (manifest.partial()
+                || (manifest.feeds() == null
+                    && manifest.classes().entrySet().stream()
+                        .anyMatch(each -> each.getValue().named(each.getKey()).history())));
+    return isUnmarked ? new BackupFolder.OfMoment(Integer.MAX_VALUE, List.of()) : manifest.moment();
   }
 
   /** The classes that are known to have been made after the moment. None is ever removed. */

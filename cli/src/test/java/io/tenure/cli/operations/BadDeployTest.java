@@ -111,9 +111,9 @@ class BadDeployTest {
     }
     try (Lab lab = lab("empty", EMPTY)) {
       var operator = new Terminal(lab.host("aus/h1"));
-      assertThat(operator.refused("restore " + backup)).contains("--home");
+      assertThat(operator.refused("restore --revive-erased " + backup)).contains("--home");
       assertAnObjectMadeJustInTimeIsKept(lab, backup);
-      operator.run("restore --home aus", backup);
+      operator.run("restore --revive-erased --home aus", backup);
       assertEveryItemOnce(new Players(lab, "aus"));
     }
   }
@@ -193,7 +193,7 @@ class BadDeployTest {
             HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null, null, null, null, null);
     until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
 
-    assertThat(operator.refused("restore --home aus " + backup)).contains("has inventory objects");
+    assertThat(operator.refused("restore --revive-erased --home aus " + backup)).contains("has inventory objects");
     try (Tenure tenure = players.connect()) {
       tenure.activate("inventory", "early", Claim.WAIT).delete();
     }

@@ -91,7 +91,7 @@ class ReleasedDataTest {
     unpack(AFTER_A_LOSS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 2");
     try (Lab lab = anotherGroup()) {
-      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
       assertOnlyWhatJpnHadIsLost(lab);
     }
   }
@@ -105,7 +105,8 @@ class ReleasedDataTest {
       assertThat(operator.refused("restore " + backup())).contains("LOST", "--force");
       assertThat(players.load("inventory", "kept")).isEqualTo("NOT_FOUND");
 
-      operator.run("restore --force " + backup());
+      assertThat(operator.refused("restore --force " + backup())).contains("--revive-erased");
+operator.run("restore --force --revive-erased " + backup());
       assertThat(players.load("inventory", "kept")).isEqualTo("shield");
     }
   }
@@ -123,7 +124,7 @@ class ReleasedDataTest {
     unpack(WITH_TRANSFERS.resolve("0.4.0.zip"));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 3");
     try (Lab lab = anotherGroup()) {
-      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
       assertEachTransferWasMadeOnce(lab);
     }
   }

@@ -124,7 +124,7 @@ class RestoreTest {
     lab.close();
     start("elsewhere", ONE);
 
-    assertThat(operator.run("restore", backup)).contains("escrow names standbys for [use]");
+    assertThat(operator.run("restore --revive-erased", backup)).contains("escrow names standbys for [use]");
     assertThat(players.load("escrow", "e1")).isEqualTo("terms");
   }
 
@@ -167,13 +167,13 @@ class RestoreTest {
     assertThat(Path.of(backup, "backup.json")).content().containsPattern("\"format\" ?: 2");
     Path ids = Files.writeString(folder.resolve("ids.txt"), "inventory/" + escrow);
 
-    operator.run("restore --force --ids " + ids, backup);
+    operator.run("restore --revive-erased --force --ids " + ids, backup);
 
     assertThat(players.load("inventory", escrow)).isEqualTo("LOST");
     assertThat(players.load("inventory", escrow + "0")).isEqualTo("NOT_FOUND");
     assertThat(players.load("inventory", "ann")).isEqualTo("NOT_FOUND");
 
-    operator.run("restore", backup);
+    operator.run("restore --revive-erased", backup);
 
     assertThat(List.of(escrow, escrow + "1", "ann"))
         .map(id -> players.load("inventory", id))
