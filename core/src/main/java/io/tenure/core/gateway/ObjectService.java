@@ -101,7 +101,7 @@ public final class ObjectService {
     var waiters = new Waiters(ports.scheduler());
     var callers = new ClosableSessions(configView);
     var endedActivations = new EndedActivations(ports.probe(), configView);
-    var grants = new Grants( configView, callers, records, owners, endedActivations);
+    var grants = new Grants(configView, callers, records, owners, endedActivations);
     var ownerCalls = new OwnerCalls(callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);

@@ -1,10 +1,10 @@
 package io.tenure.core.gossip;
 
-import io.tenure.core.wire.ClusterCard;
-import java.util.Comparator;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Release;
+import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Seat;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

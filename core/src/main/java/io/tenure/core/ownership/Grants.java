@@ -25,12 +25,11 @@ import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
 public final class Grants {
-  
+
   private final ConfigView configView;
   private final ClosableSessions sessions;
   private final SeatRecords records;
@@ -38,13 +37,12 @@ public final class Grants {
   private final EndedActivations endedActivations;
 
   public Grants(
-      
       ConfigView configView,
       ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
       EndedActivations endedActivations) {
-    
+
     this.configView = configView;
     this.sessions = sessions;
     this.records = records;

@@ -1,7 +1,6 @@
 package io.tenure.core.record;
 
 import io.tenure.core.wire.Configuration;
-import java.util.random.RandomGenerator;
 
 /**
  * Which posts an object refuses, because it or an earlier object of its name may have taken them.
@@ -22,7 +21,10 @@ public record PostFence(long life, long throughMs) {
     return new PostFence(stored >>> TIME_BITS, stored & LAST_MS);
   }
 
-  /** The number of the last life was lost with it, but it began under an earlier configuration than the one that wrote it off. The group's id tells it from a life that was imported. */
+  /**
+   * The number of the last life was lost with it, but it began under an earlier configuration than
+   * the one that wrote it off. The group's id tells it from a life that was imported.
+   */
   public static PostFence afterALoss(Configuration present) {
     return new PostFence(1 + Math.floorMod(present.getGroup() + present.getVersion(), LIVES), 0);
   }

@@ -243,13 +243,13 @@ class IntakeTest {
           new Job(bytes, Intake.patienceNanos(request)) {
             @Override
             protected void start() {
-              intake.close(bytes);
+              intake.close(request, bytes);
               started.add(request);
             }
 
             @Override
             protected void shed(Refusal overloaded) {
-              intake.close(bytes);
+              intake.close(request, bytes);
               refusals.add(overloaded);
             }
           });

@@ -17,7 +17,8 @@ class PostFenceTest {
 
     LongStream lives =
         LongStream.rangeClosed(1, VERSIONS)
-            .map(version -> PostFence.afterALoss(configuration.setVersion(version).build()).stored())
+            .map(
+                version -> PostFence.afterALoss(configuration.setVersion(version).build()).stored())
             .map(stored -> PostFence.of(stored).life());
 
     assertThat(lives.filter(life -> life > 0).distinct().count()).isEqualTo(VERSIONS);
