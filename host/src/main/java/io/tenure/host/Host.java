@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.host.tls.LoggedGateway;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
 import io.tenure.core.controller.WrongRelease;
@@ -39,6 +38,7 @@ import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.LimitedGateway;
+import io.tenure.host.tls.LoggedGateway;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
 import java.io.IOException;
@@ -264,7 +264,9 @@ public final class Host implements AutoCloseable {
 
     Function<Side, Gateway> gateways =
         Monitor.watch(node, guard, router, control, counters::snapshot)
-            .andThen(metered -> guard.encrypts() ? new LimitedGateway(new LoggedGateway(metered)) : metered);
+            .andThen(
+                metered ->
+                    guard.encrypts() ? new LimitedGateway(new LoggedGateway(metered)) : metered);
     Gateway gateway = lab.afflict(loop, gateways.apply(Side.SHARDS));
     Gateway sessions = lab.afflict(control, gateways.apply(Side.CONTROL));
     new SessionRoutes().addTo(router, sessions, new Origins(node.group()::view));
@@ -292,7 +294,9 @@ public final class Host implements AutoCloseable {
         new ClientListener(
             clients,
             guard,
-            new Entrance(clients, loop, gateway, node.work().memory()), new Entrance(clients, control, sessions, controlsMemory))); serveHttp(node, router, controlsMemory);
+            new Entrance(clients, loop, gateway, node.work().memory()),
+            new Entrance(clients, control, sessions, controlsMemory)));
+    serveHttp(node, router, controlsMemory);
   }
 
   private void serveHttp(Node node, Router router, Memory controlsMemory) {

@@ -78,9 +78,11 @@ final class ErasureOptions {
       BackupFolder.Manifest backup, @Nullable Origin target, List<Erased> lists) {
     Origin origin = backup.origin();
     if (origin == null && lists.isEmpty()) {
-      throw lacking("the backup is too old to name its group, and only that one's archive lists what it has erased since");
+      throw lacking(
+          "the backup is too old to name its group, and only that one's archive lists what it has erased since");
     }
-    if (origin != null && isElsewhere(backup, target)
+    if (origin != null
+        && isElsewhere(backup, target)
         && lists.stream().noneMatch(list -> list.group().equals(origin.group()))) {
       throw lacking(
           "the backup is of another group, %s, and only that one's archive lists what it has erased since"

@@ -171,7 +171,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
   private Selection select(Harms harms) {
     Set<String> saved = manifest.classes().keySet();
     BackupFolder.OfMoment moment = moment();
- if (classes != null || ids != null) {
+    if (classes != null || ids != null) {
       return Selection.of(classes, ids, saved);
     }
     if (moment == null) {

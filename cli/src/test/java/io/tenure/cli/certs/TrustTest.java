@@ -1,6 +1,5 @@
 package io.tenure.cli.certs;
 
-import io.tenure.core.work.Memory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Side;
 import io.tenure.core.wire.HostBeat;
+import io.tenure.core.work.Memory;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Entrance;

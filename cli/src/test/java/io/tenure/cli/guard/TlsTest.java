@@ -1,6 +1,5 @@
 package io.tenure.cli.guard;
 
-import io.tenure.cli.data.Backoff;
 import static io.tenure.cli.guard.LocalGroup.tenure;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -104,9 +103,9 @@ class TlsTest {
     "reader-help, POST /v1/catalog/inventory, 403",
     "reader-help, POST /v1/sessions, 403",
     "reader-help, GET /v1/status, 403",
-"reader-help, GET /v1/top, 403",
-"reader-help, GET /v1/history/inventory/p1, 403",
-"operator-ann, GET /v1/top, 200",
+    "reader-help, GET /v1/top, 403",
+    "reader-help, GET /v1/history/inventory/p1, 403",
+    "operator-ann, GET /v1/top, 200",
     "game-server-one, GET /v1/sessions, 403",
     "limited-shop, GET /v1/objects/inventory/nobody/look, 404",
     "limited-shop, GET /v1/objects/guild/nobody/look, 403",
@@ -193,8 +192,13 @@ class TlsTest {
             assertThat(tenure("session", "list", "--host", url(), "--tls", ann).output())
                 .containsPattern(session + " +game-server:two +hung"));
 
-    String log = logOf(() -> assertThat(tenure("session", "end", session, "--host", url(), "--tls", ann).status()).isZero());
-assertThat(log).containsPattern("operator ann at .* POST /v1/sessions/");
+    String log =
+        logOf(
+            () ->
+                assertThat(
+                        tenure("session", "end", session, "--host", url(), "--tls", ann).status())
+                    .isZero());
+    assertThat(log).containsPattern("operator ann at .* POST /v1/sessions/");
     assertThatThrownBy(() -> game.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class))
         .hasMessageContaining("SESSION_EXPIRED");
   }
@@ -208,8 +212,11 @@ assertThat(log).containsPattern("operator ann at .* POST /v1/sessions/");
       log =
           logOf(
               () -> {
-                operator.activate("inventory", "edited", Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
-                game.activate("inventory", "played", Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
+                operator
+                    .activate("inventory", "edited", Claim.FAIL.orCreate())
+                    .writeAndRelease(new byte[1]);
+                game.activate("inventory", "played", Claim.FAIL.orCreate())
+                    .writeAndRelease(new byte[1]);
                 tenure("object", "delete", "inventory/edited", "--host", url(), "--tls", ann);
                 assertThatThrownBy(() -> operator.activate("inventory", "a\u2028b", Claim.FAIL));
               });
@@ -230,7 +237,7 @@ assertThat(log).containsPattern("operator ann at .* POST /v1/sessions/");
     String object = "/v1/objects/inventory/limited/";
     var claim = Map.of("session", session, "request", 1, "create", true);
     LocalGroup.until(() -> owner.post(object + "activate", claim, Map.class));
-Object epoch = owner.post(object + "activate", claim, Map.class).get("epoch");
+    Object epoch = owner.post(object + "activate", claim, Map.class).get("epoch");
 
     var erasure = Map.of("session", session, "epoch", epoch, "erase", true);
     assertThatThrownBy(() -> owner.post(object + "delete", erasure, Map.class))
@@ -250,7 +257,8 @@ Object epoch = owner.post(object + "activate", claim, Map.class).get("epoch");
     return log.toString(UTF_8);
   }
 
-  @Test void aSessionAnswersOnlyToTheCertificateThatOpenedIt() {
+  @Test
+  void aSessionAnswersOnlyToTheCertificateThatOpenedIt() {
     Object session =
         client("game-server-one", 0).post("/v1/sessions", Map.of(), Map.class).get("session");
     var claim = Map.of("session", session, "request", 1, "create", true);

@@ -193,7 +193,8 @@ class BadDeployTest {
             HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null, null, null, null, null);
     until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
 
-    assertThat(operator.refused("restore --revive-erased --home aus " + backup)).contains("has inventory objects");
+    assertThat(operator.refused("restore --revive-erased --home aus " + backup))
+        .contains("has inventory objects");
     try (Tenure tenure = players.connect()) {
       tenure.activate("inventory", "early", Claim.WAIT).delete();
     }

@@ -106,7 +106,7 @@ class ReleasedDataTest {
       assertThat(players.load("inventory", "kept")).isEqualTo("NOT_FOUND");
 
       assertThat(operator.refused("restore --force " + backup())).contains("--revive-erased");
-operator.run("restore --force --revive-erased " + backup());
+      operator.run("restore --force --revive-erased " + backup());
       assertThat(players.load("inventory", "kept")).isEqualTo("shield");
     }
   }

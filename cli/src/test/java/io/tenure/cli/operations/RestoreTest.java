@@ -124,7 +124,8 @@ class RestoreTest {
     lab.close();
     start("elsewhere", ONE);
 
-    assertThat(operator.run("restore --revive-erased", backup)).contains("escrow names standbys for [use]");
+    assertThat(operator.run("restore --revive-erased", backup))
+        .contains("escrow names standbys for [use]");
     assertThat(players.load("escrow", "e1")).isEqualTo("terms");
   }
 

@@ -37,6 +37,8 @@ public record ObjectInfo(
     @Nullable List<String> directory,
     @Nullable Changed changed) {
 
+  private static final int DESCRIPTION_BYTES = 300;
+
   /**
    * How a version came about.
    *
@@ -88,6 +90,13 @@ public record ObjectInfo(
                 .toList(),
         null,
         Changed.of(Stamps.of(head)));
+  }
+
+  /** About how much memory it holds. */
+  public int bytes() {
+    return DESCRIPTION_BYTES
+        + (state == null ? 0 : state.length())
+        + (envelope == null ? 0 : envelope.length());
   }
 
   ObjectInfo withDirectory(List<String> clusters) {

@@ -1,7 +1,5 @@
 package io.tenure.host.api;
 
-import java.util.Objects;
-import io.tenure.host.http.Shown;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** Looking up, listing and importing objects. */
 public final class CatalogRoutes implements RouteSet {
   public static final int MAX_BATCH = 1_000;
-
-  /** About what an object's description takes beside its state and envelope. */
-  private static final int INFO_BYTES = 300;
 
   /**
    * One line of a backup.
@@ -139,7 +134,7 @@ public final class CatalogRoutes implements RouteSet {
             "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
   }
 
-  private static Async<Shown> show(Node node, Call call) {
+  private static Async<ObjectInfo> show(Node node, Call call) {
     // Only this spelling tells the export of 0.3.1, as it asks for an object that has just moved.
     boolean isOldExport = call.parameters().equals(Map.of("state", "true"));
     return node.objects()
@@ -148,7 +143,7 @@ public final class CatalogRoutes implements RouteSet {
         .map(
             object -> {
               requireEnvelopesKept(call, isOldExport && object.envelope() != null);
-              return new Shown(object, bytesOf(object));
+              return object;
             });
   }
 
@@ -173,10 +168,8 @@ public final class CatalogRoutes implements RouteSet {
             page -> {
               requireEnvelopesKept(
                   call, page.objects().stream().anyMatch(each -> each.envelope() != null));
-              return new Shown(page, page.objects().stream().mapToInt(CatalogRoutes::bytesOf).sum()); }); }
-
-  private static int bytesOf(ObjectInfo object) {
-    return INFO_BYTES + Objects.requireNonNullElse(object.state(), "").length() + Objects.requireNonNullElse(object.envelope(), "").length();
+              return page;
+            });
   }
 
   /** An older command would leave them out, and report success. */

@@ -1,6 +1,5 @@
 package io.tenure.host.api;
 
-import io.tenure.host.http.Shown;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,6 +9,7 @@ import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.http.Shown;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
@@ -96,7 +96,12 @@ public final class ObjectRoutes {
       @Nullable Integer letters,
       @Nullable List<TransferRoutes.Received> inbox) {}
 
-  record State(long version, byte[] state) {}
+  record State(long version, byte[] state) implements Shown {
+    @Override
+    public int bytes() {
+      return state.length;
+    }
+  }
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
@@ -168,7 +173,7 @@ public final class ObjectRoutes {
                 calls
                     .send(call, Request.newBuilder().setRead(hold(call, body)))
                     .map(Response::getContents)
-                    .map(read -> new Shown(new State(read.getVersion(), read.getState().toByteArray()), read.getSerializedSize())))
+                    .map(read -> new State(read.getVersion(), read.getState().toByteArray())))
         .describe("read", State.class, "Reads the state as its owner");
     router
         .post(

@@ -1,17 +1,17 @@
 package io.tenure.host.api;
 
-import io.tenure.host.net.Unread;
-import io.tenure.core.work.Permit;
-import io.tenure.core.work.Memory;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Problem;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -28,7 +28,7 @@ public final class PartyRoutes {
   private static final int MOST_MEMBERS = 100;
   private static final int MOST_STATE_BYTES = 24 << 20;
 
- private final Memory memory;
+  private final Memory memory;
 
   record Member(@JsonProperty("class") String className, String id, @Nullable String request) {}
 
@@ -73,9 +73,11 @@ public final class PartyRoutes {
     }
   }
 
-  public PartyRoutes(Memory memory) { this.memory = memory; }
+  public PartyRoutes(Memory memory) {
+    this.memory = memory;
+  }
 
- public void addTo(Router router, Gateway gateway) {
+  public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
     router
         .post(
@@ -118,7 +120,9 @@ public final class PartyRoutes {
         TransferRoutes.listed("objects", members).stream().map(request).toList();
     var bytes = new AtomicInteger();
     Permit permit = memory.permit(Memory.Use.GATHERING);
- Async<List<Result>> all = Async.all( requests.stream()
+    Async<List<Result>> all =
+        Async.all(
+            requests.stream()
                 .map(
                     each ->
                         calls
@@ -128,8 +132,8 @@ public final class PartyRoutes {
                                 refusal ->
                                     Async.of(new Result(null, Problem.of(refusal.failure())))))
                 .toList());
- all.always(permit::close);
- return all.map(Results::new);
+    all.always(permit::close);
+    return all.map(Results::new);
   }
 
   private static Result result(Response response, AtomicInteger bytes, Permit permit) {

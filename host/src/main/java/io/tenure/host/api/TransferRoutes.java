@@ -1,17 +1,15 @@
 package io.tenure.host.api;
 
-import io.tenure.protocol.wire.Contents;
-import io.tenure.host.http.Shown;
 import static io.tenure.host.api.GameCalls.unsigned;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.http.Shown;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -49,7 +47,12 @@ public final class TransferRoutes {
 
   record Received(String letter, @Nullable Name from, byte[] body, @Nullable ErrorCode returned) {}
 
-  record Letters(List<Received> inbox) {}
+  record Letters(List<Received> inbox) implements Shown {
+    @Override
+    public int bytes() {
+      return inbox.stream().mapToInt(letter -> letter.body().length).sum();
+    }
+  }
 
   record OneWrite(
       @JsonProperty("class") String className,
@@ -63,8 +66,12 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer) {
- static Seen of(Contents seen) { return new Seen(seen.getVersion(), seen.getState().toByteArray(), seen.getChangedAtMs(), seen.getWriter()); } }
+  record Seen(long version, byte[] state, long changedAt, String writer) implements Shown {
+    @Override
+    public int bytes() {
+      return state.length;
+    }
+  }
 
   record Posting(String key, String issuedAt, byte[] body) {}
 
@@ -95,7 +102,7 @@ public final class TransferRoutes {
             (call, body) ->
                 calls
                     .send(call, Request.newBuilder().setInbox(ObjectRoutes.hold(call, body)))
-                    .map(response -> new Shown(new Letters(received(response.getInbox())), response.getSerializedSize())))
+                    .map(response -> new Letters(received(response.getInbox()))))
         .describe("inbox", Letters.class, "Reads an owned object's letters");
     router
         .post(
@@ -116,7 +123,13 @@ public final class TransferRoutes {
                 calls
                     .send(call, Request.newBuilder().setLook(nameIn(call)))
                     .map(Response::getContents)
-                    .map(seen -> new Shown(Seen.of(seen), seen.getSerializedSize())))
+                    .map(
+                        seen ->
+                            new Seen(
+                                seen.getVersion(),
+                                seen.getState().toByteArray(),
+                                seen.getChangedAtMs(),
+                                seen.getWriter())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
   }
 

@@ -1,14 +1,16 @@
 package io.tenure.host.http;
 
-import io.tenure.host.net.Unread;
 import com.google.protobuf.MessageLite;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Memory;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.Relay;
+import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,15 +34,21 @@ public final class Handlers {
   private record Answer(int bytes, boolean changedNothing, Supplier<FullHttpResponse> encode) {
     static Answer of(Object value) {
       return switch (value) {
-        case Bulky bulky -> new Answer(bulky.bytes(), bulky instanceof Shown, () -> Answers.of(bulky));
-        case MessageLite message ->
-            new Answer(message.getSerializedSize(), false, () -> Answers.of(message));
+        case Bulky bulky -> encodedLater(bulky, bulky.bytes(), bulky instanceof Shown);
+        case ObjectInfo object -> encodedLater(object, object.bytes(), true);
+        case Pages.Page page ->
+            encodedLater(page, page.objects().stream().mapToInt(ObjectInfo::bytes).sum(), true);
+        case MessageLite message -> encodedLater(message, message.getSerializedSize(), false);
         default -> {
           // It may be a view of the core's own state.
           FullHttpResponse response = Answers.of(value);
           yield new Answer(response.content().readableBytes(), false, () -> response);
         }
       };
+    }
+
+    static Answer encodedLater(Object value, int bytes, boolean changedNothing) {
+      return new Answer(bytes, changedNothing, () -> Answers.of(value));
     }
 
     static Answer refusing(Refusal refusal) {

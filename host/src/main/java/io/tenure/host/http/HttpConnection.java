@@ -1,6 +1,5 @@
 package io.tenure.host.http;
 
-import io.tenure.host.net.Unread;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.buffer.ByteBufUtil;
@@ -26,6 +25,7 @@ import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
 import io.tenure.host.net.RequestLimiter;
+import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -73,7 +73,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 0, IDLE_SECONDS), Unread.timeout(() -> connection.sending),
+            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            Unread.timeout(() -> connection.sending),
             connection.limiter,
             // Past a depth of its own, the codec would close the connection without a word.
             new HttpServerCodec(new HttpDecoderConfig(), Integer.MAX_VALUE),
@@ -193,14 +194,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private Async<Done> send(FullHttpResponse response, boolean keepAlive) {
     var sent = new Async<Done>();
- sending = true;
+    sending = true;
     response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     channel
         .writeAndFlush(response)
         .addListener(
             written -> {
               sending = false;
-sent.complete(Done.DONE);
+              sent.complete(Done.DONE);
               if (!keepAlive && overrun && written.isSuccess()) {
                 closeOnceDrained();
               } else if (!keepAlive || !written.isSuccess()) {

@@ -1,7 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.core.work.Permit;
-import io.tenure.core.work.Memory;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -17,6 +15,8 @@ import io.tenure.core.gateway.Reply;
 import io.tenure.core.gateway.SessionGateway;
 import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
@@ -85,7 +85,9 @@ final class ClientConnection extends Framed implements Caller {
 
   void start() {
     channel.config().setWriteBufferWaterMark(UNREAD);
-    channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_SECONDS), Unread.timeout(outbox::isFull), limiter);
+    channel
+        .pipeline()
+        .addLast(new ReadTimeoutHandler(IDLE_SECONDS), Unread.timeout(outbox::isFull), limiter);
     install(channel.pipeline(), Limits.FRAME_BYTES);
     outbox.attach(channel);
   }
@@ -202,7 +204,7 @@ final class ClientConnection extends Framed implements Caller {
   private final class Call implements Runnable, Reply {
     private final Entrance entrance;
     private final boolean onlyReads;
-private @Nullable Request request;
+    private @Nullable Request request;
     private @Nullable Response response;
     private Response.AnswerCase usual = Response.AnswerCase.ANSWER_NOT_SET;
     private long id;
@@ -210,12 +212,12 @@ private @Nullable Request request;
     private long version;
     private boolean relaxed;
     private int accountedBytes;
- private @Nullable Permit permit;
+    private @Nullable Permit permit;
 
     Call(Entrance entrance, Request request) {
       this.entrance = entrance;
       this.request = request;
- onlyReads = Requests.onlyReads(request);
+      onlyReads = Requests.onlyReads(request);
     }
 
     @Override

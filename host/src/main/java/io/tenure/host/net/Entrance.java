@@ -1,7 +1,7 @@
 package io.tenure.host.net;
 
-import io.tenure.core.work.Memory;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.work.Memory;
 
 /** A gateway, with the relays between its thread and that of game servers' connections. */
 public record Entrance(Gateway gateway, Memory memory, Relay requests, Relay answers) {

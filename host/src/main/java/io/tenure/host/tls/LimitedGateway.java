@@ -24,7 +24,11 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
     var refusal =
         new Refusal(
             ErrorCode.FORBIDDEN,
-            request.getDelete().getErase() ? "a limited certificate may not erase; delete without `erase`, or use a game server's or an operator's" : "this certificate may only " + rights + "; make another with `tenure certs limited`");
+            request.getDelete().getErase()
+                ? "a limited certificate may not erase; delete without `erase`, or use a game server's or an operator's"
+                : "this certificate may only "
+                    + rights
+                    + "; make another with `tenure certs limited`");
     reply.respond(
         Response.newBuilder().setId(request.getId()).setFailure(refusal.failure()).build());
   }
@@ -43,7 +47,9 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
       case READ -> rights.allow(Use.OWN, request.getRead().getClassName());
       case INBOX -> rights.allow(Use.OWN, request.getInbox().getClassName());
       case RELEASE -> rights.allow(Use.OWN, request.getRelease().getClassName());
-      case DELETE -> !request.getDelete().getErase() && rights.allow(Use.OWN, request.getDelete().getClassName());
+      case DELETE ->
+          !request.getDelete().getErase()
+              && rights.allow(Use.OWN, request.getDelete().getClassName());
       case TRANSACT ->
           request.getTransact().getPartsList().stream().allMatch(part -> allows(rights, part));
     };

@@ -72,6 +72,8 @@ public record LoggedGateway(Gateway gateway) implements Gateway {
 
   /** Nothing has checked it yet, so it may be huge, or hold a line break. */
   private static String name(String className, String id) {
-    return "%.64s/%.256s".formatted(className, id).replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
+    return "%.64s/%.256s"
+        .formatted(className, id)
+        .replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
   }
 }

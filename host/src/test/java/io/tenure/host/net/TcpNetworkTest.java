@@ -1,6 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.core.work.Memory;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.tenure.core.port.Side;
 import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.HostBeat;
 import io.tenure.core.wire.LinkHello;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.wire.Contents;
@@ -128,7 +128,9 @@ class TcpNetworkTest {
                     loop,
                     (_, request, reply) -> {
                       handled.add(request);
-                      reply.respond(Response.newBuilder().setId(request.getId()).build()); }, new Memory(_ -> {}, 1L << 30));
+                      reply.respond(Response.newBuilder().setId(request.getId()).build());
+                    },
+                    new Memory(_ -> {}, 1L << 30));
             ProtocolDetector.serve(
                 listener,
                 loop,

@@ -25,7 +25,8 @@ final class OlderSpareTest {
         .isEqualTo("new");
 
     assertThatThrownBy(this::list).hasMessageContaining("upgrade it");
-    assertThatThrownBy(() -> stage.shown("b", "inventory", "bob")).hasMessageContaining("upgrade it");
+    assertThatThrownBy(() -> stage.shown("b", "inventory", "bob"))
+        .hasMessageContaining("upgrade it");
 
     stage.group.host("b/h1").kill();
     stage.group.host("b/h1").install(Release.CURRENT);
@@ -36,6 +37,8 @@ final class OlderSpareTest {
 
   private List<ObjectInfo> list() {
     var all = PageRequest.newBuilder().setStates(true).setEndHash(Pages.HASH_END).build();
-    return stage.await(stage.group.node("b").objects().pages().read("inventory", 1, false, all)).objects();
+    return stage
+        .await(stage.group.node("b").objects().pages().read("inventory", 1, false, all))
+        .objects();
   }
 }
