@@ -5,7 +5,7 @@
 **Cause.** A partial moment selected only its base's classes.
 
 **Fix.** A moment's manifest says how many classes the group had, and the restore goes by the present ones. It empties a
-later class that has history. It names any other, leaves it alone and needs `--force`. A moment that 0.4.0 built must be
-built again.
+later class that has history. It names any other, leaves it alone and needs `--force`. A partial moment that 0.4.0
+built has no such count, so its restore names every class that it lacks.
 
 **Test.** `MomentRestoreTest.itEmptiesALaterClassOnlyIfThatHasHistory`.

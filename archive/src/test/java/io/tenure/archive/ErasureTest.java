@@ -54,7 +54,7 @@ class ErasureTest {
 
       assertThat(restore(1, "plain", here)).contains("has erased objects", "--archive");
       assertThat(restore(1, "plain", there)).contains("another group", "--revive-erased");
-assertThat(restore(1, "later", there)).contains("has erased objects");
+      assertThat(restore(1, "later", there)).contains("has erased objects");
       assertThat(restore(1, "with-history", there)).contains("another group", "--revive-erased");
       restore(0, "with-history", there + " --dry-run --revive-erased");
       assertThat(restore(0, "later", there + archive + " --dry-run"))

@@ -165,15 +165,13 @@ public final class Survey {
       }
     }
     // A state waits here for the slowest seat.
-    return rpc.memory()
-        .withPermit(
-            Memory.Use.ARRIVING,
-            permit ->
-                Async.all(
-                    batches.values().stream()
-                        .map(seats -> ask(table, id, peek, seats, permit))
-                        .toList()))
-        .map(parts -> new Sightings(parts.stream().flatMap(List::stream).toList()));
+    Permit permit = rpc.memory().permit(peek.getState() ? Memory.Use.SHOWING : Memory.Use.ARRIVING);
+    Async<List<List<Sighting>>> all =
+        Async.all(
+            batches.values().stream().map(seats -> ask(table, id, peek, seats, permit)).toList());
+    // Thousands of askers may share one answer, and each then makes its own copy, in one step.
+    all.always(peek.getState() ? () -> rpc.scheduler().soon(permit::close) : permit::close);
+    return all.map(parts -> new Sightings(parts.stream().flatMap(List::stream).toList()));
   }
 
   private Async<List<Sighting>> ask(

@@ -111,7 +111,7 @@ public final class ClusterRpc {
     parcelHandlers.put(kind, (served, request) -> parcels.open(served, request, handler));
   }
 
-  Scheduler scheduler() {
+  public Scheduler scheduler() {
     return scheduler;
   }
 

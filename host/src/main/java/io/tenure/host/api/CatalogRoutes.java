@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Wrapped;
@@ -13,6 +14,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.PageRequest;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.work.Memory;
+import io.tenure.core.work.Timings;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.host.http.Call;
@@ -26,6 +28,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +114,10 @@ public final class CatalogRoutes implements RouteSet {
   public void addTo(Router router, Node node) {
     Memory memory = node.work().memory();
     router
-        .get("/v1/objects/{class}/{id}", Role.READER, call -> show(node, call))
+        .get(
+            "/v1/objects/{class}/{id}",
+            Role.READER,
+            call -> inTurn(node, call.flag("state"), () -> show(node, call)))
         .describe(
             "showObject",
             ObjectInfo.class,
@@ -122,7 +128,10 @@ public final class CatalogRoutes implements RouteSet {
         "/v1/catalog/{class}",
         Role.READER,
         call -> Async.of(node.objects().pages().sources(call.path("class"))));
-    router.get("/v1/catalog/{class}/page", Role.READER, call -> page(node, call));
+    router.get(
+        "/v1/catalog/{class}/page",
+        Role.READER,
+        call -> inTurn(node, call.flag("states"), () -> page(node, call)));
     router
         .post(
             "/v1/catalog/{class}",
@@ -132,6 +141,13 @@ public final class CatalogRoutes implements RouteSet {
                 memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)))
         .describe(
             "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
+  }
+
+  /** One large state takes the thread for milliseconds, so such calls go behind owners' saves. */
+  private static <T> Async<T> inTurn(Node node, boolean readsStates, Supplier<Async<T>> call) {
+    return readsStates
+        ? node.work().run(Work.CLAIM, 0, Timings.COMMAND_PATIENCE_NANOS, call)
+        : call.get();
   }
 
   private static Async<ObjectInfo> show(Node node, Call call) {
@@ -147,7 +163,7 @@ public final class CatalogRoutes implements RouteSet {
             });
   }
 
-  private static Async<?> page(Node node, Call call) {
+  private static Async<Pages.Page> page(Node node, Call call) {
     if (!call.flag("rereads") && !call.flag("directory")) {
       throw new Refusal(
           ErrorCode.INVALID,

@@ -25,7 +25,15 @@ final class OlderSpareTest {
         .isEqualTo("new");
 
     assertThatThrownBy(this::list).hasMessageContaining("upgrade it");
-    assertThatThrownBy(() -> stage.shown("b", "inventory", "bob"))
+    assertThatThrownBy(
+            () ->
+                stage.await(
+                    stage
+                        .group
+                        .node("b")
+                        .objects()
+                        .inspector()
+                        .show("inventory", "bob", true, false)))
         .hasMessageContaining("upgrade it");
 
     stage.group.host("b/h1").kill();
