@@ -4,12 +4,12 @@
 
 **Cause.** The old shard's scan finds only a pointer, and the new shard passes over a stamp of another feed.
 
-**Fix.** A cut carries each object's stamp. The base that follows a gap also stores the changes that were made in it, under `changes/CLASS/,last/`. The tail gives each unless a series has it or a later one.
+**Fix.** A cut carries each object's stamp. The base that follows a gap also stores the changes that were made in it, under `changes/CLASS/,last/`. The tail gives each unless a series has it or a later one. A minted object's tombstone is forgotten in 30 s, so its deletion is found by comparing that base with what the archive had.
 
-**Test.** `SoundnessTest.aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome`.
+**Test.** `SoundnessTest.aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome` and `aMintedObjectThatWentDuringAGapIsToldAsDeleted`.
 
 **Not taken.** Keeping departing states defeats the bound. Comparing two bases gives a state, but no `order`.
 
 **Cost.** A stamp for each object in a cut's pages. A tail reads the later files' ids once more after such a gap.
 
-**Open.** A deletion within the gap has no line if its tombstone is gone by the end of it.
+**Open.** That comparison comes after the base is sealed, so that a damaged older file cannot stop bases. An archiver that dies during it leaves those deletions with only the gap.

@@ -6,6 +6,7 @@ import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
+import io.tenure.archive.files.LostDeletions;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.CutSink;
 import io.tenure.core.wire.CutRecord;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Stores a cut as a base while it is read, so that its states lie nowhere but in the archive. */
@@ -69,7 +71,18 @@ final class BaseWriter implements CutSink {
       runs.store();
       counts.put(className, runs.count);
     }
-    bases.seal(new Base(beganMs, manifest, batches, classCount, counts));
+    var base = new Base(beganMs, manifest, batches, classCount, counts);
+    bases.seal(base);
+    OptionalLong fromMs = gaps().stream().mapToLong(Gap::fromMs).min();
+    if (fromMs.isPresent()) {
+      for (String className : counts.keySet()) {
+        new LostDeletions(archive, base, className).addSince(fromMs.getAsLong());
+      }
+    }
+  }
+
+  private List<Gap> gaps() {
+    return gapsByFeed.values().stream().flatMap(List::stream).distinct().toList();
   }
 
   @Override
@@ -165,9 +178,7 @@ final class BaseWriter implements CutSink {
     void store() throws IOException {
       bases.addRun(beganMs, className, count++, objects);
       if (!lastStates.isEmpty()) {
-        new LastStates(archive, className)
-            .add(
-                lastStates, gapsByFeed.values().stream().flatMap(List::stream).distinct().toList());
+        new LastStates(archive, className).add(lastStates, gaps());
       }
       objects.clear();
       lastStates.clear();

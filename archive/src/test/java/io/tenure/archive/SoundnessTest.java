@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Made-up files that are damaged, stalled, split or erased from. */
@@ -198,6 +199,31 @@ class SoundnessTest {
     assertThat(printed(cursorIn(printed("").getLast()))).isEmpty();
     store(B, 5000, ann(3, 4000, 2000));
     assertThat(tail(0)).containsExactly("1", "3");
+  }
+
+  @Test
+  void aMintedObjectThatWentDuringAGapIsToldAsDeleted() throws IOException {
+    var manifest =
+        new Bases(ReleasedArchiveTest.unpack(folder.resolve("old"))).all().getFirst().manifest();
+    new Bases(archive).seal(new Base(1, manifest, Map.of(), 1, Map.of()));
+    store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
+    store(B, FAR_MS);
+    new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))))
+        .seal(manifest);
+    assertThat(printed(""))
+        .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
+        .containsExactly("ann write", "~group-1-1 write", "~group-1-1 delete");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tail-skips-changes: --cursor is saved once lines are written, not handled",
+      withExceptions = AssertionError.class)
+  void linesThatNobodyHandledComeAgainWithACursorFile() throws IOException {
+    store(A, FAR_MS, ann(1, 1000, 0));
+    String tail = tailAfter("") + " --cursor " + folder.resolve("cursor");
+    HistoryTest.run(0, tail);
+    assertThat(HistoryTest.run(0, tail)).contains("\"ann\"");
   }
 
   @Test

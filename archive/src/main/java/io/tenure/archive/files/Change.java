@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row: an object as a change left it.
@@ -124,6 +125,10 @@ public record Change(
         0,
         envelope,
         new byte[0]);
+  }
+
+  boolean isOfSameObject(@Nullable Change other) {
+    return other != null && other.id.equals(id);
   }
 
   public boolean isInBase() {

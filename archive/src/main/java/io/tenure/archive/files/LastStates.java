@@ -59,11 +59,13 @@ public record LastStates(Archive archive, String className) {
       }
     }
     Changes merged = Changes.merged(sources);
+    boolean wasDeleted = false;
     for (Change row = merged.next(); row != null; ) {
       Change next = merged.next();
-      if (row.batch() == BATCH && (next == null || !next.id().equals(row.id()))) {
+      if (row.batch() == BATCH && !row.isOfSameObject(next) && !(wasDeleted && row.deleted())) {
         each.accept(row);
       }
+      wasDeleted = row.deleted() && row.isOfSameObject(next);
       row = next;
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Fingerprints;
+import io.tenure.core.config.change.Handovers;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
@@ -199,11 +200,17 @@ public final class Envoy {
   /** It is on the card so that it is still known once the cluster is cut off or switched off. */
   private boolean isUnarchived(ClusterCard published) {
     Configuration held = knowledge.held().get();
-    return held.getClassesList().stream().anyMatch(ObjectClass::getHistory)
-        && held.getSeatsList().stream()
-            .filter(seat -> seat.getClusterId() == controller.clusterId())
-            .mapToLong(Seat::getRemovedVersion)
-            .anyMatch(left -> left == 0 || (published.getUnarchived() && left > archivedIn));
+    if (held.getClassesList().stream().noneMatch(ObjectClass::getHistory)) {
+      return false;
+    }
+    // History may begin while the owners of a retired cluster still save.
+    boolean mayHaveChanges =
+        published.getUnarchived()
+            || Handovers.needed(held, knowledge.facts()::finished).contains(controller.clusterId());
+    return held.getSeatsList().stream()
+        .filter(seat -> seat.getClusterId() == controller.clusterId())
+        .mapToLong(Seat::getRemovedVersion)
+        .anyMatch(left -> left == 0 || (mayHaveChanges && left > archivedIn));
   }
 
   /** What this leader has seen of one other cluster. */

@@ -247,6 +247,20 @@ class FeedTest {
     assertThat(status().safeToSwitchOff()).containsExactly("a");
   }
 
+  @Test
+  void norIfHistoryBeganWhileItWasHandingOver() {
+    Hold hold = stage.holdDeaf("a", RACK, "ann");
+    stage.retire("b", "a", "b");
+    stage.run(3);
+    stage.group.change(
+        "b", new ConfigChange.ApplyClasses(List.of(SimGroup.INVENTORY.withHistory())));
+    stage.run(2);
+    assertThat(stage.raw("a", Stage.write(hold, 1, "last")).hasFailure()).isFalse();
+    stage.run(120);
+    assertThat(status().safeToSwitchOff()).isEmpty();
+    assertThat(status().unarchived()).containsExactly("a");
+  }
+
   private GroupStatus status() {
     return stage.await(stage.group.node("b").group().operator().status());
   }
