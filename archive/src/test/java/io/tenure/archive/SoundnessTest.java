@@ -12,6 +12,7 @@ import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Upkeep;
+import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.Visit;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.CutRecord;
@@ -189,8 +190,7 @@ class SoundnessTest {
     var base =
         new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))));
     base.writer(CLASS, "b").appendRecords(List.of(atCut(ann(2, 2000, 1000))));
-    base.seal(
-        new Bases(ReleasedArchiveTest.unpack(folder.resolve("old"))).all().getFirst().manifest());
+    base.seal(cutAt(0));
     assertThat(tail(0)).containsExactly("1");
     store(A, 3000);
     store(B, 3000);
@@ -203,13 +203,11 @@ class SoundnessTest {
 
   @Test
   void aMintedObjectThatWentDuringAGapIsToldAsDeleted() throws IOException {
-    var manifest =
-        new Bases(ReleasedArchiveTest.unpack(folder.resolve("old"))).all().getFirst().manifest();
-    new Bases(archive).seal(new Base(1, manifest, Map.of(), 1, Map.of()));
+    new Bases(archive).seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of()));
     store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
     store(B, FAR_MS);
     new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))))
-        .seal(manifest);
+        .seal(cutAt(0));
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
         .containsExactly("ann write", "~group-1-1 write", "~group-1-1 delete");
@@ -258,6 +256,15 @@ class SoundnessTest {
     assertThatThrownBy(() -> tail(0))
         .hasMessageContaining("is damaged")
         .hasMessageContaining("delete it");
+  }
+
+  private static BackupFolder.Manifest cutAt(long serial) {
+    String json =
+        """
+        {"taken": "1970-01-01T00:00:03Z", "classes": {"inventory": {"replicas": 1, "survive": "rack"}}, "feeds": {"0": %d}}
+        """
+            .formatted(serial);
+    return Json.TOLERANT.readValue(json, BackupFolder.Manifest.class);
   }
 
   private Path fileOf(Series.Piece piece) {

@@ -8,6 +8,7 @@ import io.tenure.protocol.Ids;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the minted objects that a base lacks, though the archive has no deletion of them. Hosts
@@ -58,10 +59,20 @@ public record LostDeletions(Archive archive, Base base, String className) {
         sources.add(
             archive
                 .read(piece.item(), null, false)
-                .where(change -> earlier.precedes(change) && !base.precedes(change)));
+                .where(change -> earlier.precedes(change) && isBeforeCut(change, earlier)));
       }
     }
     return Changes.merged(sources);
+  }
+
+  /** No clock decides it, since an object that was made after the cut would be told as deleted. */
+  private boolean isBeforeCut(Change change, Base earlier) {
+    return hasFeedOf(base, change) ? !base.precedes(change) : hasFeedOf(earlier, change);
+  }
+
+  private static boolean hasFeedOf(Base base, Change change) {
+    Map<Long, Long> feeds = base.manifest().feeds();
+    return feeds != null && feeds.containsKey(change.feed());
   }
 
   private List<Changes> runs(Base of) throws IOException {
