@@ -11,12 +11,12 @@ A second model tester, who had not written the fix, built the audit's part `powe
 | 0.4.0, sharing flushes | What a sync of the same file covered | 2 | Damage after the first, and no leader 33 s after the second |
 | 0.4.0, sharing flushes | Also what `sync_file_range` had awaited before any sync | 10 | Nothing lost |
 | 0.4.0 on tmpfs, where it shares none | What a sync of the same file covered | 10 | Nothing lost |
-| Fixed | The same | 20 | Nothing lost of 46,800 calls. Open 4.8 to 6.7 s after each start |
+| Fixed | The same | 20, twice | Nothing lost. Open within 7 s of each start |
 
-So the failure comes from that one assumption, and goes if either side drops it. No real device was cut.
+So the failure comes from that one assumption, and goes if either side drops it. A second run of the first row failed too. Neither logged a disk as put back, as the first sighting had, so that message was not reproduced. No real device was cut.
 
 **Was the simulation at fault?** For a recent ext4, by reading, yes: `ext4_sync_file` flushes the device, and the kernel's `writeback_cache_control.rst` says that a flush covers all completed writes.
-But nothing promises that to a program. fsync(2) covers its own file, and sync_file_range(2) says that it gives no integrity at all. Older kernels without a journal could skip the flush.
+But nothing promises that to a program. fsync(2) covers its own file, and sync_file_range(2) says that it gives no integrity at all. Older kernels without a journal could skip the flush, even for a file's own `fdatasync`, so the manual asks for a journal.
 
 **Fix.** Every file that is written gets its own `fdatasync`: the store's, the controller's log, votes and marks. The code that shared flushes is deleted. Keeping it for kernels that are known to be safe would have rested on their source, and not on their word.
 

@@ -1,3 +1,20 @@
 # What the fixes of 0.4.1 cost
 
-They have not been timed yet.
+`bench/run --quick --json --only cycles,light-load`, on 0.4.0 (old) and the change (new) in turn, old first, with no warm-up run.
+The machine had 32 AMD EPYC cores and ran nothing else, on shared hardware. No call was refused. Each cell has the three runs in order.
+
+## [A sync for each file](bug-shared-flush-unpromised.md), alone
+
+The new commit is 58f5eeb7.
+
+| | Old | New |
+|---|---|---|
+| Flat out, cycles per core-second | 14,800; 14,860; 16,540 | 15,030; 15,340; 15,910 |
+| Light load, flushes per activation | 5.5; 5.6; 5.3 | 9.2; 8.6; 8.9 |
+| CPU, ms | 4.20; 4.15; 4.38 | 4.33; 4.42; 4.37 |
+| Local activation p50, ms | 2.5; 2.4; 2.8 | 3.2; 3.8; 3.5 |
+| p99 | 7.7; 7.6; 8.3 | 8.6; 9.5; 8.5 |
+| Write p50, ms | 10.5; 10.4; 10.7 | 10.9; 11.4; 11.1 |
+| p99 | 16.9; 16.8; 17.8 | 18.1; 19.5; 18.2 |
+
+Flat out no cost shows, since large batches never shared a flush. At a light load an activation waits 1 ms longer, and there are three fifths more flushes.
