@@ -47,8 +47,7 @@ public final class PlacementCheck {
   }
 
   public boolean putsOff(Replica replica, int bytes) {
-    boolean isNew = replica.coverage().gaps().contains(1);
-    return policy().putsOff(replica.id.table(), store.unsyncedBytes() + bytes, isNew);
+    return policy().putsOff(replica.id.table(), store.unsyncedBytes() + bytes, replica.isNew());
   }
 
   public boolean isOvergrown() {

@@ -109,6 +109,11 @@ public final class Replica {
     return coverage.isWhole() && disk.damaged().isEmpty();
   }
 
+  /** Whether it has copied nothing yet. */
+  public boolean isNew() {
+    return coverage().gaps().contains(1);
+  }
+
   public long bytesToCome() {
     return Math.max(0, expectedBytes - disk.bytes());
   }

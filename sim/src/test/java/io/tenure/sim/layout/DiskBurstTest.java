@@ -115,17 +115,50 @@ class DiskBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies-pass-freedisk: a member that its shard cannot do without takes every state",
-      withExceptions = AssertionError.class)
   void evenIfItsShardHasOnlyOneCompleteCopy() {
     Rig spared = withUnusedH4(2 << 20);
     var twoReplicas = new ClassSpec(Rig.CLASS, 2, false, List.of(BY_RACK, RULE));
     spared.group.change("use", new ConfigChange.ApplyClasses(List.of(twoReplicas)));
     spared.settle().host("h2").disk().fillUntilFree(BOUND / 2);
     spared.world.runFor(ofSeconds(30));
-    claimAllOnceH4ReplacesH3(
-        spared.settle(), IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList());
+    List<Async<Holding>> claims =
+        claimAllOnceH4ReplacesH3(
+            spared.settle(),
+            IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList());
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+    assertThat(claims).anyMatch(Async::succeeded);
+
+    spared.world.network().heal();
+    spared.host("h4").disk().unfill();
+    spared.world.runFor(ofSeconds(30));
+    SimClient next = spared.group.client("use");
+    for (int n = 0; n < 60; n++) {
+      Holding held = spared.world.await(next.activate(Rig.CLASS, spared.id(n), Claim.TAKE));
+      assertThat(held.contents().getState()).isEqualTo(spared.state(n));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: a member with an earlier copy takes every state",
+      withExceptions = AssertionError.class)
+  void orWhileAMemberThatNoneCanReplaceCatchesUp() {
+    var small = rig.host("h3");
+    small.disk().capacity(512 * MIB);
+    small.restart();
+    rig.settle().populate(60, 1 << 20);
+    small.kill();
+    rig.world.runFor(ofSeconds(5));
+    SimClient first = rig.group.client("use");
+    rig.holdAll(first).forEach(each -> rig.world.await(first.release(each)));
+    rig.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    small.start();
+    rig.world.runFor(ofSeconds(30));
+    small.disk().fillUntilFree(BOUND + 15 * MIB);
+    small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
+
+    rig.holdAll(rig.group.client("use"));
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }

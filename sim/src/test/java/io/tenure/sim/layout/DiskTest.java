@@ -2,11 +2,13 @@ package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.sim.group.SimClient;
@@ -108,6 +110,28 @@ class DiskTest {
     keepWriting(rig, 10, round -> 40_000 * round);
 
     assertThat(rig.loads()).doesNotContainKey("h2");
+  }
+
+  @Test
+  void aShardThatSuchHostsLeftWithOneCompleteCopyOutlivesThatOne() {
+    Rig rig = Rig.of(8, 4, 1, BY_RACK, ROOMY).populate(20, 1000).settle();
+    List<String> members = rig.layouts().getFirst();
+    rig.ask(layout -> layout.pause(true));
+    members.subList(1, 3).forEach(name -> rig.host(name).disk().fillUntilFree(103 * MIB));
+    rig.world.runFor(ofSeconds(30));
+    assertThat(rig.shards().getFirst().getCompleteList()).containsExactly(members.getFirst());
+    SimClient client = rig.group.client("use");
+    Holding late = rig.world.await(client.activate(Rig.CLASS, "late", Claim.FAIL.orCreate()));
+    rig.world.await(client.writeAndRelease(late, ByteString.copyFromUtf8("saved")));
+    rig.world.runFor(ofMinutes(20));
+
+    rig.host(members.getFirst()).powerOff();
+    rig.ask(layout -> layout.pause(false));
+    rig.world.runFor(ofSeconds(30));
+
+    rig.assertNothingLost();
+    assertThat(rig.world.await(client.look(Rig.CLASS, "late")).getState().toStringUtf8())
+        .isEqualTo("saved");
   }
 
   /** SOLR-9381: the rule is about the data folder's own disk, as that host sees it. */

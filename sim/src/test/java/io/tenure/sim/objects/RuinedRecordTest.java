@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +12,7 @@ import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.Change;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -131,6 +134,26 @@ class RuinedRecordTest {
   @Test
   void norDoesThePinOfTheDirectory() throws TimeoutException {
     assertTheDirectoryOutlastsRuinedMarks(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruined-pin-needs-give-up: a leaver's pin says whether it has let go of its entries",
+      withExceptions = AssertionError.class)
+  void norThatOfAKeeperWhichIsLeaving() {
+    stage.put("c", "inventory", ID, "an entry for the sweep to stall on");
+    new Forgetting(stage).stallSweeps();
+    stage.retire("c", "b", "c");
+    stage.run(5);
+    ruinMarks("b", 0);
+    restartAll("b");
+
+    assertThat(stage.group.hosts("b"))
+        .flatMap(host -> host.get().loop().shards().primaries())
+        .allSatisfy(
+            primary ->
+                assertThatCode(() -> primary.head(ServedShard.SHARD_MARK.bytes()))
+                    .doesNotThrowAnyException());
   }
 
   /** With one keeper of three dark, the change cannot finish without b. */

@@ -174,7 +174,11 @@ public final class Backup {
     long has = !run.hasEntries() && holdsTailBack(rare) ? disk.last() : 0;
     return has == 0 && replica.complete()
         ? PLAIN
-        : RunRemark.newBuilder().setIncomplete(!replica.complete()).setLast(has).build();
+        : RunRemark.newBuilder()
+            .setIncomplete(!replica.complete())
+            .setNewcomer(replica.isNew())
+            .setLast(has)
+            .build();
   }
 
   private boolean mustPutOff(Replica replica, int bytes) {

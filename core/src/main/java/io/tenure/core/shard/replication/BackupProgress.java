@@ -77,6 +77,7 @@ final class BackupProgress {
   private long toldUnvouched;
   private long latestBatch;
   private boolean complete;
+  private boolean newcomer;
   private String objection = "";
   private MemoryState memory = MemoryState.MEMORY_ROOMY;
   private boolean queued;
@@ -114,6 +115,10 @@ final class BackupProgress {
 
   boolean complete() {
     return complete;
+  }
+
+  boolean isNewcomer() {
+    return newcomer;
   }
 
   String objection() {
@@ -305,6 +310,7 @@ final class BackupProgress {
     if (batch >= latestBatch) {
       latestBatch = batch;
       complete = !remark.getIncomplete();
+      newcomer = remark.getNewcomer();
       // Checked first, since storing a reference in an old object is dear even if it is the same.
       if (!objection.equals(remark.getObjection()) || memory != remark.getMemory()) {
         objection = remark.getObjection();

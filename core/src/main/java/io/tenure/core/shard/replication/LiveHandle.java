@@ -146,7 +146,7 @@ final class LiveHandle implements PrimaryHandle {
     } catch (Refusal damaged) {
       return Async.refused(damaged);
     }
-    Refusal noRoom = change.need() == Need.RULES ? primary.loans.whyCannotCover(bytes) : null;
+    Refusal noRoom = whyNoRoom(change, bytes);
     if (noRoom != null) {
       primary.count("shard_save_without_room");
       return Async.refused(noRoom);
@@ -181,6 +181,15 @@ final class LiveHandle implements PrimaryHandle {
               + (needsBody(single) ? disk().body(single.key()) : single.body()).size();
       case Change.Batch batch -> batch.changes().stream().mapToLong(this::bytesOf).sum();
     };
+  }
+
+  private @Nullable Refusal whyNoRoom(Change change, int bytes) {
+    if (change.need() == Need.RULES) {
+      return primary.loans.whyCannotCover(bytes);
+    }
+    return change instanceof Change.Single single && needsBody(single)
+        ? primary.loans.whyNewcomersCannotCover(bytes, primary.members().backups)
+        : null;
   }
 
   private boolean needsBody(Change.Single change) {

@@ -4,6 +4,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Loan}s that one shard's saves draw on. */
@@ -52,6 +53,22 @@ final class ShardLoans {
       }
     }
     return worst;
+  }
+
+  /**
+   * For the state that goes with a head to incomplete members. A newcomer with no room for it
+   * leaves if two others are complete. Otherwise it cannot, and the change must wait.
+   */
+  @Nullable Refusal whyNewcomersCannotCover(long bytes, List<BackupProgress> backups) {
+    followBound();
+    if (loans.isEmpty() || backups.stream().anyMatch(BackupProgress::complete)) {
+      return null;
+    }
+    return backups.stream()
+        .filter(BackupProgress::isNewcomer)
+        .flatMap(each -> Stream.ofNullable(shared.from(each.member, table).whyCannotCover(bytes)))
+        .findFirst()
+        .orElse(null);
   }
 
   void spend(int bytes) {
