@@ -1,13 +1,13 @@
-# A log that is at its quota compacts beyond it
+# A log passes a quota that was lowered to its size, and a small one that 0.3.0 filled stays full
 
-**A limit.** It came with the fix for [a full disk that never compacted](bug-full-disk-never-compacts.md). A model that read the docs against the promises saw that it breaks one.
+**Open**, as `compaction-passes-quota` and `upgraded-full-disk-stays-full`. **Found by** a review of the tests that 0.4.0 expects to fail.
 
-**How it showed.** In the simulator every record of a log was deleted, and its quota lowered to its size of 8,790,016 bytes. It grew to 8,904,704.
+**Cause.** A host stops saving while its quota still has room to grant every record and to compact. A lowered quota, or one that 0.3.0 filled, lacks that reserve. Neither loses data, and a higher quota ends both.
 
-**Cause.** A compaction writes before it frees, and nothing else frees anything. So `Compactor.consider` lets it take its working room from beyond the quota.
+| Attempt | Result |
+|---|---|
+| Never compact past the quota | The log still passed it, and one that was past it never came back: `aLogThatIsPastItsQuotaComesBackWithinIt` failed |
+| Segments of at least 64 KiB, so that files waste less of a small quota | The names still left no room. Each is counted twice, since the store cannot tell a deleted name from an empty object that may be granted |
+| Refuse to start without the reserve | Not built. Grants and a compaction under way use the reserve up, so full hosts might not come back from a power cut. It would also stop a folder that serves reads and deletes today from opening |
 
-**Why it stays.** A log that grows under its quota keeps that room within it. This one had its quota lowered, or was filled by 0.3.0. It cannot free a file before it has written that the file is no longer needed, so with no byte to spare it would stay full until its quota was raised.
-
-**Cost.** Up to eight segments and two checkpoints of disk beyond the quota, though never past a `freedisk` bound.
-
-**Test.** `store.FullDiskTest.aLogThatIsAtItsQuotaDoesNotPassIt`, which is expected to fail.
+**Tests.** `store.FullDiskTest.aLogThatIsAtItsQuotaDoesNotPassIt` and `recordsWithNoBodyLeaveRoomInAQuotaThatTheyHalfFill` are expected to fail.

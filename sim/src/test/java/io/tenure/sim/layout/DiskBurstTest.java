@@ -158,7 +158,10 @@ class DiskBurstTest {
     small.disk().fillUntilFree(BOUND + 15 * MIB);
     small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
 
-    rig.holdAll(rig.group.client("use"));
+    for (int n = 0; n < 60; n++) {
+      rig.group.client("use").activate(Rig.CLASS, rig.id(n), Claim.WAIT);
+    }
+    rig.world.runFor(ofSeconds(10));
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }
