@@ -24,5 +24,9 @@ A primary relies on every member having each record that changed in its term. In
 So was a record after a grant. That report is all that a repeated write asks for, so it would be acknowledged a copy short. Leaving out only the starting tail's states would still show a write that two racks have.
 The primary would have to know which records a member lacks, and keep that across terms, as it does for [short records](bug-unknown-write-shown-short.md).
 
-**Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as `evenIfItsShardHasOnlyOneCompleteCopy` still is.
+**A new member that the shard needs, in 0.4.1.** It says that it has no earlier copy. While no other backup is complete, the primary asks its loan before any change that carries a state to it.
+So that grant or release is `OVERLOADED` in a burst, and `RULES_UNMET` once there is no room, until some host has room. Without this member the shard would serve nothing at all.
+A member with an earlier copy, and one whose leader does not answer, still give in after 2 s.
+
+**Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as was `evenIfItsShardHasOnlyOneCompleteCopy`. `orWhileAMemberThatNoneCanReplaceCatchesUp` still is.
 On real hosts, a substitute with 30 MiB of room stayed 5 MiB above its bound, while 60 objects of 1 MiB were granted in 0.8 s.

@@ -11,4 +11,7 @@ as is any new creation and any write there. The refusal grants nothing, and the 
 By reading, that list leaves out a creation that committed on three hosts against a strict rule, and is not kept at all while a host is older than 0.3.1. Both would then be acknowledged, and a refusal is the lesser fault.
 Granting without `created` is no way out either: nobody would ever be told to set the object up.
 
+**Weighed for 0.4.1, and not built.** A note that the creation was saved in full can be written only after it, so every creation would take a second commit.
+The claim would then be granted, but its first write is refused in that shard all the same.
+
 **Test.** `ReplacedCreationTest.andItIsNotRefused` is expected to fail.
