@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import io.tenure.core.record.Stamps;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.Access;
@@ -214,16 +215,24 @@ final class Clearer {
             Access.Sweep.RESTORE,
             record -> clear(record, restore).map(done -> record.head()))
         .then(
-            head ->
-                head.getCarrying() == Head.Kind.HELD
+            head -> {
+              if (isErasedId(id, head)) {
+                return rewriter.keepErased(restore, served.table(), id, head);
+              }
+              return head.getCarrying() == Head.Kind.HELD
                     ? rewriter.deleteCarried(restore, served.table(), id, head)
-                    : Async.DONE);
+                    : Async.DONE;
+            });
+  }
+
+  private boolean isErasedId(String id, Head head) {
+    return Stamps.isErased(head) && rewriter.firstHomeIfMinted(id) != 0 && rewriter.keepsErasedIds();
   }
 
   private Async<Done> clear(SeatRecord record, long restore) {
     rewriter.requireLoading(restore);
     Head head = record.head();
-    if (head.getKind() == Head.Kind.NONE || rewriter.isRewritten(head)) {
+    if (head.getKind() == Head.Kind.NONE || rewriter.isRewritten(head) || isErasedId(record.id(), head)) {
       return Async.DONE;
     }
     int first = rewriter.firstHomeIfMinted(record.id());

@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import io.tenure.core.port.Release;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
@@ -103,9 +104,54 @@ final class Rewriter {
           .then(entry -> follow(table, entry.getFirstHome(), id, rewrite));
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
-    return ask(table, home, id, rewrite)
-        .then(made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
-        .map(made -> Done.DONE);
+    return endOfTrail(restore, table, first, id, 0)
+        .then(
+            end ->
+                Stamps.isErased(end)
+                    ? keepErased(restore, table, id, end)
+                    : ask(table, home, id, rewrite)
+                        .then(made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
+                        .map(made -> Done.DONE));
+  }
+
+  /**
+   * Moves the mark of a minted id's erasure to its first home, where every later restore looks. If a
+   * broken trail hid the tombstone, the object has been put back, and is deleted again.
+   */
+  Async<Done> keepErased(long restore, int table, String id, Head tombstone) {
+    int first = firstHomeIfMinted(id);
+    Rewrite erasure =
+        Rewrite.newBuilder().setRestore(restore).setErasedMs(Stamps.of(tombstone).getErasedMs()).build();
+    return trace(restore, table, first, id)
+        .then(
+            head ->
+                head.getKind() == Head.Kind.MOVED && isRewritten(head)
+                    ? ask(table, head.getMovedTo(), id, erasure)
+                    : Async.of(ClusterRpc.DONE))
+        .then(_ -> ask(table, first, id, erasure))
+        .map(_ -> Done.DONE);
+  }
+
+  /** Earlier releases forget an erased minted id like any other. */
+  boolean keepsErasedIds() {
+    return configView.groupRuns(Release.V0_4_1);
+  }
+
+  private Async<Head> endOfTrail(long restore, int table, int seat, String id, long generation) {
+    if (!keepsErasedIds()) {
+      return Async.of(Head.getDefaultInstance());
+    }
+    return trace(restore, table, seat, id)
+        .then(
+            head ->
+                head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
+                    ? endOfTrail(restore, table, head.getMovedTo(), id, head.getGeneration())
+                    : Async.of(head));
+  }
+
+  private Async<Head> trace(long restore, int table, int seat, String id) {
+    return ask(table, seat, id, Rewrite.newBuilder().setRestore(restore).setTrace(true).build())
+        .map(ClusterAnswer::getHead);
   }
 
   /** Safe to repeat. Leaves a tombstone where a search for the id ends. */
@@ -176,6 +222,12 @@ final class Rewriter {
     return record.change(stamped(record, tombstone), ByteString.EMPTY);
   }
 
+  private Async<Done> markErased(SeatRecord record, long erasedMs) {
+    Stamp marked = Stamps.of(record.head()).toBuilder().setErasedMs(erasedMs).build();
+    Head.Builder tombstone = head(Head.Kind.DELETED).setStamp(marked.toByteString());
+    return record.change(Stamps.version(record, tombstone, Stamp.Cause.RESTORE), ByteString.EMPTY);
+  }
+
   private static Head.Builder stamped(SeatRecord record, Head.Builder draft) {
     return Stamps.version(record, draft.setStamp(record.head().getStamp()), Stamp.Cause.RESTORE);
   }
@@ -243,7 +295,7 @@ final class Rewriter {
             .setRewrite(rewrite));
   }
 
-  /** The answer has a head only if that is a pointer to follow. */
+  /** The answer has a head only if that was asked for, or is a pointer to follow. */
   private Async<ClusterAnswer> receive(ServedShard served, ClusterRequest request) {
     Rewrite rewrite = request.getRewrite();
     return enter(served, rewrite.getRestore())
@@ -257,7 +309,10 @@ final class Rewriter {
     requireLoading(rewrite.getRestore());
     Head head = record.head();
     int first = firstHomeIfMinted(record.id());
-    if (isRewritten(head)) {
+    if (rewrite.hasTrace()) {
+      return record.served().confirm().map(_ -> ClusterAnswer.newBuilder().setHead(head).build());
+    }
+    if (isRewritten(head) && !rewrite.hasErasedMs()) {
       // The first try may have reached too few replicas to count.
       ByteString state =
           rewrite.hasObject() && head.getKind() == Head.Kind.HELD
@@ -286,7 +341,9 @@ final class Rewriter {
               record.change(
                   head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
           case LOST -> bury(record, rewrite.getLost(), rewrite.getPostsAfterMs());
-          case TARGET_NOT_SET -> delete(record);
+          case ERASED_MS -> markErased(record, rewrite.getErasedMs());
+ case TARGET_NOT_SET -> delete(record);
+ case TRACE -> throw new IllegalStateException("a trace changes nothing");
         };
     return changed.map(done -> ClusterRpc.DONE);
   }

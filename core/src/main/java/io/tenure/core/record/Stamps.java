@@ -21,6 +21,11 @@ public final class Stamps {
     return ServedShard.parse(head.getStamp(), Stamp.getDefaultInstance());
   }
 
+  /** Whether the head is the tombstone of an id that has been erased. */
+  public static boolean isErased(Head head) {
+    return head.getKind() == Head.Kind.DELETED && of(head).getErasedMs() > 0;
+  }
+
   /** For a new version or a tombstone, made by the draft's session if it has one. */
   public static Head.Builder version(SeatRecord record, Head.Builder draft, Stamp.Cause cause) {
     Sessions.Session writer = sessionOf(record, draft);
