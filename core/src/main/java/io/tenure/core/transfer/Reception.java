@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import io.tenure.core.work.Memory;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -44,16 +45,13 @@ record Reception(
   /** No heir can have the object while this host has standing, so no standby need be asked. */
   private Async<ClusterAnswer> look(Place place, EraFence fence) {
     TransferStep look = TransferStep.newBuilder().setLook(Empty.getDefaultInstance()).build();
-    return steps
-        .enter(
-            place,
-            record -> {
-              fence.check();
-              var draft = new Draft(record);
+    var answered = new Async<ClusterAnswer>();
+steps.enter(place, record -> { fence.check(); record.permit(Memory.Use.SHOWING); var draft = new Draft(record); record.countStateUntil(answered);
               ClusterAnswer seen = answer(draft, look);
               return (configView.active() ? Async.DONE : draft.commit()).map(_ -> seen);
             })
-        .then(seen -> place.served().confirm().map(_ -> seen));
+        .then(seen -> place.served().confirm().map(_ -> seen)).forwardTo(answered);
+ return answered;
   }
 
   private ClusterAnswer answer(Draft draft, TransferStep step) {
