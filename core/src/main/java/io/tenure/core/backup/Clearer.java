@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.record.Stamps;
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.Access;
@@ -11,6 +10,7 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
@@ -220,19 +220,23 @@ final class Clearer {
                 return rewriter.keepErased(restore, served.table(), id, head);
               }
               return head.getCarrying() == Head.Kind.HELD
-                    ? rewriter.deleteCarried(restore, served.table(), id, head)
-                    : Async.DONE;
+                  ? rewriter.deleteCarried(restore, served.table(), id, head)
+                  : Async.DONE;
             });
   }
 
   private boolean isErasedId(String id, Head head) {
-    return Stamps.isErased(head) && rewriter.firstHomeIfMinted(id) != 0 && rewriter.keepsErasedIds();
+    return Stamps.isErased(head)
+        && rewriter.firstHomeIfMinted(id) != 0
+        && rewriter.keepsErasedIds();
   }
 
   private Async<Done> clear(SeatRecord record, long restore) {
     rewriter.requireLoading(restore);
     Head head = record.head();
-    if (head.getKind() == Head.Kind.NONE || rewriter.isRewritten(head) || isErasedId(record.id(), head)) {
+    if (head.getKind() == Head.Kind.NONE
+        || rewriter.isRewritten(head)
+        || isErasedId(record.id(), head)) {
       return Async.DONE;
     }
     int first = rewriter.firstHomeIfMinted(record.id());

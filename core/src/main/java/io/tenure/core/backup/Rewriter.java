@@ -1,9 +1,9 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.port.Release;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -110,18 +110,22 @@ final class Rewriter {
                 Stamps.isErased(end)
                     ? keepErased(restore, table, id, end)
                     : ask(table, home, id, rewrite)
-                        .then(made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
+                        .then(
+                            made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
                         .map(made -> Done.DONE));
   }
 
   /**
-   * Moves the mark of a minted id's erasure to its first home, where every later restore looks. If a
-   * broken trail hid the tombstone, the object has been put back, and is deleted again.
+   * Moves the mark of a minted id's erasure to its first home, where every later restore looks. If
+   * a broken trail hid the tombstone, the object has been put back, and is deleted again.
    */
   Async<Done> keepErased(long restore, int table, String id, Head tombstone) {
     int first = firstHomeIfMinted(id);
     Rewrite erasure =
-        Rewrite.newBuilder().setRestore(restore).setErasedMs(Stamps.of(tombstone).getErasedMs()).build();
+        Rewrite.newBuilder()
+            .setRestore(restore)
+            .setErasedMs(Stamps.of(tombstone).getErasedMs())
+            .build();
     return trace(restore, table, first, id)
         .then(
             head ->
@@ -342,8 +346,8 @@ final class Rewriter {
                   head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
           case LOST -> bury(record, rewrite.getLost(), rewrite.getPostsAfterMs());
           case ERASED_MS -> markErased(record, rewrite.getErasedMs());
- case TARGET_NOT_SET -> delete(record);
- case TRACE -> throw new IllegalStateException("a trace changes nothing");
+          case TARGET_NOT_SET -> delete(record);
+          case TRACE -> throw new IllegalStateException("a trace changes nothing");
         };
     return changed.map(done -> ClusterRpc.DONE);
   }

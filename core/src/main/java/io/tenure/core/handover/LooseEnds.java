@@ -11,6 +11,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
@@ -84,11 +85,13 @@ public final class LooseEnds {
     }
   }
 
+  /** An erased id keeps its tombstone and the pointers to it, for a restore to find. */
   private boolean isForgettable(String id, Head head) {
     return head.getKind() == Head.Kind.DELETED
         && !head.getLost()
         && !head.getReserved()
-        && configView.minted(id).isPresent();
+        && configView.minted(id).isPresent()
+        && !Stamps.isErased(head);
   }
 
   /** A reservation that its session can no longer use. */

@@ -1,6 +1,5 @@
 package io.tenure.core.transfer;
 
-import io.tenure.core.work.Memory;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -14,6 +13,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Empty;
 
 /** Makes the steps that other objects and callers send to the objects of this host. */
@@ -46,12 +46,20 @@ record Reception(
   private Async<ClusterAnswer> look(Place place, EraFence fence) {
     TransferStep look = TransferStep.newBuilder().setLook(Empty.getDefaultInstance()).build();
     var answered = new Async<ClusterAnswer>();
-steps.enter(place, record -> { fence.check(); record.permit(Memory.Use.SHOWING); var draft = new Draft(record); record.countStateUntil(answered);
+    steps
+        .enter(
+            place,
+            record -> {
+              fence.check();
+              record.permit(Memory.Use.SHOWING);
+              var draft = new Draft(record);
+              record.countStateUntil(answered);
               ClusterAnswer seen = answer(draft, look);
               return (configView.active() ? Async.DONE : draft.commit()).map(_ -> seen);
             })
-        .then(seen -> place.served().confirm().map(_ -> seen)).forwardTo(answered);
- return answered;
+        .then(seen -> place.served().confirm().map(_ -> seen))
+        .forwardTo(answered);
+    return answered;
   }
 
   private ClusterAnswer answer(Draft draft, TransferStep step) {
