@@ -16,6 +16,7 @@ class Home:
         if group is not None and not re.fullmatch("[0-9a-z]{1,7}", group):
             raise ValueError(f"{group!r} is not a group's id; `tenure status` shows it")
         self.known = asyncio.Event()
+        self.forbidden = False  # A host has refused the certificate, and none has taken it since.
         self._seeds, self._group = set(seeds), group
         # With nothing but addresses to go by, a seed that answers alone may be the stranger.
         self._needs_majority = not group and not tls

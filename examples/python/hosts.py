@@ -56,6 +56,9 @@ class Hosts:
             self._refreshing = asyncio.create_task(self._refresh())
         return response
 
+    def code_for_no_session(self) -> wire.ErrorCode:
+        return wire.FORBIDDEN if self._home.forbidden else wire.UNAVAILABLE
+
     def trouble(self) -> str:
         """Why calls fail. The last may have gone to a silent seed, which says little."""
         return self._home.doubt() or self._trouble

@@ -196,6 +196,7 @@ class Link:
             writer.write(b"TNC1" + frame(wire.Request(id=next(self._ids))))
             async with asyncio.timeout(PING_SECONDS):
                 greeting = await self._receive(reader)
+            self._home.forbidden = greeting.failure.code == wire.FORBIDDEN
             if greeting.HasField("failure"):
                 raise ConnectionError(greeting.failure.message)
             origin = greeting.origin.group, greeting.origin.cluster

@@ -301,7 +301,8 @@ class Tenure:
             async with asyncio.timeout(began + self._timeout - time.monotonic()):
                 yield
         except TimeoutError:
-            raise TenureError(wire.UNAVAILABLE, f"{trouble} ({self._hosts.trouble()})") from None
+            code = self._hosts.code_for_no_session()
+            raise TenureError(code, f"{trouble} ({self._hosts.trouble()})") from None
 
     def _reopen(self) -> asyncio.Task[TenureError | None]:
         if self._opening is None or self._opening.done():
@@ -324,7 +325,7 @@ class Tenure:
         try:
             lease = (await repeat(self._hosts, request, None, self._timeout)).lease
         except TenureError as error:
-            code = wire.UNAVAILABLE if error.code in PASSING else error.code
+            code = self._hosts.code_for_no_session() if error.code in PASSING else error.code
             why = self._hosts.trouble()
             raise TenureError(code, f"no session could be opened ({why})") from error
         return Session(self._hosts, lease, sent_at, self._timeout)

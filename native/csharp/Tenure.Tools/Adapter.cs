@@ -16,7 +16,15 @@ internal sealed class Adapter(Client client)
             Group = Environment.GetEnvironmentVariable("ADAPTER_GROUP"),
             TlsFile = Environment.GetEnvironmentVariable("ADAPTER_TLS"),
         });
-        await client.Connected;
+        try
+        {
+            await client.Connected;
+        }
+        catch (TenureException failed)
+        {
+            await Console.Error.WriteLineAsync($"{Words.Name(failed.Code)}: {failed.Message}");
+            Environment.Exit(1);
+        }
         var adapter = new Adapter(client);
         Console.InputEncoding = Console.OutputEncoding = new UTF8Encoding(false);
         while (Console.ReadLine() is { } line)

@@ -31,6 +31,7 @@ Home::Home(const Options& options, bool tls)
       needs_majority_(group_.empty() && !tls) {}
 
 void Home::heard(const std::string& address, const std::optional<ClusterId>& origin) {
+  if (origin) forbidden_ = false;
   if (!pinned_ && seeds_.count(address) != 0) votes_[address] = origin;
   if (!waiting_.empty() && is_known()) {
     for (const Task& task : std::exchange(waiting_, {})) task();

@@ -36,6 +36,10 @@ class Home {
 
   /// A connection has been greeted, or with nothing has ended before that.
   void heard(const std::string& address, const std::optional<ClusterId>& origin);
+  /// A host has turned a whole connection away.
+  void turned_away(const Failure& why) { forbidden_ = forbidden_ || why.code() == FORBIDDEN; }
+  /// What a call is told that has had no session in all its time.
+  ErrorCode code_for_no_session() const { return forbidden_ ? FORBIDDEN : UNAVAILABLE; }
   /// Runs the task as soon as hosts can be judged.
   void when_known(Task task);
 
@@ -61,6 +65,8 @@ class Home {
   std::map<std::string, std::optional<ClusterId>> votes_;
   std::vector<Task> waiting_;
   std::optional<ClusterId> pinned_;
+  /// A host has refused the certificate, and none has accepted it since.
+  bool forbidden_ = false;
 };
 
 }  // namespace tenure::core

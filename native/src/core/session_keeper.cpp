@@ -174,11 +174,12 @@ void SessionKeeper::disappoint(const Failure& cause) {
   const bool passing = is_passing(cause);
   // The last attempt may have gone to a silent seed, which says little.
   const std::string why = context_.router.home().doubt().value_or(cause.message());
+  const ErrorCode code = context_.router.home().code_for_no_session();
   for (Waiter& waiter : std::exchange(waiters_, {})) {
     if (passing && context_.now() < waiter.deadline) {
       waiters_.push_back(std::move(waiter));
     } else {
-      waiter.failed(passing ? failure(UNAVAILABLE, "no session could be opened: " + why) : cause);
+      waiter.failed(passing ? failure(code, "no session could be opened: " + why) : cause);
     }
   }
 }

@@ -32,6 +32,7 @@ void VettedConnection::received(Response response) {
   const auto alive = shared_from_this();
   if (response.has_failure() && (response.id() == 0 || response.id() == kGreeting)) {
     // The host is turning the whole connection away, and this is all that it will say.
+    home_.turned_away(response.failure());
     hang_up(response.failure().message());
     return;
   }

@@ -1,6 +1,8 @@
 package io.tenure.client;
 
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Origin;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ final class Home {
   private final List<Runnable> waiting = new ArrayList<>();
   private @Nullable Origin pinned;
 
+  /** A host has refused the certificate, and none has accepted it since. */
+  private boolean forbidden;
+
   Home(Options options, boolean tls) {
     seeds = Set.copyOf(options.hosts());
     group = options.group();
@@ -38,6 +43,7 @@ final class Home {
 
   /** A connection has been greeted, or with null has ended before that. */
   void heard(String address, @Nullable Origin origin) {
+    forbidden &= origin == null;
     if (pinned == null && seeds.contains(address)) {
       votes.put(address, origin);
     }
@@ -46,6 +52,16 @@ final class Home {
       waiting.clear();
       ready.forEach(Runnable::run);
     }
+  }
+
+  /** A host has turned a whole connection away. */
+  void turnedAway(Failure why) {
+    forbidden |= why.getCode() == ErrorCode.FORBIDDEN;
+  }
+
+  /** What a call is told that has had no session in all its time. */
+  ErrorCode codeForNoSession() {
+    return forbidden ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
   }
 
   /** Runs the task as soon as hosts can be judged. */

@@ -281,6 +281,7 @@ final class Link implements Connection.Listener {
   public void received(Response response) {
     if (response.getId() == 0 && response.hasFailure()) {
       // The host is turning the whole connection away, and this is all that it will say.
+      home.turnedAway(response.getFailure());
       close(response.getFailure().getMessage());
       return;
     }

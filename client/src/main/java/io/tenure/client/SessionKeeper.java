@@ -197,7 +197,10 @@ final class SessionKeeper {
     // The last attempt may have gone to a silent seed, which says little.
     String why = Objects.requireNonNullElse(context.router().home().doubt(), cause.getMessage());
     Failure failure =
-        passing ? Failures.of(ErrorCode.UNAVAILABLE, "no session could be opened: " + why) : cause;
+        passing
+            ? Failures.of(
+                context.router().home().codeForNoSession(), "no session could be opened: " + why)
+            : cause;
     for (Waiter waiter : takeWaiters()) {
       if (passing && waiter.deadline() - context.now() > 0) {
         waiters.add(waiter);

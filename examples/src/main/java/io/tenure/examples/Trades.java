@@ -6,6 +6,7 @@ import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import java.lang.System.Logger.Level;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,16 @@ public final class Trades {
         if (escrow != null) {
           conclude(player, escrow);
         }
+      } catch (TenureException failure) {
+        if (failure.code() != ErrorCode.LOST) {
+          throw failure;
+        }
+        // Nothing says whether it was agreed, so returning the item could duplicate it.
+        System.getLogger(Trades.class.getName())
+            .log(
+                Level.WARNING,
+                "escrow " + escrowId + " is lost; " + player.id() + "'s pledge waits for support");
+        continue;
       }
       // An agreed escrow lasts until both have collected, so an item still pledged was not traded.
       player.save(inventory -> inventory.without(escrowId));

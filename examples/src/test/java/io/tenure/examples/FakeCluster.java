@@ -58,6 +58,7 @@ final class FakeCluster implements AutoCloseable {
   private Fault fault = Fault.NONE;
   private int callsUntilFault = -1;
   private Pause pause;
+  private String lost;
   private Request doomed;
   private Consumer<Response> dead;
 
@@ -90,6 +91,10 @@ final class FakeCluster implements AutoCloseable {
     callsUntilFault = call;
     pause = new Pause(new CompletableFuture<>(), new CompletableFuture<>());
     return pause;
+  }
+
+  synchronized void lose(String id) {
+    lost = id;
   }
 
   synchronized boolean struck() {
@@ -139,6 +144,8 @@ final class FakeCluster implements AutoCloseable {
         request.hasActivate() || request.hasMint() || !hold(request).getId().isEmpty();
     if (out.equals(dead)) {
       reply.accept(failure(ErrorCode.FORBIDDEN));
+    } else if (request.hasActivate() && request.getActivate().getId().equals(lost)) {
+      reply.accept(failure(ErrorCode.LOST));
     } else if (request.toBuilder().clearId().build().equals(doomed)) {
       // A refusal of the repeat leaves the client with UNKNOWN.
       doomed = null;

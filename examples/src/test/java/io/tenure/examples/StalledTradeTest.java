@@ -37,6 +37,22 @@ class StalledTradeTest {
     }
   }
 
+  @Test
+  void aLostEscrowKeepsItsPledgeAndHoldsUpNothingElse() throws IOException {
+    try (var cluster = TradesTest.stocked();
+        var server = Tenure.connect(cluster.address());
+        var ann = new Player(server.activate(Login.INVENTORIES, "ann"))) {
+      var trades = new Trades(server);
+      ann.play(items -> List.of("sword", "cap"));
+      String lost = trades.offer(ann, "sword", "bob", "shield");
+      trades.offer(ann, "cap", "bob", "shield");
+      cluster.lose(lost);
+      trades.settle(ann);
+      assertThat(ann.items()).containsExactly("cap");
+      assertThat(ann.inventory().pledges()).containsOnlyKeys(lost);
+    }
+  }
+
   @SuppressWarnings("deprecation") // Its replacement needs Java 19.
   private static void awaitBlockedByThisThread(Thread other) {
     ThreadInfo info;

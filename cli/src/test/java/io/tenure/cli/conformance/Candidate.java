@@ -1,6 +1,7 @@
 package io.tenure.cli.conformance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -26,14 +27,29 @@ final class Candidate implements AutoCloseable {
 
   Candidate(List<String> command, List<String> hosts, Map<String, String> environment)
       throws IOException {
+    process = builder(command, hosts, environment).redirectError(Redirect.INHERIT).start();
+    commands = new PrintWriter(process.outputWriter(UTF_8), true);
+    answers = process.inputReader(UTF_8);
+  }
+
+  /** Runs a client that must fail to open a session, and gives its error output. */
+  static String complaint(List<String> command, List<String> hosts, Map<String, String> environment)
+      throws IOException {
+    Process process = builder(command, hosts, environment).start();
+    process.getOutputStream().close();
+    String said = new String(process.getErrorStream().readAllBytes(), UTF_8);
+    assertThat(process.onExit().join().exitValue()).isNotZero();
+    return said;
+  }
+
+  private static ProcessBuilder builder(
+      List<String> command, List<String> hosts, Map<String, String> environment) {
     var words = new ArrayList<>(command);
     words.add(Long.toString(TIMEOUT.toSeconds()));
     words.addAll(hosts);
-    var builder = new ProcessBuilder(words).redirectError(Redirect.INHERIT);
+    var builder = new ProcessBuilder(words);
     builder.environment().putAll(environment);
-    process = builder.start();
-    commands = new PrintWriter(process.outputWriter(UTF_8), true);
-    answers = process.inputReader(UTF_8);
+    return builder;
   }
 
   String ask(String... words) {

@@ -189,11 +189,17 @@ abstract class Conformance {
           });
       var seeds = new ArrayList<>(dead.addresses());
       seeds.add(tap.addresses().getFirst());
-      assertThat(new Candidate(command, seeds).quit()).isNotZero();
-      assertThat(new Candidate(command, seeds, Map.of("ADAPTER_GROUP", "other")).quit())
-          .isNotZero();
+      assertThat(Candidate.complaint(command, seeds, Map.of())).contains("UNAVAILABLE: ", "seeds");
+      assertThat(Candidate.complaint(command, seeds, Map.of("ADAPTER_GROUP", "other")))
+          .contains("UNAVAILABLE: ", "group other");
       assertThat(new Candidate(command, seeds, Map.of("ADAPTER_GROUP", group)).quit()).isZero();
     }
+  }
+
+  @Test
+  void saysSoIfEveryHostForbidsItsConnection() throws IOException {
+    tap.filter(call -> refuse(call, ErrorCode.FORBIDDEN).toBuilder().clearId().build());
+    assertThat(Candidate.complaint(command, tap.addresses(), Map.of())).contains("FORBIDDEN: ");
   }
 
   @Test
@@ -583,9 +589,11 @@ abstract class Conformance {
 
   void assertRepeatedUnchanged(Predicate<Response> answers, String line) {
     var attempts = new CopyOnWriteArrayList<Request>();
+    var positions = new CopyOnWriteArrayList<Long>();
     tap.filter(
         call -> {
           if (answers.test(call.response())) {
+            positions.add(call.request().getPosition());
             // These describe the attempt, and not the call.
             attempts.add(
                 call.request().toBuilder()
@@ -601,6 +609,7 @@ abstract class Conformance {
           return call.response();
         });
     assertThat(client.ask(line)).startsWith("ok");
+    assertThat(positions).isSorted().isSubsetOf(tap.positionsGiven());
     Request first = attempts.getFirst();
     assertThat(attempts)
         .hasSizeGreaterThan(1)

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Tap implements AutoCloseable {
 
   private final Map<String, String> fronts = new LinkedHashMap<>();
   private final Queue<Closeable> sockets = new ConcurrentLinkedQueue<>();
+  private final Set<Long> positionsGiven = ConcurrentHashMap.newKeySet();
   private volatile Filter filter = Exchange::response;
 
   Tap(List<String> hosts) throws IOException {
@@ -58,6 +60,11 @@ final class Tap implements AutoCloseable {
 
   List<String> addresses() {
     return List.copyOf(fronts.values());
+  }
+
+  /** Those of the leases and failures that the client has had, and zero for none. */
+  Set<Long> positionsGiven() {
+    return positionsGiven;
   }
 
   void filter(Filter next) {
@@ -104,6 +111,8 @@ final class Tap implements AutoCloseable {
                   ? new Exchange(Request.getDefaultInstance(), 0, response)
                   : new Exchange(open.request(), open.askedNanos(), response));
       if (passed != null) {
+        positionsGiven.add(passed.getLease().getPosition());
+        positionsGiven.add(passed.getFailure().getPosition());
         send(client.getOutputStream(), passed.toByteArray());
       }
     }

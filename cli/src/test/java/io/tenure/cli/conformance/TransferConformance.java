@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Response;
 import java.lang.annotation.ElementType;
@@ -76,6 +77,26 @@ abstract class TransferConformance extends Conformance {
     }
     tap.filter(Tap.Exchange::response);
     assertThat(client.ask(post)).isEqualTo("ok repeat");
+  }
+
+  @Case
+  void keepsItsObjectsAtHostsOfLevelTwoAndBelievesNoTransferThere() {
+    create();
+    tap.filter(
+        call -> {
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().setApiLevel(2);
+          }
+          // To such a host, a call of level 3 looks like a ping.
+          return call.request().hasInbox() || call.request().hasPost()
+              ? answer.setDone(Empty.getDefaultInstance()).build()
+              : answer.build();
+        });
+    assertThat(client.ask("inbox", id)).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("post inventory", id, "order " + System.currentTimeMillis(), "coins"))
+        .isEqualTo("error UNKNOWN");
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
   }
 
   @Case

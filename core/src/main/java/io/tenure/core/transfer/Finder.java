@@ -6,6 +6,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -71,6 +72,9 @@ final class Finder {
     /** A try got no answer, so it may have been made, or be made yet. */
     private boolean unanswered;
 
+    /** A deleted object of that name took posts as late as this one. */
+    private boolean mayHaveTakenPost;
+
     Trip(ObjectRef to, TransferStep step, EraFence fence) {
       this.to = to;
       this.step = step;
@@ -87,8 +91,18 @@ final class Finder {
                   mayBeElsewhere(refusal) ? Async.of(ClusterRpc.DONE) : Async.refused(refusal))
           .then(led -> led.hasStep() ? Async.of(led) : bySurvey())
           .map(ClusterAnswer::getStep)
-          .recover(
-              refusal -> Async.refused(unanswered && step.hasPost() ? unsure(refusal) : refusal));
+          .recover(refusal -> Async.refused(step.hasPost() ? toPoster(refusal) : refusal));
+    }
+
+    private Refusal toPoster(Refusal last) {
+      if (unanswered) {
+        return unsure(last);
+      }
+      return mayHaveTakenPost && last.code() == ErrorCode.NOT_FOUND
+          ? new Refusal(
+              ErrorCode.TOO_OLD,
+              "the receiver was deleted, and may have taken this post before that; its history shows whether it did")
+          : last;
     }
 
     private Async<ClusterAnswer> byDirectory() {
@@ -133,6 +147,8 @@ final class Finder {
           .then(
               answer -> {
                 Head head = answer.getHead();
+                long takenThroughMs = PostFence.of(head.getPostsAfterMs()).throughMs();
+                mayHaveTakenPost |= takenThroughMs >= Math.max(1, step.getPost().getIssuedAtMs());
                 if (answer.hasStep()) {
                   remember(seat);
                 }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a claim arrives after its client has withdrawn it, or let its grant go. */
 class LateClaimTest {
@@ -51,6 +52,19 @@ class LateClaimTest {
     restartEveryHost();
 
     assertTooOld(lateCopy());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stray-grant: with no position, a late copy looks like a live claimant's repeat",
+      withExceptions = AssertionError.class)
+  void norAreCopiesWithNoPosition() {
+    restartEveryHost();
+
+    for (int copy = 1; copy <= 2; copy++) {
+      Response answer = stage.raw("use", Request.newBuilder().setActivate(claim));
+      assertThat(answer.hasGrant()).as("copy %d", copy).isFalse();
+    }
   }
 
   @Test
