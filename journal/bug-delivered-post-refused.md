@@ -4,9 +4,12 @@ A model tester cut a shop off for 40 s. It repeated a post until the answer was 
 
 **Cause.** Doubt belonged to one call, and the repeat was a new one.
 
-**Fix.** Every failure of a post that may pass is `UNKNOWN`, in the clients and over HTTP. A list of unknown posts in the client would not do, since another process may make the repeat.
-Lasting refusals keep their codes, or a post to a mistyped id would be repeated for ever. So a repeat whose receiver was deleted meanwhile is still `NOT_FOUND`.
+**Fix.** Only a verdict on the post or its receiver is a refusal. All else is `UNKNOWN`, in the clients and over HTTP. A list of unknown posts in the client would not do, since another process may make the repeat.
+The first fix listed the passing failures instead. Another model tester pointed out what that missed: lasting ones such as `NOT_JOINED`, and the clients' own bound on open calls.
+A repeat to a receiver that was deleted since is `TOO_OLD`, as its tombstone shows that it took posts of that time.
 
-**Cost.** A shop no longer learns that a first attempt surely failed. `LetterTest` expects `UNKNOWN` for a post to hosts that are too old, for that reason.
+**Cost.** A shop no longer learns that a first attempt surely failed, and one in a retired cluster finds `NOT_JOINED` only in the message. `LetterTest` expects `UNKNOWN` for a post to hosts that are too old, for that reason.
 
-**Tests.** The conformance suite's `neverDeniesAPostThatAnotherProcessDeliveredForTroubleThatPasses`, and `PostRouteTest`.
+**What remains.** A repeat can still be `LOST`, `FORBIDDEN`, refused by a closed client, or `NOT_FOUND` if it meets no tombstone. Calling those `UNKNOWN` would have a post to a mistyped id repeated for ever.
+
+**Tests.** The conformance suite's `neverDeniesAPostThatAnotherProcessDeliveredForTroubleThatPasses`, `PostRouteTest`, `RepeatedPostTest`, and `aPostIsNotDeniedForTheNumberOfOtherCalls` in both libraries.

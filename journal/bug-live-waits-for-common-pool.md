@@ -4,9 +4,9 @@ A model tester ran a long parallel stream while a player logged in elsewhere. Th
 
 **Cause.** Each step of a `Live` was an asynchronous stage with no executor, so it queued in Java's common pool.
 
-**Fix.** The steps run on the client's own threads, under a bound of their own. Sharing the listeners' bound could deadlock, since listeners wait for steps.
+**Fix.** The steps run on the client's own threads. The first fix allowed 256 of them, and a model tester saw that this can deadlock: a game's stages run there too, and may wait for another step. So there is no bound.
 A handover that `yieldingToWaiters` starts no longer queues behind losses and letters either.
 
-**Cost.** Up to 256 more threads in a burst, which end when idle.
+**Cost.** A thread for each step that runs or blocks at the same time. They end when idle.
 
-**Test.** `LiveTest.noStepRunsOnAPoolThatTheGameCanFill`.
+**Tests.** `LiveTest.noStepRunsOnAPoolThatTheGameCanFill` and `stagesThatWaitForAnotherStepHoldUpNone`.

@@ -7,6 +7,6 @@ A model tester paused one host of three. A send ended `UNKNOWN`, the game repeat
 **Fix.** `Holding` keeps such a write with its result, and gives that to an equal write, also one that releases. It forgets them once a write is saved or unknown.
 We did not make every later refusal `UNKNOWN`. That game has been told `UNKNOWN` already, and one that repeats until it hears anything else would spin on a lost object.
 
-**Cost.** None on an ordinary write. A game that means a second send with the very same state and letters, straight after an unknown one, gets only one.
+**Cost.** None on an ordinary write. A game that means a second send with the very same state and letters, straight after an unknown one, gets only one. It looks just like the repeat, and as its state is unchanged, the sender gave nothing up for it.
 
 **Tests.** The conformance suite's `sendsOneLetterThoughAnotherCallSettledItBeforeTheRepeat` and `savesOnceThoughAReadSettledTheWriteBeforeItsRepeat`.

@@ -34,4 +34,14 @@ On three hosts, 415,243 activations in 70 s filled 13 generations, and no claim 
 
 **What remains.** A caller that sends no position is as it was, and so is everyone until the cluster's last host is upgraded: over HTTP a host of 0.3.1 would refuse the key.
 
+**Tried for callers with no position.** `LateClaimTest.norAreCopiesWithNoPosition` is expected to fail.
+
+| Way | Outcome |
+|---|---|
+| If the session is older than the host's memory, refuse a claim's first arrival as `UNAVAILABLE` and serve its repeat | Built, and not kept. The test's first copy was refused, but its second passed for the repeat and was granted. A caller that gives up has usually sent several. And after one failover, each claim of such a session in that shard is refused once |
+| Date the claim with its session's opening | Not built. That never rises, so the session could never claim in that shard again |
+| Date it at the host that receives it | Not built. A copy that was delayed before that host gets a fresh date |
+
+Without a date, only a stored ending tells the two apart. That needs a record for each session and shard, which is a new format.
+
 **Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.

@@ -19,6 +19,12 @@ from session import Session, Slot, TenureError, may_pass, repeat
 __all__ = ["Owned", "Tenure", "TenureError"]
 
 
+def require_bytes(state: object) -> None:
+    """Protobuf would take None for an empty state."""
+    if not isinstance(state, bytes):
+        raise TypeError(f'a state is bytes, not {type(state).__name__}; b"" empties an object')
+
+
 class Owned:
     """One grant of one object. `await owned.wanted.wait()` returns when someone waits for it."""
 
@@ -37,11 +43,13 @@ class Owned:
 
     async def write(self, state: bytes) -> None:
         """After UNKNOWN the object is still owned, and the next write or read repeats this one."""
+        require_bytes(state)
         async with self._turn:
             await self._write(state)
 
     async def write_and_release(self, state: bytes) -> None:
         """Saves and lets go in one commit. Ownership ends even if the write fails."""
+        require_bytes(state)
         async with self._turn:
             if not self._unsettled and not self._is_settled_repeat(state):
                 write = wire.Write(hold=self._hold, version=self.version + 1, state=state)

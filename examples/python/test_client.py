@@ -306,6 +306,15 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await owned.write(b"sword")
         self.assertEqual(sum(host.count("write") for host in self.hosts), 1)
 
+    async def test_none_is_not_saved_as_an_empty_state(self) -> None:
+        async with Tenure(self.seeds[0]) as tenure:
+            owned = await tenure.activate("c", "p")
+            for write in owned.write, owned.write_and_release:
+                with self.assertRaises(TypeError):
+                    await write(None)  # type: ignore[arg-type]
+            self.assertTrue(owned.is_owned())
+        self.assertEqual(self.hosts[0].count("write"), 0)
+
     async def test_a_wait_of_nothing_is_not_sent_as_the_longest(self) -> None:
         async with Tenure(*self.seeds) as tenure:
             await tenure.activate("c", "p", wire.WAIT, wait=0)

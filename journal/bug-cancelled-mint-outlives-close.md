@@ -1,0 +1,12 @@
+# A cancelled mint left its object if the client then closed
+
+Model testers cancelled a mint and closed the client, in C, C# and Python. The object stayed, under an id that nobody knew. Java did the same.
+
+**Cause.** The client deletes such an object once its grant arrives, and closing did not wait for that.
+
+**Fix.** The native and Python clients wait for mints that are under way, and for their withdrawals and deletes. Java, whose `close` waits for nothing else, waits only for mints that were given up.
+`tenure_cancel` of a mint after `tenure_close` is `TENURE_CLOSED`, since the session may be gone by then.
+
+**Cost.** Closing can take the calls' timeout longer if hosts are silent. A client that reaches no host in that time still leaves the object, and so does a Java client that closes straight after a mint has ended `UNKNOWN`.
+
+**Tests.** `Calls.AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted`, in which 44 of 60 stayed before; `GivingUpTest`; and Python's `test_a_cancelled_mint_is_deleted_though_the_client_closes_at_once`.
