@@ -75,18 +75,29 @@ class OpenApiTest {
   @Test
   void aGameServersCallsFitIt() {
     String session = call("openSession", Map.of("label", "x")).get("session").asString();
-    var claim = Map.of("session", session, "request", "1", "create", true, "ifOwned", "TAKE");
+    var claim = Map.of("session", session, "request", 1, "create", true, "ifOwned", "take");
     String epoch = call("activate", claim, "inventory", "ada").get("epoch").asString();
     var proof = Map.of("session", session, "epoch", epoch);
-    var save = Map.of("session", session, "epoch", epoch, "version", "1", "state", "AQID");
+    var save = Map.of("session", session, "epoch", epoch, "version", 1, "state", "AQID");
     call("write", save, "inventory", "ada");
     assertThat(call("read", proof, "inventory", "ada").get("state").asString()).isEqualTo("AQID");
     call("showObject", null, "inventory", "ada");
     call("listSessions", null);
     call("release", proof, "inventory", "ada");
-    call("mint", Map.of("session", session, "request", "2"), "inventory");
+    call("mint", Map.of("session", session, "request", 2), "inventory");
     call("renewSession", null, session);
     call("closeSession", null, session);
+  }
+
+  @Test
+  void aClientThatWasGeneratedFromTheLastReleasesIsStillServed() {
+    String session = call("openSession", Map.of("label", "x")).get("session").asString();
+    var claim = Map.of("session", session, "request", "1", "create", true, "ifOwned", "TAKE");
+    String path = "/v1/objects/inventory/bob/";
+    JsonNode grant = group.client(0).post(path + "activate", claim, JsonNode.class);
+    var save = Map.of("session", session, "epoch", grant.get("epoch"), "version", "1", "state", "");
+    assertThat(group.client(0).post(path + "write", save, JsonNode.class).get("version").asLong())
+        .isOne();
   }
 
   @Test

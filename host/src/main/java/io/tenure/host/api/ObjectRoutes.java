@@ -2,6 +2,7 @@ package io.tenure.host.api;
 
 import static io.tenure.host.api.GameCalls.unsigned;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Done;
@@ -10,6 +11,7 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.http.Shown;
+import io.tenure.host.json.Count;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
@@ -32,14 +34,17 @@ public final class ObjectRoutes {
   static final String OBJECT = "/v1/objects/{class}/{id}/";
 
   enum Choice {
+    @JsonProperty("fail")
     FAIL,
+    @JsonProperty("wait")
     WAIT,
+    @JsonProperty("take")
     TAKE
   }
 
   record Claim(
       String session,
-      String request,
+      @Count String request,
       boolean create,
       @Nullable Choice ifOwned,
       @Nullable Integer waitMs,
@@ -55,9 +60,9 @@ public final class ObjectRoutes {
   }
 
   record NewObject(
-      String session, String request, byte @Nullable [] state, @Nullable String position) {}
+      String session, @Count String request, byte @Nullable [] state, @Nullable String position) {}
 
-  record Reservation(String session, String request) {}
+  record Reservation(String session, @Count String request) {}
 
   record Announcement(String session, boolean create) {}
 
@@ -66,14 +71,18 @@ public final class ObjectRoutes {
   record Save(
       String session,
       String epoch,
-      String version,
+      @Count String version,
       byte[] state,
       boolean release,
       @Nullable List<TransferRoutes.Sending> send,
       @Nullable List<String> consume) {}
 
   record Removal(
-      String session, String epoch, @Nullable String version, boolean discard, boolean erase) {}
+      String session,
+      String epoch,
+      @Count @Nullable String version,
+      boolean discard,
+      boolean erase) {}
 
   record Granted(
       @Nullable String id,

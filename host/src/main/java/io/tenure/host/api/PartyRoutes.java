@@ -11,6 +11,7 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Problem;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.json.Count;
 import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
@@ -30,7 +31,8 @@ public final class PartyRoutes {
 
   private final Memory memory;
 
-  record Member(@JsonProperty("class") String className, String id, @Nullable String request) {}
+  record Member(
+      @JsonProperty("class") String className, String id, @Count @Nullable String request) {}
 
   record Claims(
       String session,

@@ -10,6 +10,7 @@ import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.http.Shown;
+import io.tenure.host.json.Count;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -58,7 +59,7 @@ public final class TransferRoutes {
       @JsonProperty("class") String className,
       String id,
       String epoch,
-      String version,
+      @Count String version,
       byte[] state,
       @Nullable List<String> consume) {}
 

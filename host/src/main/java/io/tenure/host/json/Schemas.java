@@ -11,6 +11,7 @@ import com.github.victools.jsonschema.generator.SchemaGeneratorConfigBuilder;
 import com.github.victools.jsonschema.generator.SchemaVersion;
 import io.tenure.core.rpc.Done;
 import java.lang.reflect.Field;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +32,11 @@ public final class Schemas {
     config
         .forFields()
         .withPropertyNameOverrideResolver(field -> renamed(field.getRawMember()))
+        .withTargetTypeOverridesResolver(
+            field ->
+                field.getRawMember().isAnnotationPresent(Count.class)
+                    ? List.of(field.getContext().resolve(long.class))
+                    : null)
         .withRequiredCheck(field -> isRequired(field.getRawMember()));
     config
         .forTypesInGeneral()

@@ -448,6 +448,7 @@ class LetterTest {
     mixed.await(early.give("a", cat, "dan"));
     mixed.run(10);
     assertThat(early.inbox("b", mixed.hold("b", RACK, "dan"))).containsExactly("cap");
+    assertThat(early.inbox("a", cat)).as("the early post").isEmpty();
     assertThat(apiLevel(mixed)).isEqualTo(Requests.TRANSFERS_LEVEL);
   }
 
