@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import java.util.concurrent.TimeUnit;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -26,6 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class ColdStart {
   private static final Logger LOG = LoggerFactory.getLogger(ColdStart.class);
+
+  /** Standing counts from its request, so a silent cluster cannot be waited for to the end. */
+  private static final long OBJECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long CHECK_NANOS = OBJECTION_NANOS + TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Parts parts;
   private final HostLease lease;
@@ -61,8 +67,8 @@ public final class ColdStart {
       return enough;
     }
     // The quickest may have been dark while a slower one heard of later work.
-    return Async.all(
-            answers.stream().map(each -> each.handle(_ -> Async.DONE, _ -> Async.DONE)).toList())
+    return enough
+        .then(_ -> objections(answers))
         .then(
             _ -> {
               if (rollbacks.isContradicted()) {
@@ -70,6 +76,15 @@ public final class ColdStart {
               }
               return enough;
             });
+  }
+
+  /** Completes once the rest have answered too, or have had their time to. */
+  private Async<Done> objections(List<Async<StandingReply>> answers) {
+    long patience = Math.min(OBJECTION_NANOS, parts.settings().standing().toNanos() / 2);
+    Async<Done> over = Delays.after(parts.scheduler(), patience);
+    Async.all(answers.stream().map(each -> each.handle(_ -> Async.DONE, _ -> Async.DONE)).toList())
+        .always(() -> over.complete(Done.DONE));
+    return over;
   }
 
   /** See {@link Group#disksChecked}. Standing proves it, but a retired cluster has none. */
@@ -83,9 +98,19 @@ public final class ColdStart {
           Seats.joined(held).stream()
               .map(seat -> rollbacks.report(seat, held.getVersion()))
               .toList();
-      check =
+      Async<Done> verdict =
           Async.first(1, List.of(vouched(held, answers).map(_ -> Done.DONE), callLeader(true)))
               .map(_ -> Done.DONE);
+      // Whoever asks should soon hear why not. An answer that comes later serves the next to ask.
+      var inTime = new Async<Done>();
+      check = inTime;
+      verdict.forwardTo(inTime);
+      verdict.whenDone(_ -> check = Async.DONE, _ -> {});
+      parts
+          .scheduler()
+          .after(
+              CHECK_NANOS + parts.messenger().allowanceNanos(),
+              () -> inTime.refuse(new Refusal(ErrorCode.UNAVAILABLE, "too few clusters answer")));
     }
     return check;
   }

@@ -28,6 +28,9 @@ import org.slf4j.event.Level;
 /**
  * This host's lease from its controller, and the standing that came with it. Neither is dropped
  * when the configuration changes, which is why a change interrupts no cluster that stays.
+ *
+ * <p>A lease counts from when its request left, and so does the time to the next request. Any
+ * answer is taken, however late.
  */
 final class HostLease {
   private static final Logger LOG = LoggerFactory.getLogger(HostLease.class);
@@ -38,6 +41,8 @@ final class HostLease {
   private final Contacts contacts;
   private final GatheredLeases gathered;
   private final long leaseNanos;
+  private final long periodNanos;
+  private final AnswerTimes answerTimes = new AnswerTimes();
   private final SeatLease standing = new SeatLease();
 
   /** The same, or as another host knows it. That is enough for owners, but not for granting. */
@@ -53,7 +58,13 @@ final class HostLease {
   private long seatedFor;
 
   private boolean wasActive;
+
+  /** Whether the last answer gave all that was asked, and nothing has changed since. */
   private boolean wentWell;
+
+  private long askedNanos;
+  private long answeredNanos;
+  private long retryNanos;
   private long endNanos;
   private Runnable listener = () -> {};
 
@@ -78,6 +89,7 @@ final class HostLease {
             partedSeats::contains,
             () -> listener.run());
     leaseNanos = parts.settings().hostLease().toNanos();
+    periodNanos = leaseNanos / Timings.RENEWALS_PER_LEASE;
     endNanos = parts.nowNanos();
     parts.held().onChange(this::start);
     parts.controller().onLeadership(() -> parts.scheduler().soon(this::renewAtOnce));
@@ -92,7 +104,8 @@ final class HostLease {
 
   private void renewAtOnce() {
     wentWell = false;
-    renew(FIRST_RETRY_NANOS);
+    retryNanos = FIRST_RETRY_NANOS;
+    renew();
   }
 
   @Nullable Seat seat() {
@@ -192,17 +205,22 @@ final class HostLease {
     seat = Seats.of(parts.held().get(), seatedFor);
   }
 
-  private void renew(long retryNanos) {
-    long longest = leaseNanos / Timings.RENEWALS_PER_LEASE / 2;
+  private void renew() {
+    long sent = parts.nowNanos();
+    // While answers keep coming, the requests that are still open are only on their way.
+    wentWell &=
+        answeredNanos - askedNanos >= 0
+            || sent - answeredNanos < parts.messenger().allowanceNanos() / 2;
+    askedNanos = sent;
     // Asking a slow leader again would only slow it more.
-    long waitNanos = retryNanos + parts.controller().graceNanos();
-    schedule(Math.min(waitNanos, longest), Math.min(retryNanos * 3 / 2, longest));
+    long waitNanos = Math.min(retryNanos + parts.controller().graceNanos(), periodNanos / 2);
+    schedule(Math.min(waitNanos + answerTimes.allowanceNanos(), periodNanos));
+    retryNanos = Math.min(retryNanos * 3 / 2, periodNanos / 2);
     logChange();
     Address leader = parts.controller().leader();
     if (leader == null) {
       return;
     }
-    long sent = parts.nowNanos();
     long version = parts.held().version();
     var request =
         HostLeaseRequest.newBuilder()
@@ -210,7 +228,6 @@ final class HostLease {
             .setOutlookRevision(contacts.outlookRevision())
             .build();
     Async<HostLeaseReply> answer = wentWell ? gathered.ask(request) : null;
-    wentWell = false;
     if (answer == null) {
       answer = parts.messenger().call(leader, request, HostLeaseReply.class, leaseNanos);
     }
@@ -218,10 +235,14 @@ final class HostLease {
   }
 
   private void answered(HostLeaseReply reply, long sentNanos, long version) {
+    answeredNanos = parts.nowNanos();
+    answerTimes.add(answeredNanos - sentNanos);
+    parts.messenger().allowDelay(answerTimes.allowanceNanos());
     if (reply.hasOutlook()) {
       contacts.adopt(reply.getOutlook());
     }
     if (reply.getNeedsVersion() != 0) {
+      wentWell = false;
       acceptor.catchUp(reply.getNeedsVersion());
       return;
     }
@@ -238,19 +259,21 @@ final class HostLease {
     }
     listener.run();
     logChange();
-    if (version == parts.held().version() && (active() || seat() == null)) {
-      wentWell = true;
-      long period = leaseNanos / Timings.RENEWALS_PER_LEASE;
-      // Bounded, since a leader may have been started with a longer lease.
-      schedule(Math.max(period / 4, period - reply.getSoonerNanos()), FIRST_RETRY_NANOS * 2);
+    wentWell = version == parts.held().version() && (active() || seat() == null);
+    if (wentWell) {
+      retryNanos = FIRST_RETRY_NANOS * 2;
+      // The leader's word on when to ask is out of date once another request has left. It is
+      // bounded, since a leader may have been started with a longer lease.
+      long sooner = sentNanos == askedNanos ? Math.min(reply.getSoonerNanos(), periodNanos * 3 / 4) : 0;
+      schedule(Math.max(0, askedNanos + periodNanos - sooner - answeredNanos));
     }
   }
 
-  private void schedule(long delayNanos, long retryNanos) {
+  private void schedule(long delayNanos) {
     if (next != null) {
       next.cancel();
     }
-    next = parts.scheduler().after(delayNanos, () -> renew(retryNanos));
+    next = parts.scheduler().after(delayNanos, this::renew);
   }
 
   private void logChange() {

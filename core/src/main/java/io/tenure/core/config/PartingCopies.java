@@ -83,7 +83,7 @@ final class PartingCopies {
     var request = PartingRequest.newBuilder().setTo(asked.getClusterId()).setSeat(about.getId());
     return parts
         .calls()
-        .call(asked.getClusterId(), request.build(), PartingReply.class)
+        .renew(asked.getClusterId(), request.build(), PartingReply.class)
         .map(
             reply -> {
               if (!reply.hasKnown()) {

@@ -160,7 +160,7 @@ final class PartingLeases {
             stayed ->
                 parts
                     .calls()
-                    .call(
+                    .renew(
                         stayed.getClusterId(),
                         request.setTo(stayed.getClusterId()).build(),
                         PartingReply.class)

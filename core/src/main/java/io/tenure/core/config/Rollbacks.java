@@ -78,7 +78,7 @@ final class Rollbacks {
             .build();
     return parts
         .calls()
-        .call(seat.getClusterId(), request, StandingReply.class)
+        .renew(seat.getClusterId(), request, StandingReply.class)
         .map(
             reply -> {
               remembered.add(

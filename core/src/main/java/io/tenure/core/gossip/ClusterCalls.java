@@ -1,5 +1,6 @@
 package io.tenure.core.gossip;
 
+import io.tenure.core.Settings;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -35,6 +36,9 @@ public final class ClusterCalls {
   /** Of a call's timeout, after which the next door is tried too. */
   private static final double SLOW_SHARE = 0.13;
 
+  /** A distant cluster may be slow within too: from its door to its leader, and through Raft. */
+  private static final int ROUND_TRIPS_PER_CALL = 8;
+
   private static final int TRIES = 3;
   private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(250);
 
@@ -43,39 +47,54 @@ public final class ClusterCalls {
   private final Controller controller;
   private final Cards cards;
   private final Contacts contacts;
+
+  /** No answer is of use for longer than a standing lasts. */
+  private final long longestNanos;
+
   private final Set<Runnable> unanswered = new LinkedHashSet<>();
 
   /** When each last left a question unanswered. The leader takes seconds more to call it dark. */
   private final Map<Long, Long> silentAtNanos = new HashMap<>();
 
   public ClusterCalls(
-      Ports ports, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
+      Ports ports, Settings settings, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;
     this.cards = cards;
     this.contacts = contacts;
+    longestNanos = Math.max(TIMEOUT_NANOS, settings.standing().toNanos());
     controller.onLeadership(
         () -> ports.scheduler().soon(() -> List.copyOf(unanswered).forEach(Runnable::run)));
   }
 
   public <R extends Message> Async<R> call(long cluster, Message request, Class<R> replyType) {
-    return call(cluster, request, replyType, TIMEOUT_NANOS);
+    return call(cluster, request, replyType, timeoutNanos(cluster));
   }
 
   public <R extends Message> Async<R> call(
       long cluster, Message request, Class<R> replyType, long timeoutNanos) {
+    return send(cluster, request, replyType, timeoutNanos, timeoutNanos);
+  }
+
+  /** Takes an answer for as long as the lease in it could last, and tries other doors as usual. */
+  public <R extends Message> Async<R> renew(long cluster, Message request, Class<R> replyType) {
+    return send(cluster, request, replyType, timeoutNanos(cluster), longestNanos);
+  }
+
+  private <R extends Message> Async<R> send(
+      long cluster, Message request, Class<R> replyType, long usualNanos, long timeoutNanos) {
     String refused = cluster == controller.clusterId() ? null : cards.whyRefused(cluster);
     if (refused != null) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, refused));
     }
     return call(
-        cluster, timeoutNanos, door -> messenger.call(door, request, replyType, timeoutNanos));
+        cluster, usualNanos, door -> messenger.call(door, request, replyType, timeoutNanos));
   }
 
   /** For an operator, who should not wait long for a cluster that is known to be silent. */
   public <R extends Message> Async<R> ask(long cluster, Message request, Class<R> replyType) {
-    return ask(cluster, request, replyType, TIMEOUT_NANOS);
+    return ask(cluster, request, replyType, timeoutNanos(cluster));
   }
 
   public <R extends Message> Async<R> ask(
@@ -102,6 +121,11 @@ public final class ClusterCalls {
               answer.refuse(why);
             });
     return answer;
+  }
+
+  private long timeoutNanos(long cluster) {
+    long measured = MICROSECONDS.toNanos(cards.measured(controller.clusterId(), cluster).orElse(0));
+    return Math.clamp(ROUND_TRIPS_PER_CALL * measured, TIMEOUT_NANOS, longestNanos);
   }
 
   private long roundTripNanos(long cluster) {
@@ -136,7 +160,7 @@ public final class ClusterCalls {
                 if (leader == null || from.cluster().equals(ports.self().cluster())) {
                   throw new Refusal(ErrorCode.UNAVAILABLE, "its controller has no leader");
                 }
-                return messenger.call(leader, request, replyType, TIMEOUT_NANOS);
+                return messenger.call(leader, request, replyType, longestNanos);
               };
           return atAnyLeader(attempt);
         });

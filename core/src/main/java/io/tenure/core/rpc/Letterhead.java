@@ -22,6 +22,7 @@ final class Letterhead {
   volatile long group;
   volatile long clusterId;
   volatile long version;
+  volatile long delayNanos;
 
   Letterhead(RandomGenerator random) {
     // A reply meant for an earlier process at this address must match no call of this one.

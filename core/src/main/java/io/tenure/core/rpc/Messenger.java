@@ -189,6 +189,16 @@ public final class Messenger {
     graceNanos = nanos;
   }
 
+  /** The same while the cluster's answers are slow for any reason. It holds for all threads. */
+  public void allowDelay(long nanos) {
+    head.delayNanos = nanos;
+  }
+
+  /** How much longer than usual an answer may take, before it is worth asking again. */
+  public long allowanceNanos() {
+    return Math.max(graceNanos.getAsLong(), head.delayNanos);
+  }
+
   public void route(Paths chooser) {
     paths = chooser;
   }
@@ -325,7 +335,7 @@ public final class Messenger {
 
   private void due(long id, Lane lane) {
     Call call = calls.get(id);
-    long grace = graceNanos.getAsLong() * lane.graces();
+    long grace = Math.max(graceNanos.getAsLong() * lane.graces(), head.delayNanos);
     if (call != null && grace > 0) {
       ports.probe().count("call_given_grace");
       call.moreNanos += grace;
