@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import java.util.concurrent.TimeUnit;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -13,6 +12,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

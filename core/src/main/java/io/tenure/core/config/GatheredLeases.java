@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.controller.Batches;
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.RelayGroups;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * host that gets none asks the leader itself at its next try.
  */
 final class GatheredLeases {
-  private static final int LEAST_HOSTS = 48;
 
   /** The leader draws a group's hosts to one moment, so most of them ask within this. */
   private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -57,12 +57,10 @@ final class GatheredLeases {
             (from, batch) -> batch.getPassedOn() ? grantor.renewAll(from, batch) : passOn(batch));
   }
 
-  /** Null if no relay is worth asking. Among hosts short of CPU, each hop is one more stall. */
+  /** Null if no relay is worth asking. */
   @Nullable Async<HostLeaseReply> ask(HostLeaseRequest request) {
     Controller controller = parts.controller();
-    if (controller.hostCount() < LEAST_HOSTS
-        || controller.graceNanos() > 0
-        || controller.relays().isEmpty()) {
+    if (!RelayGroups.areNeeded(controller) || controller.relays().isEmpty()) {
       return null;
     }
     Peer self = parts.ports().self();

@@ -79,7 +79,8 @@ public final class GroupMember implements Group {
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);
-    var calls = new ClusterCalls(ports, settings, messenger, controller, knowledge.cards(), contacts);
+    var calls =
+        new ClusterCalls(ports, settings, messenger, controller, knowledge.cards(), contacts);
     seeds = new Seeds(ports, settings, controller, knowledge, contacts, gossip, seedAddresses);
     envoy =
         new Envoy(ports, settings, controller, roster, knowledge, contacts, calls, gossip, seeds);

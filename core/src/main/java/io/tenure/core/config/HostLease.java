@@ -42,7 +42,7 @@ final class HostLease {
   private final GatheredLeases gathered;
   private final long leaseNanos;
   private final long periodNanos;
-  private final AnswerTimes answerTimes = new AnswerTimes();
+  private final LeaseDelay delay = new LeaseDelay();
   private final SeatLease standing = new SeatLease();
 
   /** The same, or as another host knows it. That is enough for owners, but not for granting. */
@@ -214,7 +214,7 @@ final class HostLease {
     askedNanos = sent;
     // Asking a slow leader again would only slow it more.
     long waitNanos = Math.min(retryNanos + parts.controller().graceNanos(), periodNanos / 2);
-    schedule(Math.min(waitNanos + answerTimes.allowanceNanos(), periodNanos));
+    schedule(Math.min(waitNanos + delay.allowanceNanos(), gapNanos()));
     retryNanos = Math.min(retryNanos * 3 / 2, periodNanos / 2);
     logChange();
     Address leader = parts.controller().leader();
@@ -236,8 +236,8 @@ final class HostLease {
 
   private void answered(HostLeaseReply reply, long sentNanos, long version) {
     answeredNanos = parts.nowNanos();
-    answerTimes.add(answeredNanos - sentNanos);
-    parts.messenger().allowDelay(answerTimes.allowanceNanos());
+    delay.add(answeredNanos - sentNanos);
+    parts.messenger().allowDelay(delay.allowanceNanos());
     if (reply.hasOutlook()) {
       contacts.adopt(reply.getOutlook());
     }
@@ -264,9 +264,15 @@ final class HostLease {
       retryNanos = FIRST_RETRY_NANOS * 2;
       // The leader's word on when to ask is out of date once another request has left. It is
       // bounded, since a leader may have been started with a longer lease.
-      long sooner = sentNanos == askedNanos ? Math.min(reply.getSoonerNanos(), periodNanos * 3 / 4) : 0;
-      schedule(Math.max(0, askedNanos + periodNanos - sooner - answeredNanos));
+      long sooner =
+          sentNanos == askedNanos ? Math.min(reply.getSoonerNanos(), periodNanos * 3 / 4) : 0;
+      schedule(Math.max(0, askedNanos + gapNanos() - sooner - answeredNanos));
     }
+  }
+
+  /** Between requests: shorter than usual if an answer leaves too little of its lease for two. */
+  private long gapNanos() {
+    return Math.clamp((leaseNanos - delay.longestNanos()) / 2, periodNanos / 2, periodNanos);
   }
 
   private void schedule(long delayNanos) {

@@ -157,6 +157,7 @@ public final class ClusterController implements Controller {
             messenger,
             electorate,
             roster,
+            this,
             new ThriftyPolls(ports, messenger, this));
     // So that a change of voters is dated when it comes, and not at the next poll.
     link.onBeat(electorate::view);

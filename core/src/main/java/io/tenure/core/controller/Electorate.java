@@ -167,7 +167,7 @@ public final class Electorate {
         };
     return Async.all(
             addresses().stream()
-                .map(to -> messenger.call(to, question, answerType, Timings.RENEWAL_FORWARD_NANOS))
+                .map(to -> messenger.call(to, question, answerType, Timings.POLL_PATIENCE_NANOS))
                 .map(call -> call.handle(count, _ -> Async.DONE))
                 .toList())
         .map(_ -> Done.DONE);

@@ -51,11 +51,12 @@ public final class RelayCalls<A extends Message> {
     contacts.onLeadership(misses::clear);
   }
 
-  /**
-   * Those that are worth asking. Among hosts short of CPU none is, as each hop is one more stall.
-   */
+  /** Those that are worth asking. */
   public List<Address> relays() {
-    List<Address> own = contacts.graceNanos() > 0 ? List.of() : contacts.relays();
+    List<Address> own =
+        contacts.graceNanos() == 0 || RelayGroups.areNeeded(contacts)
+            ? contacts.relays()
+            : List.of();
     if (misses.isEmpty()) {
       return own;
     }
@@ -72,7 +73,9 @@ public final class RelayCalls<A extends Message> {
     var result = new Async<A>();
     var inTime = new Async<Boolean>();
     long began = now();
-    Scheduler.Timer timer = ports.scheduler().after(patience.nanos(), () -> inTime.complete(false));
+    long patienceNanos =
+        patience.nanos() + (RelayGroups.areNeeded(contacts) ? messenger.allowanceNanos() / 2 : 0);
+    Scheduler.Timer timer = ports.scheduler().after(patienceNanos, () -> inTime.complete(false));
     inTime.always(
         () -> {
           timer.cancel();

@@ -19,6 +19,14 @@ public final class RelayGroups {
 
   private static final int LEAST_GROUP = 16;
 
+  /** From so many hosts on, the voters could be swamped without relays. */
+  private static final int LEAST_DEPENDENT = 48;
+
+  /** Of the grace, this part is added to a relay's rests. */
+  private static final int GRACE_PER_REST = 8;
+
+  private static final long MOST_REST_PER_HOST_NANOS = 500_000;
+
   /**
    * The hosts of a group that are up.
    *
@@ -38,6 +46,21 @@ public final class RelayGroups {
     this.self = self;
     this.roster = roster;
     this.floor = floor;
+  }
+
+  /**
+   * Whether a cluster keeps its relays while hosts are short of CPU. Each hop is one more stall
+   * then, so a small one goes without. But voters that lag must not be sent more than before.
+   */
+  public static boolean areNeeded(VoterContacts contacts) {
+    return contacts.hostCount() >= LEAST_DEPENDENT;
+  }
+
+  /** Added to the rest between two batches, so that the voters get fewer the more they lag. */
+  public static long extraRestNanos(VoterContacts contacts) {
+    return Math.min(
+        contacts.graceNanos() / GRACE_PER_REST,
+        MOST_REST_PER_HOST_NANOS * Math.max(contacts.hostCount(), LEAST_DEPENDENT));
   }
 
   /** None in a small cluster, or while a host may be too old to relay. */

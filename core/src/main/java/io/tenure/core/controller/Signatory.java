@@ -31,6 +31,7 @@ final class Signatory {
 
   private final Electorate electorate;
   private final Roster roster;
+  private final VoterContacts contacts;
   private final ThriftyPolls polls;
   private final Paced rounds;
   private Map<Peer, Async<CountersignByRelay>> next = new LinkedHashMap<>();
@@ -40,7 +41,9 @@ final class Signatory {
       Messenger messenger,
       Electorate electorate,
       Roster roster,
+      VoterContacts contacts,
       ThriftyPolls polls) {
+    this.contacts = contacts;
     this.electorate = electorate;
     this.roster = roster;
     this.polls = polls;
@@ -70,7 +73,7 @@ final class Signatory {
                     .setIncarnation(asker.incarnation()));
     List<Async<CountersignByRelay>> waiting = List.copyOf(next.values());
     next = new LinkedHashMap<>();
-    rounds.rest(REST_NANOS);
+    rounds.rest(REST_NANOS + RelayGroups.extraRestNanos(contacts));
     polls
         .poll(question.build(), answers -> answer(waiting, answers), () -> {})
         .always(

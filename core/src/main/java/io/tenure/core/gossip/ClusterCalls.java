@@ -1,10 +1,10 @@
 package io.tenure.core.gossip;
 
-import io.tenure.core.Settings;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
+import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -57,7 +57,12 @@ public final class ClusterCalls {
   private final Map<Long, Long> silentAtNanos = new HashMap<>();
 
   public ClusterCalls(
-      Ports ports, Settings settings, Messenger messenger, Controller controller, Cards cards, Contacts contacts) {
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Controller controller,
+      Cards cards,
+      Contacts contacts) {
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;

@@ -54,6 +54,7 @@ public final class ClusterSessions implements Sessions {
   private final EarlyGrants earlyGrants;
   private final Claims claims;
   private final GatheredRenewals gathered;
+  private final VoterRenewals byVoters;
   private final Set<Async<?>> forwarded = new LinkedHashSet<>();
   private @Nullable Leases leases;
 
@@ -77,6 +78,7 @@ public final class ClusterSessions implements Sessions {
     earlyGrants = new EarlyGrants(ports.scheduler(), controller, group, table, commit);
     claims = new Claims(ports.scheduler(), messenger, controller, commit);
     gathered = new GatheredRenewals(ports, messenger, controller, this::renewQuietly);
+    byVoters = new VoterRenewals(ports, controller);
     controller.onLeadership(this::leadershipChanged);
     table.onRevocation(
         tenancy -> {
@@ -200,16 +202,17 @@ public final class ClusterSessions implements Sessions {
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
     Supplier<Async<Lease>> alone = () -> askLeader(renewal, Lease.class, this::renewHere);
     Supplier<Async<Lease>> byLeader =
-        count() < GatheredRenewals.LEAST_SESSIONS
-                || !controller.clusterRuns(Release.V0_4)
-                || controller.graceNanos() > 0
+        count() < GatheredRenewals.LEAST_SESSIONS || !controller.clusterRuns(Release.V0_4)
             ? alone
             : () ->
                 gathered
                     .renew(renewal)
                     .then(lease -> lease.getSession() == session ? Async.of(lease) : alone.get());
     return new Renewal(
-            ports.scheduler(), controller, byLeader, urgent -> witnesses.renew(renewal, urgent))
+            ports.scheduler(),
+            controller,
+            byLeader,
+            (urgent, result) -> byVoters.renew(renewal, urgent, result))
         .run();
   }
 

@@ -3,6 +3,7 @@ package io.tenure.core.session;
 import io.tenure.core.controller.Batches;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.RelayCalls;
+import io.tenure.core.controller.RelayGroups;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -56,11 +57,18 @@ final class GatheredRenewals {
     this.asLeader = asLeader;
     relayCalls =
         new RelayCalls<>(ports, messenger, controller, SessionLeases.class, LEAST_PATIENCE_NANOS);
-    own = new Batches<>(ports.scheduler(), () -> OWN_REST_NANOS, ALONE, this::toRelay);
+    own =
+        new Batches<>(
+            ports.scheduler(),
+            () -> OWN_REST_NANOS + RelayGroups.extraRestNanos(controller),
+            ALONE,
+            this::toRelay);
     passing =
         new Batches<>(
             ports.scheduler(),
-            () -> (long) (REST_PER_RELAY_NANOS * Math.sqrt(controller.hostCount())),
+            () ->
+                (long) (REST_PER_RELAY_NANOS * Math.sqrt(controller.hostCount()))
+                    + RelayGroups.extraRestNanos(controller),
             ALONE,
             all -> toLeader(all).map(SessionLeases::getLeasesList));
     messenger.serve(SessionRenewals.class, Messenger.Scope.CLUSTER, (_, batch) -> serve(batch));
@@ -93,6 +101,6 @@ final class GatheredRenewals {
         leader,
         SessionRenewals.newBuilder().addAllRenewals(renewals).setPassedOn(true).build(),
         SessionLeases.class,
-        Timings.RENEWAL_PATIENCE_NANOS / 2);
+        Timings.RENEWAL_FORWARD_NANOS);
   }
 }

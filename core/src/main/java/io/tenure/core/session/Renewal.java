@@ -26,7 +26,7 @@ final class Renewal {
       Timings.RENEWAL_FORWARD_NANOS + Timings.RENEWAL_PATIENCE_NANOS;
 
   interface Voters {
-    Async<Lease> renew(boolean urgent);
+    void renew(boolean urgent, Async<Lease> result);
   }
 
   private final Scheduler scheduler;
@@ -82,9 +82,8 @@ final class Renewal {
   private void poll() {
     nextPoll.cancel();
     nextPoll = scheduler.after(Timings.RENEWAL_PATIENCE_NANOS, this::poll);
-    byVoters
-        .renew(controller.graceNanos() > 0 && scheduler.nowNanos() - beganNanos >= URGENT_NANOS)
-        .whenDone(result::complete, abstained -> {});
+    byVoters.renew(
+        controller.graceNanos() > 0 && scheduler.nowNanos() - beganNanos >= URGENT_NANOS, result);
     Address leader = controller.leader();
     if (givingUp != null && leader != null && !leader.equals(asked)) {
       givingUp.cancel();

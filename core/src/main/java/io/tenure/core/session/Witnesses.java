@@ -23,8 +23,6 @@ import io.tenure.core.wire.VoterId;
 import io.tenure.core.wire.VoterView;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -96,21 +94,6 @@ final class Witnesses {
     toNote.addRenewed(session);
     notes.request();
     return noted;
-  }
-
-  /**
-   * Renews with no leader. A voter whose log may change the answer gives none, so the one that has
-   * applied most has missed nothing.
-   */
-  Async<Lease> renew(SessionRenewal renewal, boolean urgent) {
-    return firstMajority(SessionPoll.newBuilder().setRenewal(renewal).setUrgent(urgent).build())
-        .map(
-            answers -> {
-              ports.probe().count("session_renewed_by_voters");
-              return Collections.max(
-                      answers, Comparator.comparingLong(SessionTestimony::getPosition))
-                  .getLease();
-            });
   }
 
   /** Tells, perhaps more than once, of those that had no lease running at the time of this call. */
@@ -192,20 +175,14 @@ final class Witnesses {
     }
     var testimony = SessionTestimony.newBuilder().setView(view).setPosition(controller.position());
     if (poll.hasRenewal()) {
-      if (electorate.hearsLeader() && !poll.getUrgent()) {
-        // Only the leader knows of claimants, so the game server had better try another host.
-        throw unavailable("the controller has a leader, which the host that asks does not reach");
+      testimony.setLease(renew(poll));
+    }
+    for (SessionPoll each : poll.getBatchList()) {
+      try {
+        testimony.addLeases(renew(each));
+      } catch (Refusal abstains) {
+        testimony.addLeases(Lease.getDefaultInstance());
       }
-      long session = poll.getRenewal().getSession();
-      if (electorate.unapplied().stream().anyMatch(command -> bearsOn(command, session))) {
-        throw unavailable("a change that concerns the session is under way");
-      }
-      if (lastHeard.silentNanos(session) >= outwaitNanos) {
-        // It may have told the leader so, and the session's end may be on its way.
-        throw unavailable("the session's lease has run out");
-      }
-      testimony.setLease(ownLease.apply(poll.getRenewal()));
-      lastHeard.renewed(session);
     }
     for (long session : poll.getOverdueList()) {
       testimony
@@ -214,6 +191,25 @@ final class Witnesses {
           .addSilentAmongTheseNanos(silentNanos(session, electorate.unchangedSinceNanos()));
     }
     return testimony.build();
+  }
+
+  /** This voter's part in a renewal with no leader. */
+  private Lease renew(SessionPoll poll) {
+    if (electorate.hearsLeader() && !poll.getUrgent()) {
+      // Only the leader knows of claimants, so the game server had better try another host.
+      throw unavailable("the controller has a leader, which the host that asks does not reach");
+    }
+    long session = poll.getRenewal().getSession();
+    if (electorate.unapplied().stream().anyMatch(command -> bearsOn(command, session))) {
+      throw unavailable("a change that concerns the session is under way");
+    }
+    if (lastHeard.silentNanos(session) >= outwaitNanos) {
+      // It may have told the leader so, and the session's end may be on its way.
+      throw unavailable("the session's lease has run out");
+    }
+    Lease lease = ownLease.apply(poll.getRenewal());
+    lastHeard.renewed(session);
+    return lease;
   }
 
   private long silentNanos(long session, long sinceNanos) {

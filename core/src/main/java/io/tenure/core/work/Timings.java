@@ -49,6 +49,9 @@ public final class Timings {
   /** For the same, before the voters are asked too. */
   public static final long RENEWAL_PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
+  /** For a voter's word on a session. Nothing waits for a silent one once a majority agrees. */
+  public static final long POLL_PATIENCE_NANOS = SECONDS.toNanos(3);
+
   /** For the controller to take a command, through a change of leader. */
   public static final long COMMAND_PATIENCE_NANOS = SECONDS.toNanos(3);
 

@@ -16,6 +16,7 @@ import io.tenure.core.wire.SessionRenewals;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -97,6 +98,7 @@ public final class BusyCluster {
   private final Map<Request.CallCase, List<Long>> waits = new HashMap<>();
   private final List<Long> sessions = new ArrayList<>();
   private final Map<Class<?>, Long> toLeader = new HashMap<>();
+  private final Map<Long, Long> leaseEnds = new HashMap<>();
   private long signing;
   private long refused;
 
@@ -161,12 +163,26 @@ public final class BusyCluster {
     return Stream.of(types).mapToLong(type -> toLeader.getOrDefault(type, 0L)).sum();
   }
 
+  /** How many sessions a game server would have given up, as no renewal was answered in time. */
+  public long lapsedSessions() {
+    return leaseEnds.values().stream().filter(end -> end <= world.nowNanos()).count();
+  }
+
+  private void extend(Lease lease, long sentNanos) {
+    leaseEnds.merge(
+        lease.getSession(),
+        sentNanos + Duration.ofMillis(lease.getTtlMs()).toNanos(),
+        (end, next) -> end <= world.nowNanos() ? end : Math.max(end, next));
+  }
+
   private void open(Machine<Node> host) {
+    long sent = world.nowNanos();
     call(
         host,
         Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()),
         answer -> {
           sessions.add(answer.getLease().getSession());
+          extend(answer.getLease(), sent);
           renewLater(host, answer.getLease().getSession());
         });
   }
@@ -176,7 +192,8 @@ public final class BusyCluster {
     world.after(
         RENEWAL,
         () -> {
-          call(host, renewal, _ -> {});
+          long sent = world.nowNanos();
+          call(host, renewal, answer -> extend(answer.getLease(), sent));
           renewLater(host, session);
         });
   }

@@ -33,6 +33,7 @@ public final class Machine<T> {
   private long wallErrorMillis;
   private long lateNanos;
   private long spacingNanos;
+  private long controlCostNanos;
 
   /** The connections that this machine has opened, by their far end. */
   final Map<Machine<?>, SimNetwork.Link> links = new LinkedHashMap<>();
@@ -173,6 +174,15 @@ public final class Machine<T> {
   public void sendLate(Duration delay) {
     world.trace().note(this + " sends " + delay.toMillis() + " ms late");
     lateNanos = delay.toNanos();
+  }
+
+  /** Has each packet take the control thread so long, so that too many make it fall behind. */
+  public void chargeControl(Duration perPacket) {
+    controlCostNanos = perPacket.toNanos();
+  }
+
+  long controlCostNanos() {
+    return controlCostNanos;
   }
 
   /** Has its processes space their syncs, as a real one does while it is behind. */

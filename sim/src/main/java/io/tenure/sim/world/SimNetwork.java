@@ -264,6 +264,9 @@ public final class SimNetwork {
           () -> {
             world.trace().packet(sender.self(), packet);
             receiver.receive(sender.self(), packet);
+            if (thread.equals(process)) {
+              process.spend(to.controlCostNanos());
+            }
           });
     }
   }

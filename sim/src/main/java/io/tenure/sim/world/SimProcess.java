@@ -46,6 +46,7 @@ final class SimProcess implements Scheduler, Network {
   private boolean willDrain;
   private boolean paused;
   private int stalls;
+  private long owedNanos;
   private boolean alive = true;
 
   SimProcess(World world, Machine<?> machine) {
@@ -182,6 +183,20 @@ final class SimProcess implements Scheduler, Network {
       stalls--;
       world.schedule(0, this, () -> {});
     };
+  }
+
+  /** Once this turn is over, the thread stands still for all that the turn has cost. */
+  void spend(long nanos) {
+    if (owedNanos == 0 && nanos > 0) {
+      world.schedule(
+          0,
+          null,
+          () -> {
+            world.schedule(owedNanos, null, stallAlone());
+            owedNanos = 0;
+          });
+    }
+    owedNanos += nanos;
   }
 
   private boolean standsStill() {

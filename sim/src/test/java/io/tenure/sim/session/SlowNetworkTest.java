@@ -6,16 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.config.Group;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.HostLeaseRequest;
+import io.tenure.core.wire.StandingReply;
+import io.tenure.core.wire.StandingRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every host sends late, and most are not the leader. */
@@ -50,7 +61,7 @@ class SlowNetworkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {150, 250, 400})
+  @ValueSource(ints = {150, 250, 400, 550})
   void ownersKeepTheirObjectsAndSave(int lateMs) {
     start(9);
     Map<SimClient, Holding> owners = new LinkedHashMap<>();
@@ -65,5 +76,108 @@ class SlowNetworkTest {
     assertThat(owners.values()).allMatch(Holding::isOwned);
     owners.forEach((game, held) -> world.await(game.write(held, "sword")));
     group.check();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 1000", "550, 625"})
+  void hostsKeepTheirLeasesAndAskNoMoreOftenThanThatNeeds(int lateMs, int gapMs) {
+    start(5);
+    slowDown(group.hosts(), lateMs);
+    var asked = new AtomicInteger();
+    world
+        .network()
+        .watch(flight -> asked.addAndGet(flight.body() instanceof HostLeaseRequest ? 1 : 0));
+    world.runFor(ofSeconds(60));
+
+    assertThat(world.probe("host_inactive")).isZero();
+    assertThat(asked.get()).as("by four hosts").isLessThan(4 * 60_000 / gapMs);
+  }
+
+  @Test
+  void aSessionOpensOnceAtAHostThatDoesNotLead() {
+    start(5);
+    slowDown(group.hosts(), 400);
+    Node follower =
+        group.hosts().stream()
+            .map(Machine::get)
+            .filter(node -> !node.controller().leading())
+            .findFirst()
+            .orElseThrow();
+
+    world.await(follower.sessions().open("game", ""));
+
+    assertThat(follower.sessions().count()).isOne();
+  }
+
+  @Test
+  void clustersKeepTheirStandingAndOwnersTheirProtectedObjects() {
+    startThreeClusters();
+    Holding held = world.await(group.client("a").activate("escrow", "p", Claim.FAIL.orCreate()));
+    slowDown(group.hosts(), 400);
+    world.runFor(ofSeconds(60));
+
+    assertThat(held.isOwned()).isTrue();
+    assertThat(world.probe("host_inactive")).isZero();
+  }
+
+  @Test
+  void soTheyDoWhenOnlyTheWayBetweenThemTakesSeconds() {
+    startThreeClusters();
+    for (int i = 0; i < 10; i++) {
+      var requests = world.network().hold(flight -> crosses(flight, StandingRequest.class));
+      world.runFor(ofSeconds(3));
+      var replies = world.network().hold(flight -> crosses(flight, StandingReply.class));
+      requests.heal();
+      var later = world.network().drop(flight -> crosses(flight, StandingRequest.class));
+      world.runFor(ofSeconds(3));
+      replies.heal();
+      later.heal();
+    }
+
+    assertThat(world.probe("host_inactive")).isZero();
+  }
+
+  private static boolean crosses(SimNetwork.Flight flight, Class<?> type) {
+    return type.isInstance(flight.body()) && !flight.from().cluster().equals(flight.to().cluster());
+  }
+
+  @Test
+  void aColdStartBesideASilentClusterGetsStandingThatLasts() {
+    startThreeClusters();
+    group.hosts("c").forEach(Machine::powerOff);
+    group.hosts("a").forEach(Machine::restart);
+    world.runUntil(ofSeconds(15), () -> group.node("a").group().active());
+
+    Group member = group.node("a").group();
+    assertThat(member.standingLeftNanos(member.seat().getId()))
+        .isGreaterThan(ofSeconds(15).toNanos());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "bc"})
+  void theConfigurationCanBeChanged(String slow) {
+    startThreeClusters();
+    slowDown(group.hosts().stream().filter(host -> slow.contains(host.cluster())).toList(), 400);
+    world.runFor(ofSeconds(20));
+
+    world.await(
+        group.inject(group.host("a/h2"), new ConfigChange.Retire(List.of("c"), false, null)));
+
+    assertThat(group.configurations().latest().getVersion()).isEqualTo(2);
+  }
+
+  private void startThreeClusters() {
+    List<String> names = List.of("a", "b", "c");
+    names.forEach(name -> group.addCluster(name, 3, 3));
+    group.init(2);
+    group.found(names, List.of(SimGroup.ESCROW));
+  }
+
+  /** In two steps, since a sudden gap would be taken for a leader's silence. */
+  private void slowDown(List<Machine<Node>> hosts, int lateMs) {
+    for (int step : List.of(lateMs / 2, lateMs)) {
+      hosts.forEach(host -> host.sendLate(ofMillis(step)));
+      world.runFor(ofSeconds(5));
+    }
   }
 }
