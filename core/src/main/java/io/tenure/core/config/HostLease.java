@@ -272,7 +272,9 @@ final class HostLease {
 
   /** Between requests: shorter than usual if an answer leaves too little of its lease for two. */
   private long gapNanos() {
-    return Math.clamp((leaseNanos - delay.longestNanos()) / 2, periodNanos / 2, periodNanos);
+    return delay.allowanceNanos() == 0
+        ? periodNanos
+        : Math.clamp((leaseNanos - delay.longestNanos()) / 2, periodNanos / 2, periodNanos);
   }
 
   private void schedule(long delayNanos) {

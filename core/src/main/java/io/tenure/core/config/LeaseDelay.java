@@ -12,12 +12,16 @@ final class LeaseDelay {
   /** The usual waits have room for this. */
   private static final long USUAL_NANOS = MILLISECONDS.toNanos(150);
 
+  private static final int FORGETTING = 32;
+
+  private long longestNanos;
   private long lastNanos;
   private long earlierNanos;
 
   void add(long nanos) {
     earlierNanos = lastNanos;
     lastNanos = nanos;
+    longestNanos = Math.max(nanos, longestNanos - longestNanos / FORGETTING);
   }
 
   /**
@@ -29,7 +33,8 @@ final class LeaseDelay {
     return Math.clamp(2 * late, 0, Timings.MOST_GRACE_NANOS);
   }
 
+  /** Of the last few. */
   long longestNanos() {
-    return Math.max(lastNanos, earlierNanos);
+    return longestNanos;
   }
 }

@@ -97,6 +97,7 @@ public final class ClusterController implements Controller {
       "If its cluster has no leader, see `tenure cluster recover`";
 
   private final Ports ports;
+  private final Messenger messenger;
   private final Identity identity;
   private final StateMachines machines;
   private final RosterMachine roster;
@@ -133,6 +134,7 @@ public final class ClusterController implements Controller {
       Map<String, String> tags,
       List<Address> seeds) {
     this.ports = ports;
+    this.messenger = messenger;
     identity = new Identity(ports, messenger);
     floor = new ReleaseFloor(ports.release());
     machines = new StateMachines(ports.scheduler(), floor);
@@ -563,7 +565,7 @@ public final class ClusterController implements Controller {
   private final class Surroundings implements Neighbours {
     @Override
     public long graceNanos() {
-      return strain.graceNanos();
+      return messenger.allowanceNanos();
     }
 
     @Override

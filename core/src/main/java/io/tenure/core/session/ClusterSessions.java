@@ -208,12 +208,7 @@ public final class ClusterSessions implements Sessions {
                 gathered
                     .renew(renewal)
                     .then(lease -> lease.getSession() == session ? Async.of(lease) : alone.get());
-    return new Renewal(
-            ports.scheduler(),
-            controller,
-            byLeader,
-            (urgent, result) -> byVoters.renew(renewal, urgent, result))
-        .run();
+    return new Renewal(ports.scheduler(), controller, byLeader, byVoters, renewal).run();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
@@ -25,15 +26,12 @@ final class Renewal {
   private static final long URGENT_NANOS =
       Timings.RENEWAL_FORWARD_NANOS + Timings.RENEWAL_PATIENCE_NANOS;
 
-  interface Voters {
-    void renew(boolean urgent, Async<Lease> result);
-  }
-
   private final Scheduler scheduler;
   private final long beganNanos;
   private final Controller controller;
   private final Supplier<Async<Lease>> byLeader;
-  private final Voters byVoters;
+  private final VoterRenewals byVoters;
+  private final SessionRenewal request;
   private final Async<Lease> result = new Async<>();
   private @Nullable Address asked;
   private Scheduler.Timer nextPoll = () -> {};
@@ -45,7 +43,9 @@ final class Renewal {
       Scheduler scheduler,
       Controller controller,
       Supplier<Async<Lease>> byLeader,
-      Voters byVoters) {
+      VoterRenewals byVoters,
+      SessionRenewal request) {
+    this.request = request;
     this.scheduler = scheduler;
     this.controller = controller;
     this.byLeader = byLeader;
@@ -69,7 +69,7 @@ final class Renewal {
     if (refusal.code() != ErrorCode.UNAVAILABLE && refusal.code() != ErrorCode.UNKNOWN) {
       result.refuse(refusal);
     } else if (!result.isDone()) {
-      long patience = WITHOUT_LEADER_NANOS + controller.graceNanos();
+      long patience = WITHOUT_LEADER_NANOS + controller.graceNanos() + byVoters.usualNanos();
       givingUp = scheduler.after(patience, () -> result.refuse(refusal));
       poll();
     }
@@ -83,7 +83,9 @@ final class Renewal {
     nextPoll.cancel();
     nextPoll = scheduler.after(Timings.RENEWAL_PATIENCE_NANOS, this::poll);
     byVoters.renew(
-        controller.graceNanos() > 0 && scheduler.nowNanos() - beganNanos >= URGENT_NANOS, result);
+        request,
+        controller.graceNanos() > 0 && scheduler.nowNanos() - beganNanos >= URGENT_NANOS,
+        result);
     Address leader = controller.leader();
     if (givingUp != null && leader != null && !leader.equals(asked)) {
       givingUp.cancel();

@@ -32,6 +32,7 @@ final class VoterRenewals {
   private final Controller controller;
   private final Paced sending;
   private List<Asked> next = new ArrayList<>();
+  private long tookNanos;
 
   VoterRenewals(Ports ports, Controller controller) {
     this.ports = ports;
@@ -46,11 +47,19 @@ final class VoterRenewals {
     sending.request();
   }
 
+  /** How long a renewal may take, by the last that the voters answered. */
+  long usualNanos() {
+    return restNanos() + tookNanos;
+  }
+
+  private long restNanos() {
+    return Math.min(REST_PER_HOST_NANOS * controller.hostCount(), Timings.RENEWAL_FORWARD_NANOS);
+  }
+
   private void flush() {
     List<Asked> open = next.stream().filter(asked -> !asked.result().isDone()).toList();
     next = new ArrayList<>();
-    sending.rest(
-        Math.min(REST_PER_HOST_NANOS * controller.hostCount(), Timings.RENEWAL_FORWARD_NANOS));
+    sending.rest(restNanos());
     int size = controller.clusterRuns(Release.V0_4_1) ? MOST_IN_A_BATCH : 1;
     for (int from = 0; from < open.size(); from += size) {
       send(open.subList(from, Math.min(from + size, open.size())));
@@ -59,6 +68,7 @@ final class VoterRenewals {
 
   private void send(List<Asked> batch) {
     List<SessionPoll> polls = batch.stream().map(Asked::poll).toList();
+    long sent = ports.scheduler().nowNanos();
     var _ =
         controller
             .electorate()
@@ -69,6 +79,9 @@ final class VoterRenewals {
                 SessionTestimony.class,
                 SessionTestimony::getView,
                 majority -> {
+                  if (majority.answers().size() == majority.view().getVotersCount() / 2 + 1) {
+                    tookNanos = ports.scheduler().nowNanos() - sent;
+                  }
                   for (int at = 0; at < batch.size(); at++) {
                     settle(majority, at, batch.get(at).result());
                   }

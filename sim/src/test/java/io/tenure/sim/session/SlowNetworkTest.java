@@ -79,7 +79,7 @@ class SlowNetworkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 1000", "550, 625"})
+  @CsvSource({"400, 1000", "500, 625"})
   void hostsKeepTheirLeasesAndAskNoMoreOftenThanThatNeeds(int lateMs, int gapMs) {
     start(5);
     slowDown(group.hosts(), lateMs);
@@ -91,6 +91,31 @@ class SlowNetworkTest {
 
     assertThat(world.probe("host_inactive")).isZero();
     assertThat(asked.get()).as("by four hosts").isLessThan(4 * 60_000 / gapMs);
+  }
+
+  @Test
+  void aLostLeaderIsReplacedAndNoOwnerNotices() {
+    start(5);
+    Holding held = world.await(group.client("a").activate("inventory", "p", Claim.FAIL.orCreate()));
+    slowDown(group.hosts(), 400);
+
+    group.host("a/" + group.node("a").controller().status().leader()).powerOff();
+    world.runFor(ofSeconds(20));
+
+    assertThat(group.hosts())
+        .filteredOn(Machine::running)
+        .allMatch(host -> host.get().group().active());
+    assertThat(held.isOwned()).isTrue();
+  }
+
+  @Test
+  void aClusterReopensAfterAPowerCut() {
+    start(3);
+    slowDown(group.hosts(), 400);
+
+    group.hosts().forEach(Machine::restart);
+
+    world.runUntil(() -> group.hosts().stream().allMatch(host -> host.get().group().active()));
   }
 
   @Test

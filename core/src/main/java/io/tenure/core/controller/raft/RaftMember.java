@@ -22,6 +22,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlMark;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -56,6 +57,11 @@ final class RaftMember {
   private static final long HANDOVER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long AFTER_VOTING_NANOS = Duration.ofMillis(300).toNanos();
 
+  /** A split vote or two is usual. More suggest that votes take longer than they are given. */
+  private static final int USUAL_ELECTIONS = 3;
+
+  private static final long GRACE_PER_ELECTION_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** In the library's time, in which a second is 250 ms. */
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
@@ -81,6 +87,10 @@ final class RaftMember {
   private @Nullable Voter heir;
   private int appliedTerm;
   private int leadingTerm;
+
+  /** The last that is known to have had a leader. */
+  private int ledTerm;
+
   private long quietUntilNanos;
   private long appendAskedNanos;
   private boolean stopped;
@@ -104,7 +114,9 @@ final class RaftMember {
     this.outlet = outlet;
     this.onLeadership = onLeadership;
     quietUntilNanos = ports.scheduler().nowNanos();
-    loop = new RaftLoop(ports, log, () -> shareOf(graceNanos.getAsLong()));
+    ledTerm = log.ballot().getTerm();
+    loop =
+        new RaftLoop(ports, log, () -> shareOf(Math.max(graceNanos.getAsLong(), backOffNanos())));
     var store = new BlockingStore(log);
     node =
         (RaftNodeImpl)
@@ -304,6 +316,15 @@ final class RaftMember {
     return node != null && node.state().role() == RaftRole.LEADER
         ? graceNanos + 2 * oneWay
         : graceNanos / 2 + oneWay;
+  }
+
+  private long backOffNanos() {
+    int term = log.ballot().getTerm();
+    if (node != null && leader() != null) {
+      ledTerm = term;
+    }
+    int unusual = term - ledTerm - USUAL_ELECTIONS;
+    return Math.clamp(unusual * GRACE_PER_ELECTION_NANOS, 0, Timings.MOST_GRACE_NANOS);
   }
 
   private boolean belowFloor(RaftEnvelope.Builder envelope) {
