@@ -224,8 +224,22 @@ final class RaftMember {
     if (message != null && !belowFloor(envelope.toBuilder())) {
       loop.enter(() -> node.handle(message));
     }
+    if (envelope.hasAppendedThrough()) {
+      loop.execute(() -> sendWhatWaited(Voter.of(envelope.getFrom())));
+    }
     if (heir != null) {
       loop.execute(this::inviteHeir);
+    }
+  }
+
+  /** The library keeps an entry that came during a lease's round until its next heartbeat. */
+  private void sendWhatWaited(Voter to) {
+    LeaderState leader = node.state().leaderState();
+    FollowerState follower = leader == null || stopped ? null : leader.getFollowerStateOrNull(to);
+    if (follower != null
+        && !follower.isRequestBackoffSet()
+        && follower.matchIndex() < node.state().log().lastLogOrSnapshotIndex()) {
+      node.sendAppendEntriesRequest(to);
     }
   }
 
