@@ -255,6 +255,11 @@ public final class ClusterController implements Controller {
     hostWatch.servesAloneIf(host);
   }
 
+  @Override
+  public void fitToLeadIf(Predicate<String> host) {
+    hostWatch.fitToLeadIf(host);
+  }
+
   /** Completes once a rebuild is sure to hear that damage has cost this host replicas. */
   public Async<Done> noteLostReplicas() {
     return identity.noteLostReplicas();

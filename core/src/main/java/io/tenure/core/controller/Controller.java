@@ -65,6 +65,9 @@ public interface Controller extends VoterContacts {
    */
   void servesAloneIf(Predicate<String> host);
 
+  /** Tells which voters are healthy enough to be handed the office. */
+  void fitToLeadIf(Predicate<String> host);
+
   /**
    * Gives the tables in which this host cannot tell whether its last records were acknowledged. A
    * rebuild from it leaves those to the operator.

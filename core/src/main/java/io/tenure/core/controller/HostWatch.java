@@ -60,6 +60,7 @@ final class HostWatch {
   private final ReleaseFloor floor;
   private final Silences silences;
   private final VoterKeeper voters;
+  private final ReachContest contest;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Watched> watched = new HashMap<>();
   private Predicate<String> servesAlone = _ -> false;
@@ -93,6 +94,7 @@ final class HostWatch {
     this.commit = commit;
     silences = new Silences(ports, messenger, roster, graces);
     voters = new VoterKeeper(ports, consensus, roster, graces, commit);
+    contest = new ReachContest(ports, messenger, identity, consensus, roster);
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
@@ -101,6 +103,10 @@ final class HostWatch {
 
   void servesAloneIf(Predicate<String> host) {
     servesAlone = host;
+  }
+
+  void fitToLeadIf(Predicate<String> host) {
+    contest.fitToLeadIf(host);
   }
 
   private void leadershipChanged() {
@@ -314,7 +320,10 @@ final class HostWatch {
     if (soonest < Timings.BEAT_NANOS) {
       earlySweep = ports.scheduler().after(Math.max(soonest, LEAST_GAP_NANOS), this::sweep);
     }
-    voters.review();
+    contest.review();
+    if (!contest.isGivingWay()) {
+      voters.review();
+    }
     beckon();
   }
 

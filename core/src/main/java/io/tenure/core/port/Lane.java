@@ -24,6 +24,8 @@ import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.ReachQuery;
+import io.tenure.core.wire.ReachReport;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.core.wire.RelayedPush;
 import io.tenure.core.wire.SessionLeases;
@@ -55,6 +57,8 @@ public enum Lane {
           HostBeatReply.class,
           HostQuery.class,
           HostReport.class,
+          ReachQuery.class,
+          ReachReport.class,
           CountersignRequest.class,
           Countersign.class,
           CountersignByRelay.class,

@@ -191,6 +191,13 @@ public final class Consensus {
     return member == null ? 0 : member.silenceNanos(voter);
   }
 
+  /** Whether a voter of that name has answered this leader so lately. */
+  public boolean hearsVoter(String name, long withinNanos) {
+    return member != null
+        && member.voters().stream()
+            .anyMatch(voter -> voter.name().equals(name) && silenceNanos(voter) < withinNanos);
+  }
+
   /** The leader says that this voter was removed. Its log stays, to answer those who ask. */
   public void dismiss(long serial) {
     if (serial != 0 && serial == serial()) {

@@ -7,7 +7,6 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.Verdict;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Has a leader that was demoted or set aside hand its office to a healthy voter. Leases and every
@@ -39,13 +38,17 @@ final class Abdication {
 
   void listen() {
     verdicts.onChange(this::consider);
+    controller.fitToLeadIf(this::isQuick);
     quarantine.whenLeaderIsSlow(this::handOver);
   }
 
+  private boolean isQuick(String voter) {
+    return quarantine.well(voter) && !quarantine.demoted().contains(voter);
+  }
+
   private void handOver() {
-    Set<String> demoted = quarantine.demoted();
     List<String> well = roster.voters().stream().filter(quarantine::well).toList();
-    List<String> quick = well.stream().filter(voter -> !demoted.contains(voter)).toList();
+    List<String> quick = well.stream().filter(this::isQuick).toList();
     List<String> heirs = quick.isEmpty() && !well.contains(ports.self().name()) ? well : quick;
     if (!heirs.isEmpty()) {
       controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));

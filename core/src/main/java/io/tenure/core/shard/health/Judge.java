@@ -53,6 +53,7 @@ public final class Judge {
   private final Hearings hearings;
   private final SlowHosts slowHosts;
   private final SecondOpinion secondOpinion;
+  private final Disputes disputes;
   private final Testimony slow;
   private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
@@ -74,6 +75,7 @@ public final class Judge {
     restraint = new Restraint(ports.scheduler(), map);
     slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
+    disputes = new Disputes(ports.scheduler());
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
@@ -255,7 +257,8 @@ public final class Judge {
     } else if (quiet.keptUpNanos(host, 1) >= patience
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
-      String factor = quiet.commonFactor(host);
+      String factor = disputes.commonFactor(quiet, host);
+      disputes.settle(quiet, factor);
       setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor));
     }
   }
@@ -274,12 +277,13 @@ public final class Judge {
   }
 
   private void weighStuck(String host) {
-    String factor = stuck.commonFactor(host);
+    String factor = disputes.commonFactor(stuck, host);
     long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
     Peer process = quarantine.running(factor);
     if (process != null
         && stuck.keptUpNanos(host, 1)
             >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
+      disputes.settle(stuck, factor);
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
     }
   }

@@ -58,17 +58,6 @@ final class Testimony {
         .orElse(0L);
   }
 
-  /** The accused, unless one of its witnesses is in more disputes, and so likelier at fault. */
-  String commonFactor(String accused) {
-    String factor = accused;
-    for (String witness : witnesses(accused)) {
-      if (opponents(witness).size() > opponents(factor).size()) {
-        factor = witness;
-      }
-    }
-    return factor;
-  }
-
   /** The hosts that it accuses or is accused by. */
   Set<String> opponents(String host) {
     var opponents = new LinkedHashSet<>(witnesses(host));

@@ -1,0 +1,181 @@
+package io.tenure.core.controller;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Messenger;
+import io.tenure.core.wire.HostQuery;
+import io.tenure.core.wire.HostReport;
+import io.tenure.core.wire.ReachQuery;
+import io.tenure.core.wire.ReachReport;
+import io.tenure.core.work.Timings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a leader give way to a voter that reaches more hosts. Hosts are marked down by the leader's
+ * hearing alone, so one lost route of its own would otherwise cost the cluster all that lie behind
+ * it. Each handover raises the leader's reach, so under a lasting cut the office comes to rest.
+ */
+final class ReachContest {
+  private static final Logger LOG = LoggerFactory.getLogger(ReachContest.class);
+  private static final long PROBE_NANOS = SECONDS.toNanos(1);
+
+  /** Between rounds that find no better voter, while the same hosts are down. */
+  private static final long REST_NANOS = SECONDS.toNanos(5);
+
+  private static final int MOST_NAMED = 8;
+
+  /** A host that is starting or stopping may answer one count and miss the other. */
+  private static final int ROUNDS_TO_LOSE = 2;
+
+  private record Count(String voter, int hosts) {}
+
+  private final Ports ports;
+  private final Messenger messenger;
+  private final Identity identity;
+  private final Consensus consensus;
+  private final RosterMachine roster;
+  private Predicate<String> isFit = _ -> true;
+  private List<String> missed = List.of();
+  private long beganNanos;
+  private boolean running;
+  private int roundsLost;
+
+  ReachContest(
+      Ports ports,
+      Messenger messenger,
+      Identity identity,
+      Consensus consensus,
+      RosterMachine roster) {
+    this.ports = ports;
+    this.messenger = messenger;
+    this.identity = identity;
+    this.consensus = consensus;
+    this.roster = roster;
+    messenger.serve(ReachQuery.class, Messenger.Scope.CLUSTER, (_, query) -> answer(query));
+    consensus.onLeadership(this::forget);
+  }
+
+  void fitToLeadIf(Predicate<String> host) {
+    isFit = host;
+  }
+
+  /** Whether the voters had better stay as they are, for a successor to judge. */
+  boolean isGivingWay() {
+    return roundsLost > 0 && roundsLost <= 2 * ROUNDS_TO_LOSE;
+  }
+
+  /** On the leader, at each beat. */
+  void review() {
+    List<String> down =
+        roster.hosts().stream().filter(host -> !host.up()).map(ReachContest::name).toList();
+    long now = ports.scheduler().nowNanos();
+    if (down.isEmpty()) {
+      forget();
+    } else if (!running
+        && (isGivingWay() || !down.equals(missed) || now - beganNanos >= REST_NANOS)) {
+      missed = down;
+      beganNanos = now;
+      running = true;
+      int term = consensus.leadingTerm();
+      betterVoters().whenDone(better -> conclude(term, better), _ -> running = false);
+    }
+  }
+
+  private void forget() {
+    missed = List.of();
+    roundsLost = 0;
+  }
+
+  private Async<List<Count>> betterVoters() {
+    var some = new ArrayList<>(missed);
+    if (some.size() > MOST_NAMED) {
+      Collections.shuffle(some, ports.random());
+    }
+    var query =
+        ReachQuery.newBuilder().addAllMissed(some.stream().limit(MOST_NAMED).toList()).build();
+    return Async.all(
+            roster.hosts().stream()
+                .filter(this::mayTakeOver)
+                .map(voter -> ask(voter, query))
+                .toList())
+        .then(
+            counts ->
+                counts.stream().allMatch(count -> count.hosts() == 0)
+                    ? Async.of(List.of())
+                    : count(roster.hosts())
+                        .map(own -> counts.stream().filter(count -> count.hosts() > own).toList()));
+  }
+
+  /** A drained or sick voter would hand the office on, perhaps back here. */
+  private boolean mayTakeOver(Roster.Host host) {
+    String name = name(host);
+    return host.up()
+        && !name.equals(ports.self().name())
+        && consensus.hearsVoter(name, 2 * Timings.BEAT_NANOS)
+        && roster.release(name).atLeast(Release.V0_4_1)
+        && !roster.domains().isDrained(host)
+        && isFit.test(name);
+  }
+
+  private Async<Count> ask(Roster.Host voter, ReachQuery query) {
+    long timeout = 3 * PROBE_NANOS + 2 * messenger.allowanceNanos();
+    return messenger
+        .call(voter.peer().address(), query, ReachReport.class, timeout)
+        .recover(_ -> Async.of(ReachReport.getDefaultInstance()))
+        .map(report -> new Count(name(voter), report.getHosts()));
+  }
+
+  private void conclude(int term, List<Count> better) {
+    running = false;
+    roundsLost = better.isEmpty() || consensus.leadingTerm() != term ? 0 : roundsLost + 1;
+    if (roundsLost >= ROUNDS_TO_LOSE) {
+      String heir = Collections.max(better, Comparator.comparingInt(Count::hosts)).voter();
+      LOG.warn(
+          "{} gives way to {}, which reaches more hosts; check its routes to {}",
+          ports.self(),
+          heir,
+          missed);
+      ports.probe().count("controller_leader_outreached");
+      consensus.handOver(heir);
+    }
+  }
+
+  /** Hosts that are down are most often dead, and then the rest need not be troubled. */
+  private Async<ReachReport> answer(ReachQuery query) {
+    return count(
+            roster.hosts().stream()
+                .filter(host -> query.getMissedList().contains(name(host)))
+                .toList())
+        .then(found -> found == 0 ? Async.of(0) : count(roster.hosts()))
+        .map(hosts -> ReachReport.newBuilder().setHosts(hosts).build());
+  }
+
+  private Async<Integer> count(List<Roster.Host> hosts) {
+    return Async.all(hosts.stream().map(this::answers).toList())
+        .map(answers -> Collections.frequency(answers, true));
+  }
+
+  private Async<Boolean> answers(Roster.Host host) {
+    return messenger
+        .call(host.peer().address(), HostQuery.getDefaultInstance(), HostReport.class, PROBE_NANOS)
+        .map(
+            report ->
+                report.getClusterId() == identity.clusterId()
+                    && report.getName().equals(name(host)))
+        .recover(_ -> Async.of(false));
+  }
+
+  private static String name(Roster.Host host) {
+    return host.peer().name();
+  }
+}

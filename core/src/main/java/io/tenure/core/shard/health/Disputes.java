@@ -1,0 +1,47 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.port.Scheduler;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Which end of a bad link is at fault. A host that has lost its route to a rack may meet that
+ * rack's hosts one at a time, so the disputes that it has just won count against it too.
+ */
+final class Disputes {
+  private static final long MEMORY_NANOS = SECONDS.toNanos(10);
+
+  private final Scheduler scheduler;
+  private final Testimony settled = new Testimony();
+
+  Disputes(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** The accused, unless one of its witnesses is in more disputes, and so likelier at fault. */
+  String commonFactor(Testimony said, String accused) {
+    settled.keep(scheduler.nowNanos() - MEMORY_NANOS, _ -> true, _ -> true);
+    String factor = accused;
+    for (String witness : said.witnesses(accused)) {
+      if (count(said, witness) > count(said, factor)) {
+        factor = witness;
+      }
+    }
+    return factor;
+  }
+
+  void settle(Testimony said, String loser) {
+    Set<String> opponents = said.opponents(loser);
+    if (opponents.size() == 1) {
+      settled.add(opponents.iterator().next(), loser, scheduler.nowNanos());
+    }
+  }
+
+  private int count(Testimony said, String host) {
+    var opponents = new HashSet<>(said.opponents(host));
+    opponents.addAll(settled.opponents(host));
+    return opponents.size();
+  }
+}
