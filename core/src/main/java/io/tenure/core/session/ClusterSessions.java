@@ -410,7 +410,7 @@ public final class ClusterSessions implements Sessions {
 
   private void requirePrincipal(long session, String principal) {
     Session known = live(session);
-    if (known != null && !known.principal().equals(principal)) {
+    if (known != null && !known.belongsTo(principal)) {
       throw new Refusal(
           ErrorCode.FORBIDDEN, "session " + session + " was opened with another certificate");
     }

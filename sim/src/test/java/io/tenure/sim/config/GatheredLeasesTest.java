@@ -69,7 +69,11 @@ class GatheredLeasesTest {
             .findFirst()
             .orElseThrow();
 
-    world.network().cut(List.of(cutOff), List.of(leader));
+    // From every voter, or the leader would give way to one that reaches it.
+    List<String> voters = leader.get().roster().voters();
+    world
+        .network()
+        .cut(List.of(cutOff), voters.stream().map(name -> group.host("use/" + name)).toList());
     world.runFor(ofSeconds(9));
 
     assertThat(cutOff.get().group().active()).isFalse();

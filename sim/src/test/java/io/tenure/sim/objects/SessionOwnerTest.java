@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionOwnerTest {
   @Test
-  @ExpectedToFail("new-rights-evict: a renewal compares the rights too")
   void aSessionBelongsToARoleAndANameWhateverTheirRights() {
     Stage stage = Stage.of("a");
     var sessions = stage.group.node("a").sessions();

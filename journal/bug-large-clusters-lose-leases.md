@@ -1,0 +1,36 @@
+# A large cluster that fell behind sent its voters more
+
+**Found by** the [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave-way). A review suspected the loop.
+
+**How it showed.** Hosts in clusters of 220 or more kept losing their leases, and two clusters' sessions ended.
+
+The simulator counted no CPU, so it now can charge the control thread for each packet (`Machine.chargeControl`). With 64 hosts, 3,000 sessions and 0.4 ms a packet, the cluster was steady.
+One stall of 300 ms at the leader then swamped it for the rest of the run:
+
+| At the first leader, in 5 s | Before the stall | 5 to 10 s after | 15 to 20 s after |
+|---|---|---|---|
+| Renewals sent one by one | 0 | 5,906 | |
+| Polls of the voters | 0 | 7,730 | 9,529 |
+| Lost host leases so far | 0 | 110 | 173 |
+
+**Causes.**
+
+1. 30 ms of lag gave everyone grace, and grace turned off all relays and batches. Without grace, a relay that took 100 ms was bypassed, and so was a batch that took 250.
+2. [Late answers put off renewals.](bug-late-answers-end-host-leases.md)
+3. **Why sessions ended.** A renewal that had waited 500 ms asked all five voters, by itself, and again every 500 ms. So a late renewal cost tens of packets, just when the voters had a queue or an election.
+   With the first two causes mended, a stall of 2 s still brought 5,000 polls a second to a voter, and 80 sessions had lapsed within 20 s. A voter's note was also thrown away after 1 s and the grace, and no renewal succeeds without those.
+
+These are the simulator's causes. That they were those of the real run is inferred.
+
+**Fix.** A cluster of 48 hosts or more keeps its relays under grace, and any cluster its batches. Both wait longer for answers then, and rest longer between batches, so the voters get fewer the more they lag.
+Polls of the voters leave each host in batches (`VoterRenewals`), about 500 a second in a whole cluster.
+
+| Option | Why not |
+|---|---|
+| Only keep the relays | By arithmetic, at that run's rate a relay's round carried about one save, so it spared a third |
+| Serve leases before other control work | The flood was itself lease traffic |
+| Poll only while the leader is silent | The flood would then meet the election |
+
+**Cost.** Under grace, a save in a large cluster waits for up to an eighth of the grace, and at most 0.5 ms for each host. With no leader, a renewal waits up to 2 ms for each host. Polls go singly until every host runs 0.4.1.
+
+**Tests.** `CrowdedVotersTest`. `bench/run --only crowded-cluster` counts lost leases and holds on real hosts, and `--tree` names another checkout.
