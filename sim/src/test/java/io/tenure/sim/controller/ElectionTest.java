@@ -1,5 +1,6 @@
 package io.tenure.sim.controller;
 
+import io.tenure.core.wire.ReachReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +118,8 @@ class ElectionTest {
   void oneFollowerThatLosesTheLeaderDoesNotUnseatIt() {
     Rig rig = Rig.formed(4, 5, 3);
     long elections = rig.world.probe("controller_elected");
+    // The leader would give way of its own accord, if it knew that the others reach the follower.
+    rig.world.network().drop(flight -> flight.body() instanceof ReachReport);
     rig.world.network().cut(List.of(rig.leader()), List.of(rig.followers().getFirst()));
 
     rig.world.runFor(Duration.ofSeconds(20));

@@ -1,5 +1,6 @@
 package io.tenure.sim.controller;
 
+import io.tenure.core.wire.ReachReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -79,6 +80,8 @@ class OneHostsFaultTest {
   @Test
   void aHostThatCannotHearItsLeaderGivesUpItsShardsAndGetsThemBack() {
     Machine<Node> deaf = rackMateOf(leader());
+    // Or the leader would give way to a voter that it can hear.
+    world.network().drop(flight -> flight.body() instanceof ReachReport);
     var cut = world.network().cutOneWay(List.of(leader()), List.of(deaf));
     run(10);
 

@@ -53,6 +53,16 @@ class PartialCutTest {
     assertSavesGoOn(1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void oneHostIsEnoughForThat(Way way) {
+    start(9, 3);
+
+    cut(List.of(leader()), rackApartFrom(leader()).subList(0, 1), way);
+
+    assertSavesGoOn(1);
+  }
+
   @Test
   void itDoesSoBeforeItReplacesAVoter() {
     start(9, 3);
