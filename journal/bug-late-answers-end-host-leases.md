@@ -32,6 +32,10 @@ Grace alone missed all this, since it goes by a thread's own lag.
 | Count the delay as grace | Grace also puts off marking hosts down, and blaming them |
 
 The new timing exposed a wait in the Raft library: an entry that came while a lease's round was open stayed until the next heartbeat, 250 ms later. `SilentHostTest` failed on it. The entry now leaves with the round's answer.
+Two of `StrainedClusterTest` then failed, on faults of the judge of health that they had missed by their seed:
+
+- Under strain, a host that was set aside for its silence left its shards before they were copied. It now stays until then, as a slow one does.
+- Passing spells caused 4 to 8 demotions, by the seed, and each election ended the rest between them. The rest now grows with each repeat, and a new leader begins with a long one.
 
 **Cost.** While leases are slow, a dead peer is waited for up to 4 s longer, and a dead leader 2 s.
 

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Which end of a bad link is at fault. A host that has lost its route to a rack may meet that
- * rack's hosts one at a time, so the disputes that it has just won count against it too.
+ * rack's hosts one at a time, so the disputes that it has just lost, or won on its word alone,
+ * count against it too.
  */
 final class Disputes {
   private static final long MEMORY_NANOS = SECONDS.toNanos(10);
@@ -34,14 +35,15 @@ final class Disputes {
 
   void settle(Testimony said, String loser) {
     Set<String> opponents = said.opponents(loser);
+    opponents.forEach(opponent -> settled.add(opponent, loser, scheduler.nowNanos()));
     if (opponents.size() == 1) {
-      settled.add(opponents.iterator().next(), loser, scheduler.nowNanos());
+      settled.add(loser, opponents.iterator().next(), scheduler.nowNanos());
     }
   }
 
   private int count(Testimony said, String host) {
     var opponents = new HashSet<>(said.opponents(host));
-    opponents.addAll(settled.opponents(host));
+    opponents.addAll(settled.witnesses(host));
     return opponents.size();
   }
 }

@@ -95,6 +95,8 @@ public final class Judge {
             quarantine.tookOffice();
             restraint.tookOffice();
             hearings.callRoll();
+          } else if (controller.leader() != null) {
+            restraint.follow();
           }
         });
   }
@@ -307,7 +309,9 @@ public final class Judge {
   private void setAside(String host, Verdict.Kind kind, String reason) {
     Peer process = quarantine.running(host);
     if (process != null) {
-      quarantine.setAside(process, kind, reason);
+      quarantine.setAside(
+          process,
+          Verdict.newBuilder().setKind(kind).setGradual(restraint.isStrained()).setReason(reason));
     }
   }
 

@@ -27,6 +27,11 @@ final class Restraint {
 
   private static final int RESTS_UNDER_STRAIN = 10;
 
+  /** Demotions that keep coming are of passing spells, so each rests longer than the last. */
+  private static final int RESTS_PER_REPEAT = 4;
+
+  private static final long REPEAT_NANOS = SECONDS.toNanos(30);
+
   private record Word(long atNanos, boolean overloaded) {}
 
   private record Spell(long beganNanos, long lapsesNanos) {}
@@ -39,6 +44,7 @@ final class Restraint {
 
   private long tookOfficeNanos;
   private long restsUntilNanos;
+  private int rests;
 
   Restraint(Scheduler scheduler, ShardMap map) {
     this.scheduler = scheduler;
@@ -68,7 +74,11 @@ final class Restraint {
     return budget.isFarBehind() || isOverloaded();
   }
 
-  /** The last leader may just have demoted a host. */
+  /** Another host leads, and may be in its longest rest when this one succeeds it. */
+  void follow() {
+    rests = RESTS_UNDER_STRAIN;
+  }
+
   void tookOffice() {
     tookOfficeNanos = scheduler.nowNanos();
     restsUntilNanos = tookOfficeNanos;
@@ -81,10 +91,14 @@ final class Restraint {
   boolean allowsDemotion(long hosts) {
     long now = scheduler.nowNanos();
     long restNanos = REST_NANOS * map.states().size() / Math.max(1, hosts * hosts);
-    if (isOverloaded() || now - restsUntilNanos < 0 || now - tookOfficeNanos < restNanos) {
+    if (isOverloaded()
+        || now - restsUntilNanos < 0
+        || now - tookOfficeNanos < Math.max(1, rests) * restNanos) {
       return false;
     }
-    restsUntilNanos = now + restNanos * (isStrained() ? RESTS_UNDER_STRAIN : 1);
+    int repeated = now - restsUntilNanos < REPEAT_NANOS ? rests * RESTS_PER_REPEAT : 0;
+    rests = isStrained() ? RESTS_UNDER_STRAIN : Math.clamp(repeated, 1, RESTS_UNDER_STRAIN);
+    restsUntilNanos = now + restNanos * rests;
     return true;
   }
 
