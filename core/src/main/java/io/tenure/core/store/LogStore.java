@@ -35,8 +35,7 @@ public final class LogStore implements Store {
   /** The high water follows a new replica at once, and other changes after this long. */
   private static final int HIGH_WATER_TICKS = 10;
 
-  /** Of the heap, as measured: a row with its table's slack. */
-  private static final long ROW_BYTES = 64;
+  
 
   private final Ports ports;
   private final Segments segments;
@@ -104,7 +103,7 @@ public final class LogStore implements Store {
           ticksInSegment = 0;
           compactor.consider();
         });
-    work.memory().keep(() -> segments.rows() * ROW_BYTES + replicas.size() * Memory.REPLICA_BYTES);
+    work.memory().keep(() -> Footprint.bytes(segments, replicas.size()));
     boolean marksLost = mark == null && (markFiles.areBothDamaged() || highWater.address() > 0);
     Recovery recovery = recover(mark, marksLost, noteLoss);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
@@ -228,7 +227,8 @@ public final class LogStore implements Store {
   }
 
   private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
-    var recovery = new Recovery(ports.probe(), rollCall.ledger, log.echoes, this::newState);
+    var footprint = new Footprint(segments, log.replayFrom(), mark == null ? 0 : mark.end(), ports.heapBytes());
+ var recovery = new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
     boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
     Async<Done> noted = lost ? noteLoss.get() : Async.DONE;

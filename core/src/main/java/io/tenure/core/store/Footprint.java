@@ -1,0 +1,36 @@
+package io.tenure.core.store;
+
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.work.Memory;
+import io.tenure.protocol.wire.ErrorCode;
+
+/** How much of the heap the store takes, as it replays its log from a segment to an address. */
+record Footprint(Segments segments, long firstSegment, long end, long heapBytes) {
+  static long bytes(Segments segments, int replicas) {
+    return segments.rows() * Memory.RECORD_BYTES + replicas * Memory.REPLICA_BYTES;
+  }
+
+  /** Ends a replay that has come to this address, before it runs out of heap. */
+  void requireRoom(int replicas, long address) {
+    long kept = bytes(segments, replicas) + replicas * Memory.MAPPED_SHARD_BYTES;
+    if (kept > Memory.startableBytes(heapBytes)) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "its objects and shards do not fit a heap of %d MiB; start it with TENURE_JAVA_OPTS=%s, or more"
+              .formatted(heapBytes >> 20, Memory.heapOptionFor((long) (kept / shareBefore(address)))));
+    }
+  }
+
+  /** Of the log's bytes. */
+  private double shareBefore(long address) {
+    long read = Segment.offsetOf(address);
+    long all = Math.max(read, Segment.offsetOf(end));
+    for (Segment next : segments.all()) {
+      if (next.number() > firstSegment) {
+        all += next.header.previousEnd();
+        read += next.number() <= Segment.numberOf(address) ? next.header.previousEnd() : 0;
+      }
+    }
+    return (double) read / all;
+  }
+}
