@@ -1,11 +1,13 @@
-# A restore cannot make room in heaps
+# A restore filled the heaps, and left the group closed
 
-**Open.** Found by the model that [made room on disks](bug-restore-fills-disks-stays-closed.md), by reading, and then shown in the simulator.
+**Found by** a review, and shown in the simulator: 20 minted objects were restored into a heap that names had filled.
 
-**How it showed.** A backup of 20 minted objects was restored into a group whose heap had since been filled with names. The group closed, and the restore could not save.
+**Cause.** A heap is filled by records, whatever their size. Making room turns objects into tombstones, and a name's
+tombstone and directory entry are never removed, since they keep epochs rising.
 
-**Cause.** A heap is filled by records, whatever their size. Making room turns objects into tombstones, and a name's tombstone and directory entry are never removed.
+**Fix.** Before it closes the group, the command has every host check its share of the new records. It first asks as if
+all were new. Only if that fails does it list the group and count exactly, so a backup that only replaces records still
+goes into full heaps. The refusal names the heap that will do. Objects that are made between the check and the closing,
+the tombstones of lost ids, and the standby copies of a class that the group lacks are not counted.
 
-**Why it stays.** Those keep epochs rising, so dropping them is no small change, and was not tried. To refuse a group with full heaps before closing it would also refuse a backup that only replaces records, which needs no room. The way out is a larger heap or more hosts, and then the same command.
-
-**Test.** `FullMemoryTest.heapsNeedNotHoldABackupBesideWhatItReplaces`, which is expected to fail.
+**Test.** `FullMemoryTest.aRestoreThatCannotFitIsRefusedAndNamesAHeapThatWillDo`.

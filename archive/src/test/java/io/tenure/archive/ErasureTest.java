@@ -46,9 +46,12 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("plain") + here);
       history(true, here);
       run(0, "backup " + folder.resolve("with-history") + here);
-      Path silent = Files.writeString(folder.resolve("silent.yaml"), "inventory: {replicas: 1, survive: rack}");
-assertThat(run(1, "class apply " + silent + here)).contains("would lose its history", "--force");
-history(false, here);
+      Path silent =
+          Files.writeString(
+              folder.resolve("silent.yaml"), "inventory: {replicas: 1, survive: rack}");
+      assertThat(run(1, "class apply " + silent + here))
+          .contains("would lose its history", "--force");
+      history(false, here);
       run(0, "history erase inventory/bob inventory/" + minted + here + archive);
       run(0, "history erase inventory/bob" + here + archive);
       create(first, "bob");
@@ -62,9 +65,10 @@ history(false, here);
       assertThat(restore(0, "later", there + archive + " --dry-run"))
           .contains("0 objects have been erased");
       // With no list, the tombstones still keep both erased objects out.
-assertThat(restore(0, "plain", here + " --revive-erased --dry-run --json")).contains("\"broughtBack\":0");
-assertThat(restore(0, "plain", here + " --revive-erased")).contains("1 objects restored");
-for (String group : new String[] {here, there}) {
+      assertThat(restore(0, "plain", here + " --revive-erased --dry-run --json"))
+          .contains("\"broughtBack\":0");
+      assertThat(restore(0, "plain", here + " --revive-erased")).contains("1 objects restored");
+      for (String group : new String[] {here, there}) {
         assertThat(restore(0, "with-history", group + archive)).contains("1 objects restored");
         run(0, "object show inventory/ann" + group);
         assertThat(run(1, "object show inventory/bob" + group)).contains("NOT_FOUND");

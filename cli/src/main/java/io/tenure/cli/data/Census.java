@@ -35,6 +35,7 @@ final class Census {
   private final String className;
   private final boolean states;
   private final Consumer<ObjectInfo> found;
+  private Consumer<ObjectInfo> tombstones = _ -> {};
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
   private final AtomicLong latestVersion = new AtomicLong();
@@ -48,6 +49,12 @@ final class Census {
     this.className = HostClient.encode(className);
     this.states = states;
     this.found = found;
+  }
+
+  /** Also hands out the deleted ids that still have a record. */
+  Census withTombstones(Consumer<ObjectInfo> each) {
+    tombstones = each;
+    return this;
   }
 
   /** Reads no further than the first object. */
@@ -157,8 +164,8 @@ final class Census {
         object -> {
           if (object.home() == null) {
             named.add(object.id());
-          } else if (seen.add(object.id()) && !object.deleted()) {
-            found.accept(object);
+          } else if (seen.add(object.id())) {
+            (object.deleted() ? tombstones : found).accept(object);
           }
         };
     Pages.Sources sources = sources();

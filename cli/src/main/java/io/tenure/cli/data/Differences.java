@@ -28,6 +28,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
       String className,
       boolean live) {
     var saved = new Long2LongOpenHashMap();
+    var marks = new Long2LongOpenHashMap();
     for (ClassSize part : parts) {
       if (part.className().equals(className)) {
         folder.read(
@@ -35,6 +36,9 @@ record Differences(String className, long unchanged, long changed, long broughtB
             line -> {
               if (selection.has(className, line.id())) {
                 saved.put(sum(line.id()), sum(BackupFolder.bodyOf(line)));
+                if (line.envelope() != null) {
+                  marks.put(sum(line.id()), Erased.markIn(line.envelope()));
+                }
               }
             });
       }
@@ -42,6 +46,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
     var unchanged = new LongAdder();
     var changed = new LongAdder();
     var deleted = new LongAdder();
+    var erased = new LongAdder();
     if (live) {
       Consumer<ObjectInfo> compare =
           object -> {
@@ -49,21 +54,31 @@ record Differences(String className, long unchanged, long changed, long broughtB
               return;
             }
             long id = sum(object.id());
-            long state =
-                sum(
-                    new Saved(
-                            object.id(),
-                            Objects.requireNonNull(object.state()),
-                            object.envelope(),
-                            null,
-                            null)
-                        .body());
-            (!saved.containsKey(id) ? deleted : saved.get(id) == state ? unchanged : changed)
-                .increment();
+            Wrapped body =
+                new Saved(
+                        object.id(),
+                        Objects.requireNonNull(object.state()),
+                        object.envelope(),
+                        null,
+                        null)
+                    .body();
+            boolean staysErased =
+                saved.containsKey(id) && body.envelope().getErasedMs() > marks.get(id);
+            if (staysErased) {
+              erased.increment();
+            }
+            if (object.deleted()) {
+              return;
+            }
+            if (staysErased || !saved.containsKey(id)) {
+              deleted.increment();
+            } else {
+              (saved.get(id) == sum(body) ? unchanged : changed).increment();
+            }
           };
-      new Census(host, className, true, compare).run(_ -> {});
+      new Census(host, className, true, compare).withTombstones(compare).run(_ -> {});
     }
-    long gone = saved.size() - unchanged.sum() - changed.sum();
+    long gone = saved.size() - unchanged.sum() - changed.sum() - erased.sum();
     return new Differences(className, unchanged.sum(), changed.sum(), gone, deleted.sum());
   }
 
@@ -90,7 +105,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
     return sum(new Wrapped(letters, body.state()).body().toByteArray());
   }
 
-  private static long sum(String id) {
+  static long sum(String id) {
     return sum(id.getBytes(StandardCharsets.UTF_8));
   }
 

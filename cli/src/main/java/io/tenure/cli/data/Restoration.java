@@ -2,7 +2,7 @@ package io.tenure.cli.data;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toList;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
@@ -12,10 +12,14 @@ import io.tenure.host.api.BackupRoutes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,7 +46,11 @@ final class Restoration {
   private final Selection selection;
   private final Consumer<String> progress;
   private final LongAdder restored = new LongAdder();
+  private final LongAdder erased = new LongAdder();
   private boolean madeRoom;
+
+  /** By class, the clusters that save absent ids' tombstones; null if any may. */
+  private @Nullable Map<String, Set<String>> absentHomes;
 
   /** The group's, when this run last looked or began one. */
   private int era;
@@ -71,6 +79,42 @@ final class Restoration {
     this.progress = progress;
   }
 
+  /** After this, a cluster that has no lost id to save need not be able to save. */
+  void findHomesOfLosses(Set<String> liveClasses) {
+    if (!losses.anyLost()) {
+      return;
+    }
+    var found = new ConcurrentHashMap<String, Set<String>>();
+    var workers = new Workers(CALLS_AT_ONCE);
+    absentInBatches(
+        batch ->
+            batch.stream()
+                .filter(absent -> liveClasses.contains(absent.className()))
+                .collect(
+                    groupingBy(
+                        BackupRoutes.Absent::className, mapping(BackupRoutes.Absent::id, toList())))
+                .forEach(
+                    (className, ids) ->
+                        workers.run(
+                            () ->
+                                found
+                                    .computeIfAbsent(className, _ -> ConcurrentHashMap.newKeySet())
+                                    .addAll(homesOf(className, ids)))));
+    workers.finish();
+    absentHomes = found;
+  }
+
+  private List<String> homesOf(String className, List<String> ids) {
+    var body = new BackupRoutes.AbsentIds(className, ids);
+    return Backoff.retrying(() -> named.post("/v1/restore/homes", body, BackupRoutes.Homes.class))
+        .clusters();
+  }
+
+  /** How many objects the hosts have left out, as erased. */
+  long erased() {
+    return erased.sum();
+  }
+
   /** Refuses as {@link #close} would, and changes nothing. */
   void check(String name, int savedEra, @Nullable String replacing) {
     Restores.Begin begin = begin(name, savedEra, replacing, false);
@@ -96,13 +140,19 @@ final class Restoration {
             ? null
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
-    Restores.Losses lost = onlyToLook ? null : losses.toRestore();
+    Restores.Losses lost = onlyToLook ? null : losses.toRestore(absentHomes != null);
     return new Restores.Begin(name, savedEra, replacing, era, only, lost, homesByClass());
   }
 
   private Map<String, Set<String>> homesByClass() {
-    return parts.stream()
-        .collect(groupingBy(ClassSize::className, mapping(part -> home(part.cluster()), toSet())));
+    var all = new HashMap<String, Set<String>>();
+    if (absentHomes != null) {
+      absentHomes.forEach((className, clusters) -> all.put(className, new HashSet<>(clusters)));
+    }
+    parts.forEach(
+        part ->
+            all.computeIfAbsent(part.className(), _ -> new HashSet<>()).add(home(part.cluster())));
+    return all;
   }
 
   private String home(String savedIn) {
@@ -151,7 +201,7 @@ final class Restoration {
               var put = new BackupRoutes.Put(plan.restore(), part.className(), to, lines);
               workers.run(
                   () -> {
-                    put(plan, entrances, "objects", put);
+                    erased.add(put(plan, entrances, "objects", put).erased());
                     restored.add(lines.size());
                   });
               tick.run();
@@ -167,22 +217,25 @@ final class Restoration {
     }
     var entrances = new Entrances(named, plan.sources().getFirst().cluster());
     var workers = new Workers(CALLS_AT_ONCE);
-    var batch = new ArrayList<BackupRoutes.Absent>();
-    Runnable send =
-        () -> {
-          var put = new BackupRoutes.PutAbsent(plan.restore(), List.copyOf(batch));
-          batch.clear();
+    absentInBatches(
+        batch -> {
+          var put = new BackupRoutes.PutAbsent(plan.restore(), batch);
           workers.run(() -> put(plan, entrances, "absent", put));
-        };
+        });
+    workers.finish();
+  }
+
+  private void absentInBatches(Consumer<List<BackupRoutes.Absent>> each) {
+    var batch = new ArrayList<BackupRoutes.Absent>();
     losses.forEach(
         absent -> {
           batch.add(absent);
           if (batch.size() == BATCH_IDS) {
-            send.run();
+            each.accept(List.copyOf(batch));
+            batch.clear();
           }
         });
-    send.run();
-    workers.finish();
+    each.accept(batch);
   }
 
   private void inBatches(ClassSize part, Consumer<List<BackupRoutes.Line>> each) {
@@ -241,24 +294,26 @@ final class Restoration {
     workers.finish();
   }
 
-  private void put(Restores.Plan plan, Entrances entrances, String step, Object body) {
+  private BackupRoutes.LeftOut put(
+      Restores.Plan plan, Entrances entrances, String step, Object body) {
     long began = System.nanoTime();
-    Supplier<Boolean> saves =
+    Supplier<Optional<BackupRoutes.LeftOut>> saves =
         () -> {
           try {
-            call(entrances, step, body, Map.class);
-            return true;
+            return Optional.of(call(entrances, step, body, BackupRoutes.LeftOut.class));
           } catch (CommandFailure failure) {
             if (System.nanoTime() - began > ROOM_AFTER.toNanos()) {
-              return false;
+              return Optional.empty();
             }
             throw failure;
           }
         };
-    if (!Pending.await(progress, saves)) {
-      makeRoom(plan);
-      post(entrances, step, body, Map.class);
-    }
+    return Pending.await(progress, saves)
+        .orElseGet(
+            () -> {
+              makeRoom(plan);
+              return post(entrances, step, body, BackupRoutes.LeftOut.class);
+            });
   }
 
   /** Disks that hold the present, and would hold the backup, need not hold both. */

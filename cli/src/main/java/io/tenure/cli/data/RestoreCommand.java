@@ -160,12 +160,12 @@ public final class RestoreCommand implements Subcommand, Runnable {
       preview(saved.live(), otherRules);
       return;
     }
-    restore(name, standing, saved, homes, objects);
+    long restored = restore(name, standing, saved, homes, objects);
     out.print(
-        new Report(manifest.taken(), objects),
+        new Report(manifest.taken(), restored),
         () ->
             "%d objects restored, as of %s. The group is open"
-                .formatted(objects, manifest.taken()));
+                .formatted(restored, manifest.taken()));
   }
 
   private Selection select(Harms harms) {
@@ -265,7 +265,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
     return objects.sum();
   }
 
-  private void restore(
+  /** Gives how many of the objects the group now has. */
+  private long restore(
       String name,
       BackupRoutes.Standing standing,
       SavedClasses saved,
@@ -288,7 +289,17 @@ public final class RestoreCommand implements Subcommand, Runnable {
         new Restoration(
             named, folder, parts(), homes, losses, selection, standing.era(), out::progress);
     String first = mustBeEmpty ? look : name;
+    // Only an open group can be spared the closing, and only by a host of 0.4.1 or later.
+    boolean looksAhead = unfinished == null && standing.classes() != null;
+    if (looksAhead) {
+      steps.findHomesOfLosses(saved.live());
+    }
     steps.check(first, manifest.era(), unfinished);
+    if (looksAhead) {
+      String group = Objects.requireNonNull(standing.origin()).group();
+      new HeapCheck(named, folder, selection, homes, group, out::progress)
+          .require(parts(), saved.live());
+    }
     saved.apply(forceRules, false);
     Optional<String> occupied = Optional.empty();
     try {
@@ -314,6 +325,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       throw CommandFailure.refused(failure.getMessage() + "\n" + aftermath(Set.of(name, look)));
     }
     occupied.ifPresent(RestoreCommand::refuseToOverwrite);
+    return objects - steps.erased();
   }
 
   private BackupRoutes.Standing standing() {

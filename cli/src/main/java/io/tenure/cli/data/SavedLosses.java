@@ -57,15 +57,17 @@ final class SavedLosses {
     return named || anyLost();
   }
 
-  private boolean anyLost() {
+  boolean anyLost() {
     return namesLosses || !implied.isEmpty() || !ofWholeClasses().isEmpty();
   }
 
   /** Null if the backup does not say. */
-  Restores.@Nullable Losses toRestore() {
+  Restores.@Nullable Losses toRestore(boolean homesAreKnown) {
     List<String> inPart =
         selection.ids().keySet().stream().filter(each -> !selection.hasWhole(each)).toList();
-    return saved == null ? null : new Restores.Losses(anyLost(), ofWholeClasses(), inPart);
+    return saved == null
+        ? null
+        : new Restores.Losses(anyLost() && !homesAreKnown, ofWholeClasses(), inPart);
   }
 
   private List<LostIds> ofWholeClasses() {

@@ -117,7 +117,8 @@ class SavedTransfersTest {
     assertFinished(liveBags().get("ed"));
   }
 
-  @Test void aDryRunCountsAnObjectWithOtherLettersAsChanged() throws IOException {
+  @Test
+  void aDryRunCountsAnObjectWithOtherLettersAsChanged() throws IOException {
     var posted = Envelope.newBuilder().addInbox(Letter.newBuilder().setId(LETTER));
     succeed("import", "bag", backup(Map.of("bag", saved("flo", posted))).resolve("bag,use.jsonl"));
     var earlier = new BackupFolder(backup(Map.of("bag", saved("flo", Envelope.newBuilder()))));

@@ -36,7 +36,8 @@ public final class BackupService {
           return Math.max(sessions.count(), sessions.mayHaveOwners(_ -> true) ? 1 : 0);
         };
     var cuts = new Cuts(ports, work, configView, servedShards, shards, rpc, leases, tidy);
-    var musters = new Musters(ports, messenger, configView, shards, servedShards, cuts);
+    var musters =
+        new Musters(ports, work.memory(), messenger, configView, shards, servedShards, cuts);
     var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
     var clearer = new Clearer(configView, rpc, parts.records(), rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);

@@ -14,18 +14,21 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.MusterAnswer;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Takes a step to every primary of every class in some clusters, in two hops: to a contact in each
@@ -36,6 +39,8 @@ final class Musters {
   private static final long CLUSTER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Address self;
+  private final String name;
+  private final Memory memory;
   private final Messenger messenger;
   private final ConfigView configView;
   private final Shards shards;
@@ -51,12 +56,15 @@ final class Musters {
 
   Musters(
       Ports ports,
+      Memory memory,
       Messenger messenger,
       ConfigView configView,
       Shards shards,
       ServedShards servedShards,
       Cuts cuts) {
     self = ports.self().address();
+    name = ports.self().name();
+    this.memory = memory;
     this.messenger = messenger;
     this.configView = configView;
     this.shards = shards;
@@ -178,6 +186,7 @@ final class Musters {
                     return passOn(muster);
                   }
                   requireAbleToRewrite(muster);
+                  requireHeap(muster);
                   return cuts.take(muster);
                 }));
   }
@@ -203,6 +212,31 @@ final class Musters {
     }
   }
 
+  /** A restore can make room on disks but not in heaps, since a tombstone is a record too. */
+  private void requireHeap(Muster muster) {
+    long records =
+        muster.getNewRecordsMap().entrySet().stream()
+            .mapToLong(
+                each ->
+                    Math.ceilDiv(
+                        each.getValue() * replicasHere(each.getKey()), servedShards.shardCount()))
+            .sum();
+    long kept = memory.keptBytes() + records * Memory.RECORD_BYTES;
+    if (records > 0 && kept > memory.keepableBytes()) {
+      throw new Refusal(
+          ErrorCode.RULES_UNMET,
+          "%s has no memory for the %d records that the restore would add; restart the hosts with %s, or add hosts"
+              .formatted(name, records, Memory.heapOptionFor(kept)));
+    }
+  }
+
+  private long replicasHere(int table) {
+    return IntStream.range(0, servedShards.shardCount())
+        .mapToObj(index -> configView.view().shard(new ShardId(table, index).packed()))
+        .filter(state -> state != null && Terms.holders(state).contains(name))
+        .count();
+  }
+
   private Async<MusterAnswer> passOn(Muster muster) {
     var byHost = new LinkedHashMap<Address, Muster.Builder>();
     Function<Address, Muster.Builder> blank = _ -> muster.toBuilder().setPassedOn(true);
@@ -224,6 +258,11 @@ final class Musters {
           throw Refusals.unavailable(shards.whyUnavailable(shard));
         }
       }
+    }
+    if (muster.getNewRecordsCount() > 0) {
+      configView.view().hosts().hosts().stream()
+          .filter(host -> host.up())
+          .forEach(host -> byHost.computeIfAbsent(host.peer().address(), blank));
     }
     var calls = new ArrayList<Async<MusterAnswer>>();
     byHost.forEach((host, step) -> calls.add(call(host, step.build(), HOST_NANOS)));

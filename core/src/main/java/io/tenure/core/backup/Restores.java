@@ -24,6 +24,7 @@ import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,7 +72,7 @@ public final class Restores {
   /**
    * What a backup says was lost, of all that is restored.
    *
-   * @param any false if nothing was
+   * @param any false if nothing was, or if the restore's homes include {@link #homesOf} all of it
    * @param ids those of the classes that are restored whole
    * @param inPart the other classes that it touches
    */
@@ -116,6 +117,37 @@ public final class Restores {
         .getSeatsList()
         .forEach(seat -> homes.put(seat.getCluster(), holders.get(seat.getId() - 1)));
     return homes;
+  }
+
+  /** The clusters that would have to save the tombstones of these absent ids. */
+  public Async<List<String>> homesOf(String className, List<String> ids) {
+    int table = configView.objectClass(className).getTable();
+    return Async.all(ids.stream().map(id -> rewriter.firstHome(table, id)).toList())
+        .map(
+            seats ->
+                seats.stream()
+                    .filter(seat -> seat != 0)
+                    .map(
+                        seat ->
+                            ConfigView.holder(ConfigView.current(configView.chain(table, seat))))
+                    .map(holder -> configView.seat(holder).getCluster())
+                    .distinct()
+                    .toList());
+  }
+
+  /** Refuses as {@code RULES_UNMET} unless every heap can take its share of so many new objects. */
+  public Async<Done> requireHeaps(List<Growth> growth) {
+    return Async.all(
+            configView.joined().stream()
+                .map(
+                    seat ->
+                        musters.ask(
+                            seat,
+                            count()
+                                .putAllNewRecords(Growth.recordsIn(seat, growth, configView))
+                                .build()))
+                .toList())
+        .map(all -> Done.DONE);
   }
 
   /** Refuses as {@link #begin} would, and changes nothing. */
@@ -287,8 +319,12 @@ public final class Restores {
             });
   }
 
-  /** Restores objects that were saved in the cluster {@code home}. */
-  public Async<Done> put(long restore, String className, String home, List<SavedObject> objects) {
+  /**
+   * Restores objects that were saved in the cluster {@code home}. Gives how many it has left out,
+   * as erased.
+   */
+  public Async<Integer> put(
+      long restore, String className, String home, List<SavedObject> objects) {
     return configView
         .control()
         .catchUpWithGroup(restore)
@@ -300,7 +336,7 @@ public final class Restores {
               if (seat == null) {
                 throw new Refusal(ErrorCode.NOT_JOINED, "cluster " + home + " has never joined");
               }
-              return new Slices<SavedObject, Done>(
+              return new Slices<SavedObject, Boolean>(
                       work,
                       Work.BULK,
                       object -> object.getState().size() + object.getEnvelope().size(),
@@ -308,7 +344,7 @@ public final class Restores {
                   .run(objects, WorkScheduler.NO_DEADLINE);
             })
         .then(Async::all)
-        .map(all -> Done.DONE)
+        .map(all -> Collections.frequency(all, false))
         .recover(Restores::awaitRules);
   }
 

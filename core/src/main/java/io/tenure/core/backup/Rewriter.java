@@ -25,6 +25,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Restore;
+import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.wire.Rewrite;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Stamp;
@@ -43,6 +44,9 @@ import io.tenure.protocol.wire.ErrorCode;
 final class Rewriter {
   /** A version that cannot be compared with all earlier ones starts at the era times 2^32. */
   private static final int ERA_SHIFT = 32;
+
+  private static final ClusterAnswer LEFT_ERASED =
+      ClusterAnswer.newBuilder().setRestored(RestoreOutcome.RESTORE_KEPT).build();
 
   private final ConfigView configView;
   private final ClusterRpc rpc;
@@ -89,8 +93,11 @@ final class Rewriter {
     return head.getGeneration() >= generation();
   }
 
-  /** Safe to repeat. A name that does not exist is created at {@code home}. */
-  Async<Done> put(long restore, int table, int home, SavedObject object) {
+  /**
+   * Safe to repeat. A name that does not exist is created at {@code home}. False if the object has
+   * been erased, and stays so.
+   */
+  Async<Boolean> put(long restore, int table, int home, SavedObject object) {
     String id = object.getId();
     Refusals.checkId(id);
     if (bodyOf(object).wrapping() != Head.Wrapping.BARE) {
@@ -101,18 +108,23 @@ final class Rewriter {
     if (first == 0) {
       return directory
           .resolve(Directory.name(table, id), home)
-          .then(entry -> follow(table, entry.getFirstHome(), id, rewrite));
+          .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
+          .map(Rewriter::isPut);
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
     return endOfTrail(restore, table, first, id, 0)
         .then(
             end ->
                 Stamps.isErased(end)
-                    ? keepErased(restore, table, id, end)
+                    ? keepErased(restore, table, id, end).map(_ -> false)
                     : ask(table, home, id, rewrite)
                         .then(
                             made -> first == home ? Async.of(made) : ask(table, first, id, pointer))
-                        .map(made -> Done.DONE));
+                        .map(Rewriter::isPut));
+  }
+
+  private static boolean isPut(ClusterAnswer answer) {
+    return !answer.equals(LEFT_ERASED);
   }
 
   /**
@@ -173,6 +185,7 @@ final class Rewriter {
         ? directory
             .resolve(Directory.name(table, id), home)
             .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
+            .map(made -> Done.DONE)
         : ask(table, first, id, rewrite).map(made -> Done.DONE);
   }
 
@@ -185,7 +198,7 @@ final class Rewriter {
   /** Deletes the name that a pointer is carrying, unless it has been rewritten. */
   Async<Done> deleteCarried(long restore, int table, String id, Head pointer) {
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).build();
-    return follow(table, pointer.getMovedTo(), id, ledBy(pointer, rewrite));
+    return follow(table, pointer.getMovedTo(), id, ledBy(pointer, rewrite)).map(made -> Done.DONE);
   }
 
   /** Leaves a tombstone that is yet to be rewritten, and that alone of all keeps its version. */
@@ -236,6 +249,12 @@ final class Rewriter {
     return Stamps.version(record, draft.setStamp(record.head().getStamp()), Stamp.Cause.RESTORE);
   }
 
+  /** Where the tombstone of an absent id would go; zero if anywhere will do. */
+  Async<Integer> firstHome(int table, String id) {
+    Refusals.checkId(id);
+    return directory.firstHome(table, id);
+  }
+
   /** Zero for a name. */
   int firstHomeIfMinted(String id) {
     return configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
@@ -256,7 +275,7 @@ final class Rewriter {
             });
   }
 
-  private Async<Done> follow(int table, int seat, String id, Rewrite rewrite) {
+  private Async<ClusterAnswer> follow(int table, int seat, String id, Rewrite rewrite) {
     if (!configView.losses().mayHaveTaken(table, seat, id)) {
       return rewriteAt(table, seat, id, rewrite);
     }
@@ -274,14 +293,14 @@ final class Rewriter {
             });
   }
 
-  private Async<Done> rewriteAt(int table, int seat, String id, Rewrite rewrite) {
+  private Async<ClusterAnswer> rewriteAt(int table, int seat, String id, Rewrite rewrite) {
     return ask(table, seat, id, rewrite)
         .then(
             answer ->
                 answer.hasHead()
                     ? follow(
                         table, answer.getHead().getMovedTo(), id, ledBy(answer.getHead(), rewrite))
-                    : Async.DONE);
+                    : Async.of(answer));
   }
 
   private static Rewrite ledBy(Head pointer, Rewrite rewrite) {
@@ -322,7 +341,7 @@ final class Rewriter {
           rewrite.hasObject() && head.getKind() == Head.Kind.HELD
               ? bodyOf(rewrite.getObject()).body()
               : record.body(Memory.Use.LEAVING);
-      return record.change(head.toBuilder(), state).map(done -> ClusterRpc.DONE);
+      return record.change(head.toBuilder(), state).map(done -> outcome(record, rewrite));
     }
     if (first == 0
         && head.getKind() == Head.Kind.MOVED
@@ -349,7 +368,11 @@ final class Rewriter {
           case TARGET_NOT_SET -> delete(record);
           case TRACE -> throw new IllegalStateException("a trace changes nothing");
         };
-    return changed.map(done -> ClusterRpc.DONE);
+    return changed.map(done -> outcome(record, rewrite));
+  }
+
+  private static ClusterAnswer outcome(SeatRecord record, Rewrite rewrite) {
+    return rewrite.hasObject() && Stamps.isErased(record.head()) ? LEFT_ERASED : ClusterRpc.DONE;
   }
 
   /** Above every version that the object has had in this group. */

@@ -17,7 +17,8 @@ record Footprint(Segments segments, long firstSegment, long end, long heapBytes)
       throw new Refusal(
           ErrorCode.INVALID,
           "its objects and shards do not fit a heap of %d MiB; start it with TENURE_JAVA_OPTS=%s, or more"
-              .formatted(heapBytes >> 20, Memory.heapOptionFor((long) (kept / shareBefore(address)))));
+              .formatted(
+                  heapBytes >> 20, Memory.heapOptionFor((long) (kept / shareBefore(address)))));
     }
   }
 

@@ -6,7 +6,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.store.MarkFiles.Mark;
 import io.tenure.core.wire.ShardEntry;
-import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -34,8 +33,6 @@ public final class LogStore implements Store {
 
   /** The high water follows a new replica at once, and other changes after this long. */
   private static final int HIGH_WATER_TICKS = 10;
-
-  
 
   private final Ports ports;
   private final Segments segments;
@@ -227,8 +224,10 @@ public final class LogStore implements Store {
   }
 
   private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
-    var footprint = new Footprint(segments, log.replayFrom(), mark == null ? 0 : mark.end(), ports.heapBytes());
- var recovery = new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
+    var footprint =
+        new Footprint(segments, log.replayFrom(), mark == null ? 0 : mark.end(), ports.heapBytes());
+    var recovery =
+        new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
     boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
     Async<Done> noted = lost ? noteLoss.get() : Async.DONE;

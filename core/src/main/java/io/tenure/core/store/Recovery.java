@@ -28,7 +28,7 @@ final class Recovery implements SegmentReader.Visitor {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private final Probe probe;
- private final Footprint footprint;
+  private final Footprint footprint;
   private final Ledger ledger;
   private final Echoes echoes;
   private final BiFunction<Long, KeyHash, ReplicaState> newState;
@@ -68,9 +68,13 @@ final class Recovery implements SegmentReader.Visitor {
   private @Nullable Mark mark;
 
   Recovery(
-      Probe probe, Footprint footprint, Ledger ledger, Echoes echoes, BiFunction<Long, KeyHash, ReplicaState> newState) {
+      Probe probe,
+      Footprint footprint,
+      Ledger ledger,
+      Echoes echoes,
+      BiFunction<Long, KeyHash, ReplicaState> newState) {
     this.probe = probe;
- this.footprint = footprint;
+    this.footprint = footprint;
     this.ledger = ledger;
     this.echoes = echoes;
     this.newState = newState;
@@ -267,7 +271,7 @@ final class Recovery implements SegmentReader.Visitor {
   }
 
   private void reach(long address) {
- footprint.requireRoom(states.size(), address);
+    footprint.requireRoom(states.size(), address);
     if (mark != null && address >= mark.end()) {
       rollCall(mark.note());
       mark = null;

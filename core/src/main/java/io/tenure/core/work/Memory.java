@@ -27,9 +27,9 @@ public final class Memory {
   public static final long REPLICA_BYTES = 1_300;
 
   /** Kept for each record on the host, as measured: a row with its table's slack. */
- public static final long RECORD_BYTES = 64;
+  public static final long RECORD_BYTES = 64;
 
- /** What an open call holds beside a large state: its messages, listeners and timers. */
+  /** What an open call holds beside a large state: its messages, listeners and timers. */
   private static final int CALL_BYTES = 1 << 10;
 
   /** A state of up to this size counts with its call, so large ones cannot crowd it out. */
@@ -46,9 +46,9 @@ public final class Memory {
   private static final long MOST_CALLS_BYTES = 200 << 20;
 
   /** A host that kept this much would soon run out of heap, whatever it refused. */
- private static final double FATAL_SHARE = 0.8;
+  private static final double FATAL_SHARE = 0.8;
 
- private static final int NOTES_PARTS = 32;
+  private static final int NOTES_PARTS = 32;
   private static final double UNSYNCED_SHARE = 0.05;
 
   /** Room for one write at the disk, and for what two other hosts have under way. */
@@ -132,16 +132,18 @@ public final class Memory {
   }
 
   /** The least heap in which a host that keeps so much is not {@link Level#TIGHT}, as an option. */
- public static String heapOptionFor(long keptBytes) {
-   long heapBytes = BASE_BYTES + (long) (keptBytes / (KEPT_SHARE * Level.TIGHT.share));
-   return "-Xmx" + Math.ceilDiv(heapBytes, 1 << 20) + "m";
- }
+  public static String heapOptionFor(long keptBytes) {
+    long heapBytes = BASE_BYTES + (long) (keptBytes / (KEPT_SHARE * Level.TIGHT.share));
+    return "-Xmx" + Math.ceilDiv(heapBytes, 1 << 20) + "m";
+  }
 
- /** How much a host with that heap can keep, and still start. */
- public static long startableBytes(long heapBytes) { return (long) (usable(heapBytes) * FATAL_SHARE); }
+  /** How much a host with that heap can keep, and still start. */
+  public static long startableBytes(long heapBytes) {
+    return (long) (usable(heapBytes) * FATAL_SHARE);
+  }
 
- /**
-  * How long a list of notes may grow that can be worked out again if they are dropped. The few
+  /**
+   * How long a list of notes may grow that can be worked out again if they are dropped. The few
    * such lists come out of the collector's part.
    */
   public static long mostNotes(long heapBytes, int bytesEach) {

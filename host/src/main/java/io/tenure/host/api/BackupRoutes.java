@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.backup.Growth;
 import io.tenure.core.backup.Holder;
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
@@ -121,6 +122,18 @@ public final class BackupRoutes implements RouteSet {
       @Nullable Origin origin,
       @Nullable List<String> classes) {}
 
+  /** How many objects of a batch were left out, as their tombstones show them to be erased. */
+  public record LeftOut(int erased) {}
+
+  /** What a restore would add to the group. */
+  public record Additions(List<Growth> growth) {}
+
+  /** Ids that a backup has as lost or deleted. */
+  public record AbsentIds(String className, List<String> ids) {}
+
+  /** The clusters that would save their tombstones. */
+  public record Homes(List<String> clusters) {}
+
   /** The era that a restore has begun. */
   public record Begun(int era) {}
 
@@ -210,6 +223,19 @@ public final class BackupRoutes implements RouteSet {
         Role.OPERATOR_STEP,
         Restores.Begin.class,
         (_, body) -> restores.check(body));
+    router.post(
+        "/v1/restore/heaps",
+        Role.OPERATOR_STEP,
+        Additions.class,
+        (_, body) -> restores.requireHeaps(TransferRoutes.listed("growth", body.growth())));
+    router.post(
+        "/v1/restore/homes",
+        Role.OPERATOR_STEP,
+        AbsentIds.class,
+        (_, body) ->
+            restores
+                .homesOf(body.className(), batch(TransferRoutes.listed("ids", body.ids())))
+                .map(Homes::new));
 
     router.get(
         "/v1/restore/plan/{backup}",
@@ -317,7 +343,7 @@ public final class BackupRoutes implements RouteSet {
     return Async.all(parts).map(all -> Done.DONE);
   }
 
-  private static Async<Done> put(Restores restores, Put body) {
+  private static Async<LeftOut> put(Restores restores, Put body) {
     var objects = new ArrayList<SavedObject>();
     for (Line line : batch(body.objects())) {
       Refusals.checkId(line.id());
@@ -333,6 +359,6 @@ public final class BackupRoutes implements RouteSet {
                   line.envelope() == null ? ByteString.EMPTY : ByteString.copyFrom(line.envelope()))
               .build());
     }
-    return restores.put(body.restore(), body.className(), body.home(), objects);
+    return restores.put(body.restore(), body.className(), body.home(), objects).map(LeftOut::new);
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.sim.group;
 import io.tenure.core.Node;
 import io.tenure.core.backup.BackupService;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.backup.Growth;
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
@@ -39,6 +40,7 @@ public final class Keeper {
   private final World world;
   private final Supplier<Machine<Node>> entrance;
   private final Duration patience;
+  private Map<Name, List<String>> absentHomes = Map.of();
 
   /** Runs before each call, so that the world can go on, or go wrong. */
   public Runnable meanwhile = () -> {};
@@ -106,6 +108,24 @@ public final class Keeper {
     }
   }
 
+  /** As the command does before it closes the group. */
+  public void findHomesOfLosses(Backup backup) {
+    var found = new HashMap<Name, List<String>>();
+    backup
+        .absences()
+        .keySet()
+        .forEach(
+            name ->
+                found.put(
+                    name, call(at -> at.restores().homesOf(name.className(), List.of(name.id())))));
+    absentHomes = found;
+  }
+
+  /** The same, for so many objects that the group lacks. */
+  public void requireHeaps(Growth lacking) {
+    call(at -> at.restores().requireHeaps(List.of(lacking)));
+  }
+
   /** Returns the restore's number. */
   public long close(Backup backup) {
     return plan(backup, begin(backup, null)).restore();
@@ -116,7 +136,7 @@ public final class Keeper {
         backup.lostIds() == null
             ? null
             : new Restores.Losses(
-                !backup.absences().isEmpty(),
+                !absentHomes.keySet().containsAll(backup.absences().keySet()),
                 backup.lostIds(),
                 Objects.requireNonNullElse(inPart, List.of()));
     var homes = new HashMap<String, Set<String>>();
@@ -125,6 +145,9 @@ public final class Keeper {
         .forEach(
             (name, home) ->
                 homes.computeIfAbsent(name.className(), _ -> new HashSet<>()).add(home));
+    absentHomes.forEach(
+        (name, clusters) ->
+            homes.computeIfAbsent(name.className(), _ -> new HashSet<>()).addAll(clusters));
     var begin = new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses, homes);
     return call(service -> service.restores().begin(begin, "keeper"));
   }

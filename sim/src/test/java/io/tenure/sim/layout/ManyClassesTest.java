@@ -1,8 +1,8 @@
 package io.tenure.sim.layout;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host's heap has room for the directory and three classes. */
 final class ManyClassesTest {
@@ -55,11 +54,12 @@ final class ManyClassesTest {
 
     Throwable refusal = catchThrowable(() -> restartWith(10 << 20));
 
- assertThat(refusal).hasMessageContaining("do not fit a heap of 10 MiB");
- long namedMib = Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or more.*", ""));
- assertThat(namedMib).isLessThan(256);
- restartWith(namedMib << 20);
- assertThat(small.reachableBytes()).isLessThan(small.heapBytes()); }
+    assertThat(refusal).hasMessageContaining("do not fit a heap of 10 MiB");
+    long namedMib = Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or more.*", ""));
+    assertThat(namedMib).isLessThan(256);
+    restartWith(namedMib << 20);
+    assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+  }
 
   private void apply(int count) {
     List<ClassSpec> specs =

@@ -10,6 +10,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.backup.Growth;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host of three has a heap for some hundreds of records, and so is in every shard. */
 class FullMemoryTest {
@@ -74,10 +74,7 @@ class FullMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restore-fills-heaps: it makes room on disks, but a tombstone is a record too",
-      withExceptions = AssertionError.class)
-  void heapsNeedNotHoldABackupBesideWhatItReplaces() {
+  void aRestoreThatCannotFitIsRefusedAndNamesAHeapThatWillDo() {
     var keeper = new Keeper(group, () -> group.host("use/h1"), Keeper.PATIENCE);
     List<Holding> saved =
         IntStream.range(0, 20).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
@@ -89,7 +86,15 @@ class FullMemoryTest {
       world.runFor(ofMillis(20));
     }
 
-    keeper.makeRoom(backup);
+    keeper.requireHeaps(new Growth("inventory", "use", 0, 0));
+    var lacking = new Growth("inventory", "use", saved.size(), 0);
+    Throwable refusal = catchThrowable(() -> keeper.requireHeaps(lacking));
+
+    assertThat(refusal).hasMessageContaining("h2 has no memory for the 20 records");
+    small.heap(Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or add.*", "")) << 20);
+    small.restart();
+    world.runFor(ofSeconds(10));
+    keeper.requireHeaps(lacking);
 
     assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
   }

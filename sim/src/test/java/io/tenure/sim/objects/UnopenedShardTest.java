@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster a is rebuilt beside one that has no hosts for a class. */
 class UnopenedShardTest {
@@ -349,9 +348,6 @@ class UnopenedShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restore-needs-every-cluster: a lost name's tombstone may belong in any of them",
-      withExceptions = AssertionError.class)
   void norIfTheBackupHasLosses() {
     addClassThatOnlyACanPlace();
     stage.put("a", "mail", Forgetting.idIn(3, 0, "lost"), "parcel");
@@ -367,8 +363,10 @@ class UnopenedShardTest {
     Keeper.Backup backup = keeper(stage).backup();
     stage.put("a", "mail", "p", "torn");
     stage.put("a", "mail", "since", "card");
+    Keeper keeper = keeper(stage);
+    keeper.findHomesOfLosses(backup);
 
-    assertThat(catchThrowable(() -> keeper(stage).restore(backup))).isNull();
+    assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
 
     stage.run(2);
     assertThat(keeper(stage).backup().objects().values())

@@ -21,15 +21,18 @@ final class ClassReviewer {
   private final List<String> changes = new ArrayList<>();
   private final List<String> harms = new ArrayList<>();
 
-  private ClassReviewer(Configuration present, Configuration planned, Map<String, ClassEntry> given) {
+  private ClassReviewer(
+      Configuration present, Configuration planned, Map<String, ClassEntry> given) {
     present.getClassesList().forEach(type -> before.put(type.getName(), type));
     changed =
         planned.getClassesList().stream().filter(type -> !before.containsValue(type)).toList();
     changed.forEach(this::compare);
- given.forEach(this::checkHistoryIsNamed);
+    given.forEach(this::checkHistoryIsNamed);
   }
 
-  static Async<Findings> review(Layout layout, Configuration present, Configuration planned, Map<String, ClassEntry> given) { var reviewer = new ClassReviewer(present, planned, given);
+  static Async<Findings> review(
+      Layout layout, Configuration present, Configuration planned, Map<String, ClassEntry> given) {
+    var reviewer = new ClassReviewer(present, planned, given);
     return layout
         .checkRules(reviewer.changed)
         .then(
@@ -72,14 +75,15 @@ final class ClassReviewer {
   }
 
   /** The commands of 0.3.1 drop that key from the classes that they list and restore. */
- private void checkHistoryIsNamed(String name, ClassEntry entry) {
-   ObjectClass old = before.get(name);
-   if (old != null && old.getHistory() && entry.history() == null) {
-     harms.add("class %s would lose its history, as the change has no `history` key".formatted(name));
-   }
- }
+  private void checkHistoryIsNamed(String name, ClassEntry entry) {
+    ObjectClass old = before.get(name);
+    if (old != null && old.getHistory() && entry.history() == null) {
+      harms.add(
+          "class %s would lose its history, as the change has no `history` key".formatted(name));
+    }
+  }
 
- private void differ(String name, String key, Object was, Object next) {
+  private void differ(String name, String key, Object was, Object next) {
     if (!was.equals(next)) {
       changes.add("%s: %s %s -> %s".formatted(name, key, was, next));
     }

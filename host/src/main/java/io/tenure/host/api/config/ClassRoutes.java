@@ -76,7 +76,8 @@ public final class ClassRoutes implements RouteSet {
         .then(
             planned -> {
               Configuration present = node.group().configuration();
-              return ClassReviewer.review(node.layout(), present, planned.configuration(), body.classes())
+              return ClassReviewer.review(
+                      node.layout(), present, planned.configuration(), body.classes())
                   .then(
                       found -> {
                         Async<ChangeOutcome> outcome = Async.of(planned);
