@@ -1,6 +1,6 @@
 # The feed gave a restore before the saves that it undid
 
-**Found by** a model tester. Five of ten minted objects that had moved ended with the undone state.
+**Found by** a model tester. Five of ten minted objects that had moved ended with the undone state. A later tester saw the same after `acceptLoss`.
 
 **Cause.** A restore stamps the record at the backup's home, which does not know where the later saves were made.
 

@@ -3,6 +3,7 @@ package io.tenure.archive;
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Base;
 import io.tenure.archive.files.Bases;
+import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.Series;
@@ -13,6 +14,7 @@ import io.tenure.cli.data.BackupFolder;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.api.config.ConfigDocument;
+import io.tenure.host.status.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +26,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Takes a base when the last is old, after a gap, and when the classes have changed. */
+/**
+ * Takes a base when the last is old, after a gap, when the classes have changed, and when a cluster
+ * has left without its last changes.
+ */
 final class BaseTaker implements Chore.Step {
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(3);
 
@@ -62,6 +67,10 @@ final class BaseTaker implements Chore.Step {
             || last.classCount() != classes.size()
             || !last.runs().keySet().equals(archived)
             || System.currentTimeMillis() - last.beganMs() > job.baseEvery().toMillis();
+    List<Status.Cluster> gone =
+        host.get("/v1/status", Status.class).clusters().stream()
+            .filter(cluster -> !joined.contains(cluster.name()))
+            .toList();
     var batches = new TreeMap<String, Long>();
     var gapsByFeed = new HashMap<Long, List<Gap>>();
     for (String className : archived) {
@@ -70,6 +79,9 @@ final class BaseTaker implements Chore.Step {
       if (joined.stream().anyMatch(cluster -> timeline.throughMs(cluster) == 0)) {
         return LOOK_AGAIN; // Its feeds begin with a gap, which would call for another base.
       }
+      due |=
+          last != null
+              && gone.stream().anyMatch(cluster -> holdsMomentsUp(cluster, last, all, timeline));
       for (Series series : all) {
         batches.put(series.name().toString(), series.lastBatch());
         List<Gap> gaps =
@@ -104,5 +116,22 @@ final class BaseTaker implements Chore.Step {
       }
     }
     return LOOK_AGAIN;
+  }
+
+  /** For one that is not joined, and so leaves a gap that no file tells of. */
+  private static boolean holdsMomentsUp(
+      Status.Cluster cluster, Base base, List<Series> all, Timeline timeline) {
+    String name = cluster.name();
+    if (base.manifest().parts().stream().anyMatch(part -> part.cluster().equals(name))) {
+      return timeline.isBehind(name)
+          || (cluster.dark() && timeline.throughMs(name) < Long.MAX_VALUE);
+    }
+    return timeline.isBehind(name)
+        && all.stream()
+            .anyMatch(
+                series -> {
+                  Coverage.Seat seat = timeline.of(series.name()).seats().get(name);
+                  return seat != null && seat.batch() > base.batchOf(series);
+                });
   }
 }

@@ -111,6 +111,13 @@ class SoundnessTest {
   }
 
   @Test
+  void positionsOutlastTheFilesOfAnOlderArchiver() throws IOException {
+    store(A, 2500);
+    archive.append(A, 2, List.of(), Coverage.NOTHING);
+    assertThat(archive.positions(archive.series(A))).isEqualTo(Map.of(7L, 1L));
+  }
+
+  @Test
   void aRestoreWaitsForTheSavesThatItUndidElsewhere() throws IOException {
     FeedChange.Builder restored = ann(2, 2000, 0).toBuilder();
     restored.getStampBuilder().setCause(Stamp.Cause.RESTORE);

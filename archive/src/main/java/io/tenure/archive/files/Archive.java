@@ -170,9 +170,14 @@ public final class Archive {
     return known != null ? known : footer(item).withoutPositions();
   }
 
-  /** By feed, the last serial that a series has. */
+  /** By feed, the last serial that a series names. An archiver of 0.4.0 may have gone on since. */
   public Map<Long, Long> positions(Series series) throws IOException {
-    return footer(series.pieces().getLast().item()).positions();
+    for (Series.Piece piece : series.pieces().reversed()) {
+      if (!coverage(piece.item()).runs().isEmpty()) {
+        return footer(piece.item()).positions();
+      }
+    }
+    return Map.of();
   }
 
   Coverage footer(Bucket.Item item) throws IOException {

@@ -84,7 +84,7 @@ public record Coverage(
         union(classCountsSince, later.classCountsSince, Math::min),
         union(seats, later.seats, Seat::or),
         union(runs, later.runs, (_, run) -> run),
-        later.positions);
+        later.positions.isEmpty() ? positions : later.positions);
   }
 
   private static <K, V> Map<K, V> union(Map<K, V> some, Map<K, V> more, BinaryOperator<V> ofBoth) {
