@@ -12,4 +12,4 @@ its state has had, so a later post arrives there once. Fencing every imported ob
 posts for five minutes, and give every line of later exports an envelope. An export still lacks deleted names, so one
 that is made again after an import has forgotten its posts. A backup has them.
 
-**Test.** `PostFenceTest`.
+**Test.** `PostFenceTest`. `SavedTransfersTest.aDeletedNameRefusesItsOldPostAfterAnImport` is expected to fail.

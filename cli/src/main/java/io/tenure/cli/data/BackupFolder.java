@@ -13,6 +13,7 @@ import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.disk.OwnerOnly;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ObjectRef;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,7 +36,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -70,6 +73,7 @@ public final class BackupFolder implements CutSink {
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
   private final Map<String, String> sums = new TreeMap<>();
+  private final Set<ObjectRef> unreached = ConcurrentHashMap.newKeySet();
   private volatile boolean hasEnvelopes;
   private volatile BiPredicate<String, BackupRoutes.Line> leftOut = (_, _) -> false;
   private volatile UnaryOperator<BackupRoutes.Line> settled = line -> line;
@@ -353,6 +357,11 @@ public final class BackupFolder implements CutSink {
     leftOut = objects;
   }
 
+  /** The receivers that had yet to book room for a letter from a line that has been left out. */
+  Set<ObjectRef> unreached() {
+    return unreached;
+  }
+
   /** Hands out a part's objects, and fails at the end unless they were the ones that were saved. */
   public void read(ClassSize part, Consumer<BackupRoutes.Line> each) {
     read(
@@ -362,6 +371,10 @@ public final class BackupFolder implements CutSink {
         line -> {
           if (!leftOut.test(part.className(), line)) {
             each.accept(settled.apply(line));
+          } else {
+            bodyOf(line).envelope().getOutboxList().stream()
+                .filter(letter -> letter.getTicket() == 0)
+                .forEach(letter -> unreached.add(letter.getTo()));
           }
         });
   }

@@ -130,6 +130,11 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     folder.leaveOut(erasures.erasedSince(manifest, standing.origin()));
     long objects = erasures.nameAny() ? checkAndCount() : selected;
+    var ofErasures = new Harms();
+    ofErasures.addObjects(
+        "These objects would lack letters that were still waiting in objects which have been erased since",
+        selected(folder.unreached().stream()));
+    ofErasures.requireAccepted(force || dryRun, out::progress);
     if (erasures.nameAny()) {
       out.progress((selected - objects) + " objects have been erased since, and are left out");
     } else if (ErasureOptions.isElsewhere(manifest, standing.origin())) {

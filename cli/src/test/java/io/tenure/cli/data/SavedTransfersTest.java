@@ -2,8 +2,12 @@ package io.tenure.cli.data;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.lab.Lab;
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.wire.Booking;
 import io.tenure.core.wire.DecidedWrite;
@@ -17,6 +21,7 @@ import io.tenure.protocol.wire.ObjectRef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +30,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and imports of an inventory and a bag that a cut caught in a trade and in a letter. */
 class SavedTransfersTest {
@@ -37,6 +43,7 @@ class SavedTransfersTest {
       classes:
         inventory: &plain {replicas: 1, survive: rack}
         bag: *plain
+        purse: *plain
       """;
   private static final long TRADE = 7;
   private static final long LETTER = 8;
@@ -82,6 +89,40 @@ class SavedTransfersTest {
     backup.readAll(backup.open(), (_, line) -> read.add(BackupFolder.bodyOf(line)));
 
     assertThat(read).singleElement().satisfies(SavedTransfersTest::assertFinished);
+  }
+
+  @Test
+  void theReceiverOfALetterThatWaitsInAnErasedObjectIsNamed() throws IOException {
+    var waiting =
+        Envelope.newBuilder()
+            .addOutbox(Outbound.newBuilder().setId(LETTER).setTo(Requests.name("bag", "gil")));
+    var backup = new BackupFolder(backup(Map.of("inventory", saved("gil", waiting))));
+    backup.leaveOut((_, _) -> true);
+
+    backup.readAll(backup.open(), (_, _) -> {});
+
+    assertThat(backup.unreached()).containsExactly(Requests.name("bag", "gil"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "export-forgets-posts: an export has no line for a deleted name",
+      withExceptions = AssertionError.class)
+  void aDeletedNameRefusesItsOldPostAfterAnImport() {
+    Instant issued = Instant.now();
+    Path file = folder.resolve("without-hal");
+    try (var game = Tenure.connect(lab.host("use/h1").address())) {
+      Owned hal = game.activate("purse", "hal", Claim.FAIL.orCreate());
+      game.post("purse", "hal", "order", issued, new byte[1]);
+      hal.close();
+      succeed("object", "delete", "purse/hal", "--discard");
+      succeed("export", "purse", file);
+      succeed("import", "bag", file);
+      game.activate("bag", "hal", Claim.FAIL.orCreate());
+
+      assertThatThrownBy(() -> game.post("bag", "hal", "order", issued, new byte[1]))
+          .hasMessageContaining("TOO_OLD");
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tenure.sim.controller;
 
-import io.tenure.core.wire.ReachReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.ReachReport;
 import io.tenure.sim.controller.Rig.Host;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
