@@ -140,9 +140,9 @@ final class Courier {
   }
 
   /** For an erasure, which cannot wait as long as a letter may. */
-  void returnWhatFindsNoRoom(Place place) {
+  void returnWhatFindsNoRoom(Place place, List<Outbound> letters) {
     Round round = round(place);
-    round.returnsIfFull = true;
+    round.returnedIfFull = letters.stream().map(Outbound::getId).toList();
     round.reviewIn(HURRY_NANOS);
   }
 
@@ -209,7 +209,7 @@ final class Courier {
     private Scheduler.@Nullable Timer timer;
     private long dueNanos;
     private boolean hurried;
-    private boolean returnsIfFull;
+    private List<Long> returnedIfFull = List.of();
     private boolean ended;
 
     Round(Place place) {
@@ -362,7 +362,8 @@ final class Courier {
               },
               refusal -> {
                 if (!Finder.isGone(refusal)
-                    && !(returnsIfFull && refusal.code() == ErrorCode.FULL)
+                    && !(returnedIfFull.contains(letter.getId())
+                        && refusal.code() == ErrorCode.FULL)
                     && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
                   throw refusal;
                 }

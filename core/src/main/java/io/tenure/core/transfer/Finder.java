@@ -84,7 +84,9 @@ final class Finder {
 
     Async<StepAnswer> start(int seat) {
       near = seat;
-      return follow(hints.getOrDefault(to, near), 0)
+      // The objects of an atomic write were together a moment ago, wherever they once answered.
+      boolean wasNear = step.hasDecided() || step.hasVerdict();
+      return follow(wasNear ? near : hints.getOrDefault(to, near), 0)
           .then(first -> first.hasStep() ? Async.of(first) : byDirectory())
           .recover(
               refusal ->

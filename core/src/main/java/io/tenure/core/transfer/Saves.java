@@ -145,14 +145,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
         hold,
         Access.Owner.SAVE,
         draft -> {
-          boolean owned = draft.record.head().getOwned();
-          if (owned
-              && hold.getErase()
-              && hold.getDiscard()
-              && draft.envelope.getOutboxCount() > 0) {
-            courier.returnWhatFindsNoRoom(place(served, hold));
-          }
-          Refusal bar = owned ? barToDeleting(draft, hold) : null;
+          Refusal bar = draft.record.head().getOwned() ? barToDeleting(draft, hold) : null;
           return bar != null
               ? served.refuse(bar)
               : ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored());
@@ -262,7 +255,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
             });
   }
 
-  private static @Nullable Refusal barToDeleting(Draft draft, Hold hold) {
+  private @Nullable Refusal barToDeleting(Draft draft, Hold hold) {
     Envelope.Builder envelope = draft.envelope;
     long version = draft.record.head().getVersion();
     if (hold.hasVersion()
@@ -280,6 +273,9 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
     }
     Tickets.requireNoDecision(draft);
     if (envelope.getOutboxCount() > 0 || (envelope.getBookingsCount() > 0 && !hold.getDiscard())) {
+      if (hold.getErase() && hold.getDiscard()) {
+        courier.returnWhatFindsNoRoom(Place.of(draft.record), envelope.getOutboxList());
+      }
       throw Tickets.LETTERS_UNDER_WAY;
     }
     return null;

@@ -189,6 +189,18 @@ class AtomicWriteTest {
   }
 
   @Test
+  void itWaitsForNoClusterInWhichAnObjectWasOnceFound() {
+    stage.put("b", RACK, BOB, "bow");
+    ann = story.holding("a", RACK, ANN, "axe");
+    stage.await(story.give("a", ann, BOB));
+    stage.run(2);
+    bob = stage.hold("a", RACK, BOB);
+    stage.group.isolate(stage.group.site("b"));
+
+    assertThat(transact(part(ann, 3, "bow"), part(bob, 2, "")).hasWritten()).isTrue();
+  }
+
+  @Test
   void ownersGoOnSavingAfterItWithoutWaitingForATimer() {
     hold(CLUSTER);
     long began = stage.world.nowNanos();

@@ -20,6 +20,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Part;
@@ -242,6 +243,30 @@ class LetterTest {
     Holding moved = stage.hold("c", CLUSTER, "cat");
     assertThat(moved.contents().getState().equals(largest)).isTrue();
     assertThat(story.inbox("c", moved)).hasSize(15);
+  }
+
+  @Test
+  void anErasureAtTheWrongVersionReturnsNoLetter() {
+    var body = ByteString.copyFrom(new byte[Limits.LETTER_BYTES]);
+    long now = stage.world.wallMillis();
+    IntStream.range(0, 15)
+        .forEach(i -> stage.await(stage.client("b").post(RACK, "bob", "k" + i, now, body)));
+    Part sending = state("").addSend(letter(RACK, "bob", "").setBody(body)).build();
+    stage.await(stage.client("a").write(ann, sending));
+    var erasure =
+        Hold.newBuilder()
+            .setClassName(RACK)
+            .setId("ann")
+            .setSession(stage.await(stage.client("a").session()))
+            .setEpoch(ann.grant().getEpoch())
+            .setVersion(1)
+            .setErase(true)
+            .setDiscard(true);
+
+    assertThat(stage.raw("a", Request.newBuilder().setDelete(erasure)).getFailure().getCode())
+        .isEqualTo(ErrorCode.WRONG_VERSION);
+    stage.run(20);
+    assertThat(story.inbox("a", ann).size()).isZero();
   }
 
   @Test
