@@ -39,9 +39,9 @@ public final class TicketSearch {
   private final List<PrimaryHandle> due = new ArrayList<>();
 
   /** The shards that have a search coming, which has not begun. */
-  private final Set<PrimaryHandle> owing = new HashSet<>();
+  private final Set<ServedShard> owing = new HashSet<>();
 
-  private final Map<PrimaryHandle, Async<?>> underWay = new HashMap<>();
+  private final Map<ServedShard, Async<?>> underWay = new HashMap<>();
 
   /** The search goes on from a record once the courier has taken it. */
   public TicketSearch(
@@ -66,15 +66,13 @@ public final class TicketSearch {
 
   /** For a shard in which the courier has dropped work. */
   public void searchAgain(ServedShard served) {
-    if (owing.add(served.primary())) {
+    if (owing.add(served)) {
       Runnable search =
           () -> {
-            owing.remove(served.primary());
+            owing.remove(served);
             search(served);
           };
-      underWay
-          .getOrDefault(served.primary(), Async.DONE)
-          .always(() -> scheduler.after(REST_NANOS, search));
+      underWay.getOrDefault(served, Async.DONE).always(() -> scheduler.after(REST_NANOS, search));
     }
   }
 
@@ -97,8 +95,8 @@ public final class TicketSearch {
     if (served.serving()) {
       Async<?> pass =
           Async.attempt(() -> new Pass(pace, served, new Showing(served), () -> true).run());
-      underWay.put(served.primary(), pass);
-      pass.always(() -> underWay.remove(served.primary(), pass));
+      underWay.put(served, pass);
+      pass.always(() -> underWay.remove(served, pass));
       pass.whenDone(_ -> {}, _ -> searchAgain(served));
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
@@ -19,12 +20,7 @@ class LongWaitsTest {
 
   @Test
   void moreWaitingLettersThanHostsHaveRoomForStopNoOthersAndAllArrive() {
-    var stage =
-        new Stage(
-            new World(1),
-            3,
-            group -> group.hosts().forEach(host -> host.heap(HEAP_BYTES)),
-            List.of("a", "b", "c"));
+    Stage stage = withSmallHeaps();
     var story = new Exchanges(stage);
     Holding bank = story.holding("b", RACK, "bank", "");
     Holding bob = story.holding("b", RACK, "bob", "");
@@ -42,6 +38,36 @@ class LongWaitsTest {
     outOfReach.heal();
     stage.run(30);
     assertThat(story.inbox("b", bank)).containsExactlyInAnyOrderElementsOf(coins);
+  }
+
+  @Test
+  void andSoTheyDoIfTheirShardsChangePrimariesMeanwhile() {
+    Stage stage = withSmallHeaps();
+    var story = new Exchanges(stage);
+    Holding bank = story.holding("b", RACK, "bank", "");
+    SimNetwork.Fault outOfReach = story.drop(Exchanges.about("bank"));
+    List<String> coins = IntStream.range(0, 300).mapToObj(i -> "coin" + i).toList();
+    coins.forEach(
+        coin -> stage.await(story.give("a", story.holding("a", RACK, coin, coin), "bank")));
+    for (Machine<?> host : stage.group.hosts("a")) {
+      stage.run(20);
+      SimNetwork.Fault cut = stage.group.isolate(List.<Machine<?>>of(host));
+      stage.run(5);
+      cut.heal();
+    }
+    stage.run(20);
+
+    outOfReach.heal();
+    stage.run(30);
+    assertThat(story.inbox("b", bank)).containsExactlyInAnyOrderElementsOf(coins);
+  }
+
+  private static Stage withSmallHeaps() {
+    return new Stage(
+        new World(1),
+        3,
+        group -> group.hosts().forEach(host -> host.heap(HEAP_BYTES)),
+        List.of("a", "b", "c"));
   }
 
   @Test
