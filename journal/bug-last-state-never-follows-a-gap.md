@@ -4,9 +4,9 @@
 
 **Cause.** The old shard's scan finds only a pointer, and the new shard passes over a stamp of another feed.
 
-**Fix.** A cut carries each object's stamp. The base that follows a gap also stores the changes that were made in it, under `changes/CLASS/,last/`. The tail gives each unless a series has it or a later one. A minted object's tombstone is forgotten in 30 s, so its deletion is found by comparing that base with what the archive had.
+**Fix.** A cut carries each object's stamp. The base that follows a gap also stores the changes that were made in it, under `changes/CLASS/,last/`. The tail gives each unless a series has it or a later one. A tombstone can be forgotten or handed over, so a deletion is found by comparing that base with what the archive had.
 
-**Test.** `SoundnessTest.aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome` and `aMintedObjectThatWentDuringAGapIsToldAsDeleted`.
+**Test.** `SoundnessTest.aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome` and `anObjectThatWentDuringAGapIsToldAsDeleted`.
 
 **Not taken.** Keeping departing states defeats the bound. Comparing two bases gives a state, but no `order`.
 

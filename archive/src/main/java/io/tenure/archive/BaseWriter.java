@@ -107,7 +107,7 @@ final class BaseWriter implements CutSink {
   private Optional<Change> changeInGap(CutRecord record) {
     FeedEntry entry = record.getStamp().getEntry();
     return gapsByFeed.getOrDefault(entry.getPosition().getFeed(), List.of()).stream()
-        .filter(gap -> gap.fromMs() <= entry.getTimeMs() && entry.getTimeMs() <= gap.throughMs())
+        .filter(gap -> gap.contains(entry.getTimeMs()))
         .findAny()
         .map(gap -> Change.of(lastChange(record), gap.cluster(), List.of(), LastStates.BATCH));
   }

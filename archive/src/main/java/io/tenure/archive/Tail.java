@@ -209,6 +209,7 @@ final class Tail {
                 : seen.storedThroughMs(cluster);
     var eras = new HashMap<String, Integer>();
     whole.clustersSince().keySet().forEach(cluster -> eras.put(cluster, seen.era(cluster)));
+    List<Gap> closedGaps = whole.closedGaps();
     return (change, _) -> {
       BiPredicate<String, Long> awaits =
           (cluster, timeMs) ->
@@ -216,12 +217,24 @@ final class Tail {
                   && !cluster.equals(change.cluster())
                   && timeMs >= passed.computeIfAbsent(cluster, passedIn);
       return awaits.test(change.previousCluster(), change.previousMs())
+          || (followsGap(change, closedGaps)
+              && eras.keySet().stream()
+                  .anyMatch(cluster -> awaits.test(cluster, change.previousMs())))
           || eras.entrySet().stream()
               .anyMatch(
                   era ->
                       mayFollowAny(change, era.getValue())
                           && awaits.test(era.getKey(), change.timeMs()));
     };
+  }
+
+  /** The change that told of a move may be among those that are missing. */
+  private static boolean followsGap(Change change, List<Gap> gaps) {
+    return gaps.stream()
+        .anyMatch(
+            gap ->
+                gap.cluster().equals(change.previousCluster())
+                    && gap.contains(change.previousMs()));
   }
 
   /**

@@ -44,6 +44,7 @@ class SoundnessTest {
   private final Path folder;
   private final Archive archive;
   private List<String> joined = SEATS;
+  private List<Gap> gaps = List.of();
   private Map<String, Coverage.Seat> seats = Map.of();
   private Map<Long, Long> run = Map.of(1L, 11L);
 
@@ -115,6 +116,25 @@ class SoundnessTest {
     store(A, 2500);
     archive.append(A, 2, List.of(), Coverage.NOTHING);
     assertThat(archive.positions(archive.series(A))).isEqualTo(Map.of(7L, 1L));
+  }
+
+  @Test
+  void theDeletionOfAMintedObjectOutlastsItsLaterErasure() throws IOException {
+    FeedChange.Builder deleted = ann(2, 2000, 1000).toBuilder();
+    deleted.getStampBuilder().getEntryBuilder().setDeleted(true);
+    store(A, 3000, ann(1, 1000, 0), deleted.build());
+    archive.noteErased(CLASS, "ann", new Visit.Reach(Epochs.generationOf(Long.MAX_VALUE), 0));
+    new Upkeep(archive).scrub(CLASS, List.of("ann"));
+    assertThat(tail(0)).containsExactly("2");
+  }
+
+  @Test
+  void aChangeAfterAMoveWithinAGapWaitsForThoseBeforeTheGap() throws IOException {
+    gaps = List.of(new Gap("a", 1500, 2500, 1));
+    store(A, 4000, ann(3, 3000, 2000));
+    gaps = List.of();
+    store(B, 4000, ann(1, 1000, 0));
+    assertThat(tail(0)).containsExactly("gap in a from 1500", "1", "3");
   }
 
   @Test
@@ -209,7 +229,7 @@ class SoundnessTest {
   }
 
   @Test
-  void aMintedObjectThatWentDuringAGapIsToldAsDeleted() throws IOException {
+  void anObjectThatWentDuringAGapIsToldAsDeleted() throws IOException {
     new Bases(archive).seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of()));
     store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
     store(B, FAR_MS);
@@ -217,7 +237,7 @@ class SoundnessTest {
         .seal(cutAt(0));
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
-        .containsExactly("ann write", "~group-1-1 write", "~group-1-1 delete");
+        .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
   }
 
   @Test
@@ -340,7 +360,7 @@ class SoundnessTest {
             !joined.contains(name.cluster()),
             0,
             joined,
-            List.of(),
+            gaps,
             Map.of("a", 0L, "b", 0L),
             Map.of(),
             seats,

@@ -4,6 +4,7 @@ import io.tenure.archive.bucket.Bucket;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.Erased;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -34,7 +35,9 @@ public final class Erasures implements Erased {
   private record Erasure(long generation, long timeMs, long mark) {
     boolean covers(Change change) {
       if (!change.isInBase()) {
-        return change.generation() <= generation;
+        // A minted id that was gone already gets no row for its erasure, so its deletion stays.
+        boolean wasGone = generation == Epochs.generationOf(Long.MAX_VALUE);
+        return wasGone ? !change.deleted() : change.generation() <= generation;
       }
       // A base of 0.4.0 has only its time to go by.
       return change.serial() == 0 ? change.timeMs() <= timeMs : change.serial() <= generation;

@@ -11,6 +11,10 @@ public record Gap(String cluster, long fromMs, long throughMs, long batch) {
   /** The end of one that goes on. The changes may yet come. */
   public static final long OPEN = Long.MAX_VALUE;
 
+  public boolean contains(long timeMs) {
+    return fromMs <= timeMs && timeMs <= throughMs;
+  }
+
   public String describe() {
     return "changes in %s may be missing%s%s"
         .formatted(

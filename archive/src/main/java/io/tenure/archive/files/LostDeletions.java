@@ -1,18 +1,16 @@
 package io.tenure.archive.files;
 
 import io.tenure.archive.bucket.Bucket;
-import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.Stamp;
-import io.tenure.protocol.Ids;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the minted objects that a base lacks, though the archive has no deletion of them. Hosts
- * soon forget such a tombstone, so a feed cannot give it after a gap.
+ * Finds the objects that a base lacks, though the archive has no deletion of them. After a gap, a
+ * feed cannot give a tombstone that has been forgotten or handed over.
  */
 public record LostDeletions(Archive archive, Base base, String className) {
   private static final int MOST_IN_A_FILE = 100_000;
@@ -38,10 +36,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
       while (there != null && there.id().compareTo(row.id()) < 0) {
         there = present.next();
       }
-      if (!row.isOfSameObject(next)
-          && !row.isOfSameObject(there)
-          && !row.deleted()
-          && isMinted(row.id())) {
+      if (!row.isOfSameObject(next) && !row.isOfSameObject(there) && !row.deleted()) {
         found.add(deletionOf(row));
       }
       if (found.size() >= (next == null ? 1 : MOST_IN_A_FILE)) {
@@ -83,11 +78,9 @@ public record LostDeletions(Archive archive, Base base, String className) {
     return sources;
   }
 
-  private boolean isMinted(String id) {
-    return Ids.minted(Long.parseLong(archive.group(), Character.MAX_RADIX), id).isPresent();
-  }
-
-  /** It comes last in its era, since only a restore makes that id again. */
+  /**
+   * It comes last in the last generation that is known. A name that is made again gets a later one.
+   */
   private Change deletionOf(Change last) {
     FeedChange.Builder change = FeedChange.newBuilder().setId(last.id());
     change
@@ -96,7 +89,8 @@ public record LostDeletions(Archive archive, Base base, String className) {
         .getEntryBuilder()
         .setDeleted(true)
         .setTimeMs(base.cutByMs())
-        .setGeneration(Epochs.generationOfEra(base.manifest().era() + 1) - 1);
+        .setGeneration(last.isInBase() ? last.serial() : last.generation())
+        .setSequence(Long.MAX_VALUE);
     return Change.of(change.build(), last.cluster(), List.of(), LastStates.BATCH);
   }
 }

@@ -134,8 +134,12 @@ public final class Timeline {
         .toList();
   }
 
+  public List<Gap> closedGaps() {
+    return all().gaps();
+  }
+
   public List<Gap> gaps(long nowMs) {
-    return Stream.concat(all().gaps().stream(), openGaps(nowMs).stream())
+    return Stream.concat(closedGaps().stream(), openGaps(nowMs).stream())
         .sorted(Comparator.comparingLong(Gap::throughMs))
         .toList();
   }
