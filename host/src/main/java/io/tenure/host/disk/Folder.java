@@ -16,7 +16,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +85,7 @@ final class Folder implements AutoCloseable {
   /**
    * No program can choose when a file was born. A copy of all the files makes or writes the canary,
    * which a host never does twice. One that replaces only what differs must keep the files' times
-   * to know that, so it leaves files that are {@linkplain #isBackdated backdated}.
+   * to know that, so it leaves files that were last written before they were born.
    */
   long copiedAtMillis() throws IOException {
     Path canary = files().resolve(CANARY);
@@ -105,20 +104,11 @@ final class Folder implements AutoCloseable {
     long latest = Math.max(made.creationTime().toMillis(), made.lastModifiedTime().toMillis());
     for (Path path : contents()) {
       BasicFileAttributes file = attributes(path);
-      var changed = (FileTime) Files.getAttribute(path, "unix:ctime");
-      if (isBackdated(file.creationTime(), file.lastModifiedTime(), changed)) {
+      if (file.creationTime().compareTo(file.lastModifiedTime()) > 0) {
         latest = Math.max(latest, file.creationTime().toMillis());
       }
     }
     return Math.max(1, latest);
-  }
-
-  /**
-   * Whether a program has dated the last write before the birth. A write under a clock that was set
-   * back does so too, but gives the same time to the inode's change, which no program can choose.
-   */
-  static boolean isBackdated(FileTime born, FileTime written, FileTime changed) {
-    return written.compareTo(born) < 0 && !written.equals(changed);
   }
 
   private static BasicFileAttributes attributes(Path file) throws IOException {

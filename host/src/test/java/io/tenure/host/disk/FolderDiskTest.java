@@ -26,6 +26,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FolderDiskTest {
   private static final ByteString VOTE = ByteString.copyFromUtf8("term 7");
@@ -155,12 +156,36 @@ class FolderDiskTest {
   }
 
   @Test
-  void aWriteUnderAClockThatWasSetBackIsNoCopy() {
-    FileTime born = FileTime.fromMillis(7_200_000);
-    FileTime earlier = FileTime.fromMillis(3_600_000);
+  @ExpectedToFail(
+      value = "clock-back-looks-copied: such a write leaves the times that a copy does",
+      withExceptions = AssertionError.class)
+  void aWriteUnderAClockThatWasSetBackIsNoCopy() throws Exception {
+    assertThat(looksCopiedAfterAnEarlierWriteTo("vote")).isFalse();
+  }
 
-    assertThat(Folder.isBackdated(born, earlier, earlier)).isFalse();
-    assertThat(Folder.isBackdated(born, earlier, born)).isTrue();
+  @Test
+  @ExpectedToFail(
+      value = "clock-back-hides-copy: a copy shows only by a later time",
+      withExceptions = AssertionError.class)
+  void butACopyUnderItIs() throws Exception {
+    assertThat(looksCopiedAfterAnEarlierWriteTo("CANARY")).isTrue();
+  }
+
+  private boolean looksCopiedAfterAnEarlierWriteTo(String file) throws Exception {
+    long made;
+    try (FolderDisk disk = open()) {
+      made = disk.copiedAtMillis();
+      do {
+        await(done -> disk.save("vote", VOTE, done));
+      } while (((FileTime) Files.getAttribute(folder.resolve("files/vote"), "creationTime"))
+              .toMillis()
+          <= made);
+    }
+    Files.setLastModifiedTime(
+        folder.resolve("files").resolve(file), FileTime.fromMillis(made - 3_600_000));
+    try (FolderDisk disk = open()) {
+      return disk.copiedAtMillis() != made;
+    }
   }
 
   @Test

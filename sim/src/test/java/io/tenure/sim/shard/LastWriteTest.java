@@ -165,10 +165,14 @@ class LastWriteTest extends OnSpareHosts {
       standAlone();
     }
     cluster.machines.values().forEach(machine -> machine.disk().garbleTornPages());
-    for (int cut = 0; cut < 8; cut++) {
+    // Whether a cut tears the write is up to the dice, so the eight moments are repeated until one
+    // does.
+    for (int cut = 0;
+        cut < 8 || (cut < 64 && cluster.world.probe("store_torn_write") == 0);
+        cut++) {
       cluster.save("k", "saved " + cut);
       cluster.startSave("torn", "x".repeat(20_000));
-      cluster.world.runFor(Duration.ofNanos(100_000L * (1 + cut)));
+      cluster.world.runFor(Duration.ofNanos(100_000L * (1 + cut % 8)));
       cluster.machines.values().forEach(Machine::powerOff);
       cluster.machines.values().forEach(Machine::start);
       assertThat(cluster.read("k")).isEqualTo("saved " + cut);
