@@ -4,9 +4,9 @@ Model testers cancelled a mint and closed the client, in C, C# and Python. The o
 
 **Cause.** The client deletes such an object once its grant arrives, and closing did not wait for that.
 
-**Fix.** The native and Python clients wait for mints that are under way, and for their withdrawals and deletes. Java, whose `close` waits for nothing else, waits only for mints that were given up.
+**Fix.** The native and Python clients wait for mints that are under way, and for their withdrawals and deletes. Java, whose `close` waits for nothing else, waits only for mints that were given up or ended `UNKNOWN`. The first fix missed the latter, as another model tester showed.
 `tenure_cancel` of a mint after `tenure_close` is `TENURE_CLOSED`, since the session may be gone by then.
 
-**Cost.** Closing can take the calls' timeout longer if hosts are silent. A client that reaches no host in that time still leaves the object, and so does a Java client that closes straight after a mint has ended `UNKNOWN`.
+**Cost.** Closing can take the calls' timeout longer if hosts are silent. A client that reaches no host in that time still leaves the object, and so does a Java client that closes just after its session ended during a mint.
 
-**Tests.** `Calls.AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted`, in which 44 of 60 stayed before; `GivingUpTest`; and Python's `test_a_cancelled_mint_is_deleted_though_the_client_closes_at_once`.
+**Tests.** `Calls.AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted`, in which 44 of 60 stayed before; `GivingUpTest`; `RepeatTest.aCloseWaitsUntilAnUnknownMintIsUndone`; and Python's `test_a_cancelled_mint_is_deleted_though_the_client_closes_at_once`.

@@ -222,7 +222,7 @@ void Holding::settle_then_run(Order order) {
     if (verdict.has_failure()) {
       end_call(order.reply, failed(behind_unknown_write(last)));
     } else {
-      settled_ = std::make_unique<Settled>(Settled{write, verdict});
+      if (!settled_) settled_ = std::make_unique<Settled>(Settled{write, verdict});
       run(order);
     }
   });
@@ -239,7 +239,7 @@ void Holding::use(const std::shared_ptr<Request>& request, Then then) {
       lose(Loss::kTaken);
     } else if (unknown && (is_passing(last) || is_mending(last))) {
       unsettled_ = request;
-      settled_.reset();
+      supersede_settled(*request);
     } else if (unknown || failed_with(verdict, WRONG_VERSION)) {
       lose(Loss::kWriteUnknown);
     }
@@ -299,6 +299,7 @@ void Holding::end_turn() {
 void Holding::note_answer(const std::shared_ptr<Request>& request, const Response& answer) {
   if (answer.has_inbox()) letters_ = static_cast<uint32_t>(answer.inbox().letters_size());
   if (!answer.has_written()) return;
+  supersede_settled(*request);
   note_saved({request, &write_of(*request)});
   // A notice can be lost, so a count that has risen tells of mail too.
   const uint32_t known = answer.written().has_inbox() ? 0 : letters_;
@@ -306,16 +307,23 @@ void Holding::note_answer(const std::shared_ptr<Request>& request, const Respons
   if (letters_ > known) mail();
 }
 
+// A plain save of the same state, as by an autosave, does not make a send's repeat a new one.
+void Holding::supersede_settled(const Request& save) {
+  const bool stays = settled_ && settled_->write->has_transact() && save.has_write() &&
+                     save.write().state() == write_of(*settled_->write).state();
+  if (!stays) settled_.reset();
+}
+
 void Holding::note_saved(const std::shared_ptr<const Write>& write) {
   ownership_.set_saved({write->version(), {write, &write->state()}});
   unsettled_.reset();
-  settled_.reset();
   unattended_ = false;
   saved_together_ = false;
 }
 
 void Holding::saved_together(const std::shared_ptr<const Write>& write) {
   note_saved(write);
+  settled_.reset();
   saved_together_ = true;
   letters_ = 0;
 }

@@ -67,6 +67,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void advance();
   void run(Order order);
   void release_separately(Order& order);
+  void supersede_settled(const Request& save);
   void settle_then_run(Order order);
   void use(const std::shared_ptr<Request>& request, Then then);
   void part(Order order);

@@ -25,16 +25,18 @@ final class Bridge {
 
   private final EventLoop loop;
   private final Set<Callback<?>> open = ConcurrentHashMap.newKeySet();
-  private final Listeners urgent;
+  private final Listeners wanted;
   private final Listeners lost;
+  private final Steps steps;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   Bridge(EventLoop loop) {
     this.loop = loop;
     var threads = Executors.newCachedThreadPool(EventLoop.daemons("tenure-listener"));
     Consumer<Runnable> later = again -> tryRun(() -> loop.after(THREAD_RETRY_NANOS, again));
-    urgent = new Listeners(Integer.MAX_VALUE, threads, later);
+    wanted = new Listeners(Integer.MAX_VALUE, threads, later);
     lost = new Listeners(THREADS_FOR_LOSSES, threads, later);
+    steps = new Steps(threads, later);
   }
 
   <T, R> CompletableFuture<R> call(Consumer<Callback<T>> call, Function<T, R> convert) {
@@ -131,7 +133,7 @@ final class Bridge {
 
   /** The owner has 2 s to save, so its listener waits only if the process can start no thread. */
   void tellWanted(Runnable listener) {
-    urgent.run(listener);
+    wanted.run(listener);
   }
 
   /** For a loss or a letter, which may concern every object at once, and have no deadline. */
@@ -139,9 +141,9 @@ final class Bridge {
     lost.run(listener);
   }
 
-  /** For a live object's work. The game's stages may wait there for more, so it has no bound. */
+  /** For a live object's work. Listeners wait for it, so it shares no bound with them. */
   void runStep(Runnable step) {
-    urgent.run(step);
+    steps.execute(step);
   }
 
   /** Completes once the client is closed, and no call is open. */

@@ -25,6 +25,8 @@ public final class ClientCore {
   /** Activations under way at once. */
   public static final int MAX_OPEN_CLAIMS = 100_000;
 
+  private static final long TIDYING_POLL_NANOS = 20_000_000L;
+
   private final Context context;
   private final SessionKeeper keeper;
   private int openClaims;
@@ -150,6 +152,20 @@ public final class ClientCore {
           context.router().close();
           done.run();
         });
+  }
+
+  /** Closes once the objects of unknown mints are deleted, or the timeout has passed. */
+  void tidyAndClose(Runnable done) {
+    closeWhenTidy(context.deadline(), done);
+  }
+
+  private void closeWhenTidy(long deadline, Runnable done) {
+    Session session = keeper.current();
+    if (session != null && session.undoesMint() && deadline - context.now() > 0) {
+      context.ports().after(TIDYING_POLL_NANOS, () -> closeWhenTidy(deadline, done));
+    } else {
+      close(done);
+    }
   }
 
   private Runnable claim(

@@ -209,8 +209,11 @@ final class Copy<T> {
     playsConfirmed = playsWritten;
   }
 
+  /** An owner repeats what is unknown, so it must hear of a save that can never succeed. */
   private synchronized @Nullable Throwable asReported(@Nullable Throwable cause) {
-    return playsWritten > playsConfirmed && cause instanceof TenureException refusal
+    return playsWritten > playsConfirmed
+            && cause instanceof TenureException refusal
+            && !(owned.isOwned() && Repeats.isVerdict(refusal.failure()))
         ? new TenureException(Repeats.afterUnknown(refusal.failure()))
         : cause;
   }

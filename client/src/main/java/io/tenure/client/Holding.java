@@ -64,6 +64,7 @@ public final class Holding {
   private boolean unattended;
 
   private boolean wanted;
+  private long wantedAt;
   private boolean taken;
 
   /** The application was just told that the object is wanted, and may be about to save. */
@@ -118,6 +119,8 @@ public final class Holding {
 
   /** The same, with the kind of claim; and once more if a take follows a wait. */
   public void onWantedBy(Consumer<IfOwned> listener) {
+    // A wait that is no longer heard of has ended. If not, its next notice is news again.
+    wanted &= taken || !slot.queued().isEmpty() || session.context().now() - wantedAt < SAVE_NANOS;
     listen(listener, true);
   }
 
@@ -279,6 +282,7 @@ public final class Holding {
   void wanted(boolean takes) {
     boolean news = !wanted || (takes && !taken && tellsOfTakeToo);
     wanted = true;
+    wantedAt = session.context().now();
     taken |= takes;
     if (news && onWanted != null && isOwned()) {
       announce(onWanted);
@@ -398,13 +402,25 @@ public final class Holding {
         request.hasWrite() ? request.getWrite() : request.getTransact().getParts(0).getWrite();
     contents = contents(write.getVersion(), write.getState());
     unsettled = null;
-    settled = null;
+    supersedeSettled(request);
     unattended = false;
     savedTogether = false;
     if (written.hasInbox()) {
       letters = 0;
     }
     noteLetters(written.getLetters());
+  }
+
+  /** A plain save of the same state, as by an autosave, does not make a send's repeat a new one. */
+  private void supersedeSettled(Request.Builder save) {
+    if (settled != null
+        && !(settled.write().hasTransact()
+            && save.hasWrite()
+            && save.getWrite()
+                .getState()
+                .equals(settled.write().getTransact().getParts(0).getWrite().getState()))) {
+      settled = null;
+    }
   }
 
   /** Releases ahead of any calls that wait. If that fails, the client goes on trying. */
@@ -549,7 +565,7 @@ public final class Holding {
         lose(Loss.TAKEN);
       } else if (unknown && mayYetSucceed()) {
         Request.Builder call = Request.newBuilder();
-        settled = null;
+        supersedeSettled(request);
         unsettled =
             (request.hasWrite()
                     ? call.setWrite(request.getWrite())
@@ -587,7 +603,9 @@ public final class Holding {
 
     @Override
     void succeeded(Response answer) {
-      settled = new Settled(write, answer.getWritten());
+      if (settled == null) {
+        settled = new Settled(write, answer.getWritten());
+      }
       callback.done(answer);
     }
 

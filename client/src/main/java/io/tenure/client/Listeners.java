@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * every object at once, so those for which no thread can be had wait in line.
  */
 final class Listeners {
-  private final int maxThreads;
+  private int maxThreads;
   private final Executor threads;
   private final Consumer<Runnable> later;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
@@ -33,8 +33,13 @@ final class Listeners {
     addWorker();
   }
 
+  synchronized void allow(int count) {
+    maxThreads = count;
+    addWorkers();
+  }
+
   private synchronized void addWorker() {
-    if (working == maxThreads || retrying) {
+    if (working >= maxThreads || retrying) {
       return;
     }
     try {
@@ -48,6 +53,10 @@ final class Listeners {
 
   private synchronized void retry() {
     retrying = false;
+    addWorkers();
+  }
+
+  private void addWorkers() {
     for (int wanted = Math.min(waiting.size(), maxThreads); wanted > 0 && !retrying; wanted--) {
       addWorker();
     }

@@ -46,7 +46,6 @@ public final class Live<T> implements AutoCloseable {
   private Consumer<TenureException> onUnsaved = this::warn;
   private @Nullable TenureException unsaved;
   private volatile boolean yieldsToWaiters;
-  private volatile boolean wanted;
   private boolean handingOver;
   private @Nullable CompletableFuture<@Nullable Void> nextSave;
   private @Nullable CompletableFuture<@Nullable Void> closed;
@@ -212,9 +211,7 @@ public final class Live<T> implements AutoCloseable {
   /** Hands the object to a claim that only waits too, as suits one that servers share. */
   public Live<T> yieldingToWaiters() {
     yieldsToWaiters = true;
-    if (wanted) {
-      owned.tellWanted(this::handOver);
-    }
+    owned.onWantedBy(this::wanted);
     return this;
   }
 
@@ -351,7 +348,6 @@ public final class Live<T> implements AutoCloseable {
   }
 
   private void wanted(IfOwned claim) {
-    wanted = true;
     if (claim == IfOwned.TAKE || yieldsToWaiters) {
       handOver();
     }

@@ -105,6 +105,10 @@ final class Session {
     return slots.computeIfAbsent(name, unused -> new Slot(this, name));
   }
 
+  boolean undoesMint() {
+    return slots.values().stream().anyMatch(Slot::undoesMint);
+  }
+
   void forget(ObjectName name) {
     slots.remove(name);
   }

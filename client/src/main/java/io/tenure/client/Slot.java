@@ -23,7 +23,7 @@ final class Slot {
 
   private @Nullable Activation activation;
   private @Nullable Holding holding;
-  private boolean leaving;
+  private @Nullable Tidying leaving;
 
   /** The notice of a letter has overtaken a grant. */
   private boolean mailCame;
@@ -221,16 +221,20 @@ final class Slot {
 
   void leave(Tidying call) {
     clear();
-    leaving = true;
+    leaving = call;
     List.copyOf(queue).forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
     }
   }
 
+  boolean undoesMint() {
+    return leaving != null && leaving.undoesMint;
+  }
+
   void vacate() {
     clear();
-    leaving = false;
+    leaving = null;
     // One that is out of time would be sent with none for an answer, and end unknown.
     List<Claimant> late =
         queue.stream().filter(each -> each.deadline() - session.context().now() <= 0).toList();
@@ -260,7 +264,7 @@ final class Slot {
   }
 
   private boolean vacant() {
-    return activation == null && holding == null && !leaving;
+    return activation == null && holding == null && leaving == null;
   }
 
   private boolean held() {

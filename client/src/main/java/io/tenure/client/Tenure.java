@@ -268,7 +268,7 @@ public final class Tenure implements AutoCloseable {
   @Override
   public void close() {
     if (closing.compareAndSet(false, true)) {
-      mints.afterDeletions(() -> bridge.tryRun(() -> core.close(bridge::close)));
+      mints.afterDeletions(() -> bridge.tryRun(() -> core.tidyAndClose(bridge::close)));
     }
     bridge.awaitIfAble(bridge.closed());
   }

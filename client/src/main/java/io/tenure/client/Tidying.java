@@ -13,26 +13,30 @@ import io.tenure.protocol.wire.Response;
 abstract class Tidying extends Call {
   private static final long EFFORT_NANOS = 120_000_000_000L;
 
-  Tidying(Slot slot) {
+  /** Then nobody else could do its work, so a close waits for it. */
+  final boolean undoesMint;
+
+  Tidying(Slot slot, boolean undoesMint) {
     super(slot.session(), slot.name(), slot.session().context().now() + EFFORT_NANOS);
+    this.undoesMint = undoesMint;
   }
 
   /** Releases or deletes a known grant. */
   static final class LetGo extends Tidying {
     private final Slot slot;
     private final Hold hold;
-    private final boolean delete;
 
     LetGo(Slot slot, long epoch, boolean delete) {
-      super(slot);
+      super(slot, delete);
       this.slot = slot;
       this.hold = slot.proof(epoch);
-      this.delete = delete;
     }
 
     @Override
     Request.Builder request() {
-      return delete ? Request.newBuilder().setDelete(hold) : Request.newBuilder().setRelease(hold);
+      return undoesMint
+          ? Request.newBuilder().setDelete(hold)
+          : Request.newBuilder().setRelease(hold);
     }
 
     @Override
@@ -48,7 +52,7 @@ abstract class Tidying extends Call {
     private final Claimant claimant;
 
     Undo(Slot slot, Activate.Builder activate, Claimant claimant) {
-      super(slot);
+      super(slot, claimant.mints());
       this.slot = slot;
       this.activate = activate;
       this.claimant = claimant;

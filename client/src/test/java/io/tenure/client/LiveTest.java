@@ -263,6 +263,21 @@ class LiveTest {
         .succeedsWithin(PATIENCE);
   }
 
+  @Test
+  void aStateThatCanNeverBeSavedIsRefusedEvenAfterALetter() throws InterruptedException {
+    Live.Codec<Integer> bulky =
+        Live.Codec.of(COINS::decode, coins -> coins > 99 ? new byte[5 << 20] : bytes(coins));
+    Live<Integer> bob = collect(here.open("purse", "bob", Claim.FAIL.orCreate(), bulky));
+    bob.change(coins -> 5);
+    pay(ann, "bob");
+    while (saved("bob") == 0) {
+      Thread.sleep(5);
+    }
+    bob.change(coins -> 100);
+    assertThatThrownBy(bob::save).hasMessageStartingWith("TOO_LARGE");
+    assertThatThrownBy(bob::close).hasMessageStartingWith("UNKNOWN");
+  }
+
   private static Live<Integer> open(Tenure server, String id) {
     return server.open("purse", id, Claim.TAKE.orCreate(), COINS);
   }

@@ -12,6 +12,8 @@ import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Request.CallCase;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
@@ -154,6 +156,37 @@ class RepeatTest {
     writeUntilUnknown(holding);
     rig.pass(5_000);
     assertThat(holding.isOwned()).isTrue();
+  }
+
+  @Test
+  void aLateListenerHearsOnlyOfAWaitThatGoesOn() {
+    Holding holding = rig.hold("p", 1);
+    var wait = rig.tenancy("p", 1).toBuilder().setWaits(true);
+    rig.lease.addWanted(wait);
+    rig.pass(5_000);
+    rig.lease.clearWanted();
+    rig.pass(5_000);
+    var heard = new ArrayList<IfOwned>();
+    holding.onWantedBy(heard::add);
+    assertThat(heard).isEmpty();
+    rig.lease.addWanted(wait);
+    rig.pass(5_000);
+    assertThat(heard).containsExactly(IfOwned.WAIT);
+  }
+
+  @Test
+  void aCloseWaitsUntilAnUnknownMintIsUndone() {
+    var mint = new Rig.Result<Holding>();
+    rig.client.mint("c", mint);
+    rig.next(CallCase.MINT).refuse(ErrorCode.UNKNOWN);
+    rig.next(CallCase.MINT).refuse(ErrorCode.RULES_UNMET);
+    assertThat(mint.code).isEqualTo(ErrorCode.UNKNOWN);
+    rig.client.tidyAndClose(() -> {});
+    rig.next(CallCase.ACTIVATE).grant(1);
+    rig.next(CallCase.DELETE).succeed();
+    assertThat(rig.closedSessions).isEmpty();
+    rig.pass(100);
+    assertThat(rig.closedSessions).hasSize(1);
   }
 
   @Test

@@ -40,9 +40,14 @@ public final class Repeats {
    * post itself or on its receiver is reported as a refusal.
    */
   public static Failure ofPost(Failure last) {
-    return switch (last.getCode()) {
-      case INVALID, TOO_LARGE, FORBIDDEN, FULL, TOO_OLD, NOT_FOUND, LOST -> last;
-      default -> afterUnknown(last);
+    return isVerdict(last) ? last : afterUnknown(last);
+  }
+
+  /** Whether it is about the request or its object, so that no repeat will fare better. */
+  public static boolean isVerdict(Failure failure) {
+    return switch (failure.getCode()) {
+      case INVALID, TOO_LARGE, FORBIDDEN, FULL, TOO_OLD, NOT_FOUND, LOST -> true;
+      default -> false;
     };
   }
 }

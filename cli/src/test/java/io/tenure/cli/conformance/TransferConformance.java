@@ -104,6 +104,11 @@ abstract class TransferConformance extends Conformance {
     create();
     saveUnknown("send " + id + " rest inventory " + id + " sword");
     assertThat(client.ask("write", id, "rest")).isEqualTo("ok 2");
+    saveUnknown("write " + id + " rest");
+    assertThat(client.ask("read", id)).isEqualTo("ok rest");
+    assertThat(client.ask("send", id, "rest inventory", id, "sword"))
+        .as("the repeat")
+        .isEqualTo("ok 1");
     until(() -> assertThat(client.ask("inbox", id)).isEqualTo("ok sword"));
   }
 
