@@ -6,6 +6,9 @@ Both claims were for an object in another cluster. Each began under 0.2 s before
 
 **The likely cause,** since attempts are not logged: a change of primary left the first attempt unknown, and the repeat was refused as `NOT_JOINED`. A client must then say `UNKNOWN`, so the answer is right.
 
+`ClaimAtARetirementTest` scripts an unanswered claim at a retirement. Its first attempt creates the object, so `NOT_JOINED` would be wrong there.
+The script passed unchanged in its one run from 0.4.0, with 301,758 calls. That does not show the case to be gone. Its load uses the last release's client, so no change to this release's client can prevent it.
+
 | Option | Why not |
 |---|---|
 | Let a retired cluster settle the repeat | It would have to read its shard to say that the first attempt granted nothing. Not built |

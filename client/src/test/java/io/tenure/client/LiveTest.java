@@ -278,6 +278,14 @@ class LiveTest {
     assertThatThrownBy(bob::close).hasMessageStartingWith("UNKNOWN");
   }
 
+  @Test
+  void aWaitThatBeganLongAgoAndGoesOnIsYieldedTo() throws InterruptedException {
+    var wait = there.activateAsync("purse", "ann", Claim.WAIT);
+    Thread.sleep(5_000); // Past a renewal, and the time for which a notice counts.
+    ann.yieldingToWaiters();
+    assertThat(wait).succeedsWithin(PATIENCE.dividedBy(2));
+  }
+
   private static Live<Integer> open(Tenure server, String id) {
     return server.open("purse", id, Claim.TAKE.orCreate(), COINS);
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants objects, and keeps the claims that wait for an owner. */
 final class Claims {
+  private static final long REMINDER_NANOS = 1_000_000_000L;
   private static final long TIME_TO_SAVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Leases leases;
@@ -40,6 +41,7 @@ final class Claims {
     final long endNanos;
     long toldEpoch;
     long toldNanos;
+    long reminderNanos;
 
     Waiter(Activate claim, Consumer<Response.Builder> reply) {
       this.claim = claim;
@@ -135,9 +137,13 @@ final class Claims {
     if (waiter.toldEpoch != object.epoch) {
       waiter.toldEpoch = object.epoch;
       waiter.toldNanos = now;
-      leases.tell(object.tenancy().setWaits(ifOwned == IfOwned.WAIT).build());
+      waiter.reminderNanos = now;
     } else if (ifOwned == IfOwned.TAKE && now - waiter.toldNanos > TIME_TO_SAVE_NANOS) {
       revoked.computeIfAbsent(object.tenancy().build(), leases::revoke);
+    }
+    if (now - waiter.reminderNanos >= 0) {
+      waiter.reminderNanos = now + REMINDER_NANOS;
+      leases.tell(object.tenancy().setWaits(ifOwned == IfOwned.WAIT).build());
     }
   }
 
