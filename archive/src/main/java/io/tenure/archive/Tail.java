@@ -147,14 +147,14 @@ final class Tail {
       whole.of(name).gaps().stream()
           .filter(gap -> gap.batch() > after && gap.batch() <= next.piece().last())
           .forEach(gaps);
-      BiPredicate<Change, Series.Name> isEarly = awaitsCluster(seen).or(awaitsParts(due));
+      BiPredicate<Change, Series.Name> isEarly = awaitsCluster(seen, due).or(awaitsParts(due));
       archive
           .read(next.piece().item(), null, true)
           .where(change -> change.batch() > after && !erasures.hide(className, change))
           .forEach(change -> offer(name, change, isEarly));
       read.put(name.toString(), next.piece().last());
       seen.add(name, next.piece(), archive.coverage(next.piece().item()));
-      release(awaitsCluster(seen).or(awaitsParts(due)));
+      release(awaitsCluster(seen, due).or(awaitsParts(due)));
       afterFile.run();
     }
     giveLastStates(erasures, afterFile);
@@ -199,7 +199,11 @@ final class Tail {
   /**
    * One that has ended, or is behind and so named as a gap, is waited for only as far as it goes.
    */
-  private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen) {
+  private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen, List<Due> unread) {
+    // New parts may have been read further than the old ones that they went on from.
+    var unreadFromMs = new HashMap<String, Long>();
+    unread.forEach(
+        file -> unreadFromMs.merge(file.series().name().cluster(), file.fromMs(), Math::min));
     var passed = new HashMap<String, Long>();
     Function<String, Long> passedIn =
         cluster ->
@@ -215,7 +219,10 @@ final class Tail {
           (cluster, timeMs) ->
               !cluster.isEmpty()
                   && !cluster.equals(change.cluster())
-                  && timeMs >= passed.computeIfAbsent(cluster, passedIn);
+                  && timeMs
+                      >= Math.min(
+                          passed.computeIfAbsent(cluster, passedIn),
+                          unreadFromMs.getOrDefault(cluster, Long.MAX_VALUE));
       return awaits.test(change.previousCluster(), change.previousMs())
           || (followsGap(change, closedGaps)
               && eras.keySet().stream()

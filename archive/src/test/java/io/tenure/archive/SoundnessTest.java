@@ -138,6 +138,16 @@ class SoundnessTest {
   }
 
   @Test
+  void newPartsDoNotVouchForOldOnesThatAreUnread() throws IOException {
+    store(A, 500);
+    store(A, 3000, ann(1, 1000, 0));
+    store(HALF_OF_A, 5000);
+    store(new Series.Name(CLASS, "a", 2, 2), 5000);
+    store(B, 5000, ann(2, 2000, 1000));
+    assertThat(tail(0)).containsExactly("1", "2");
+  }
+
+  @Test
   void aRestoreWaitsForTheSavesThatItUndidElsewhere() throws IOException {
     FeedChange.Builder restored = ann(2, 2000, 0).toBuilder();
     restored.getStampBuilder().setCause(Stamp.Cause.RESTORE);
