@@ -144,24 +144,26 @@ class DiskBurstTest {
       value = "copies-pass-freedisk: a member with an earlier copy takes every state",
       withExceptions = AssertionError.class)
   void orWhileAMemberThatNoneCanReplaceCatchesUp() {
-    var small = rig.host("h3");
-    small.disk().capacity(512 * MIB);
-    small.restart();
-    rig.settle().populate(60, 1 << 20);
+    Rig spared = withUnusedH4(10);
+    var small = spared.host("h3");
+    spared.host("h4").disk().unfill();
     small.kill();
-    rig.world.runFor(ofSeconds(5));
-    SimClient first = rig.group.client("use");
-    rig.holdAll(first).forEach(each -> rig.world.await(first.release(each)));
-    rig.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    spared.world.runFor(ofSeconds(10));
+    // The states grow by four times the room that it will have, so no compaction can help.
+    spared.populate(60, 1 << 20);
+    spared
+        .world
+        .network()
+        .drop(flight -> flight.body() instanceof CopyRequest && flight.from().name().equals("h3"));
     small.start();
-    rig.world.runFor(ofSeconds(30));
+    spared.world.runFor(ofSeconds(10));
+    spared.host("h4").kill();
+    spared.world.runFor(ofSeconds(30));
     small.disk().fillUntilFree(BOUND + 15 * MIB);
+    free.accept(small.disk().freeBytes());
     small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
 
-    for (int n = 0; n < 60; n++) {
-      rig.group.client("use").activate(Rig.CLASS, rig.id(n), Claim.WAIT);
-    }
-    rig.world.runFor(ofSeconds(10));
+    spared.holdAll(spared.group.client("use"));
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }
