@@ -91,10 +91,13 @@ class FullMemoryTest {
     Throwable refusal = catchThrowable(() -> keeper.requireHeaps(lacking));
 
     assertThat(refusal).hasMessageContaining("h2 has no memory for the 20 records");
-    small.heap(Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or add.*", "")) << 20);
+    long named = Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or add.*", "")) << 20;
+    assertThat(named).as("beyond the 16 MiB that any host needs").isLessThan(19 << 20);
+    small.heap(named);
     small.restart();
     world.runFor(ofSeconds(10));
     keeper.requireHeaps(lacking);
+    keeper.makeRoom(backup);
 
     assertThat(catchThrowable(() -> keeper.restore(backup))).isNull();
   }
