@@ -18,10 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a cluster in which no process has run on from vouching for itself. In a group of two, half
+ * Keeps a cluster whose voters have restarted from vouching for itself. In a group of two, half
  * of the clusters is one alone. But disks that were put back look just like a restart, and may be
  * from before the cluster was retired. So it needs the other cluster's answer, a running host that
- * remembers its standing, or an operator's word.
+ * remembers a standing which still runs, or an operator's word.
  *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.
  */
@@ -55,7 +55,7 @@ public final class ColdStart {
   /** Whether this cluster's own word does not do for half of that configuration's clusters. */
   boolean needsBoth(Configuration configuration) {
     return !declaredCurrent
-        && !lease.knowsOfStanding()
+        && !lease.vouchesForDisks()
         && Seats.joined(configuration).size() == 2
         && Seats.of(configuration, parts.clusterId()) != null;
   }
@@ -63,7 +63,9 @@ public final class ColdStart {
   /** Completes once enough of that configuration's clusters have vouched for this one. */
   Async<?> vouched(Configuration configuration, List<Async<StandingReply>> answers) {
     var enough = Async.first(needsBoth(configuration) ? 2 : (answers.size() + 1) / 2, answers);
-    if (lease.knowsOfStanding() || declaredCurrent) {
+    // The word has done its work, and says nothing of disks that are put back later.
+    declaredCurrent &= !lease.active();
+    if (lease.vouchesForDisks() || declaredCurrent) {
       return enough;
     }
     // The quickest may have been dark while a slower one heard of later work.
@@ -74,8 +76,18 @@ public final class ColdStart {
               if (rollbacks.isContradicted()) {
                 throw new Refusal(ErrorCode.UNAVAILABLE, "another cluster remembers later work");
               }
+              requireNoTwin(answers);
               return enough;
             });
+  }
+
+  private static void requireNoTwin(List<Async<StandingReply>> answers) {
+    for (Async<StandingReply> answer : answers) {
+      Refusal refusal = answer.refusal();
+      if (refusal != null && refusal.code() == ErrorCode.CONFLICT) {
+        throw refusal;
+      }
+    }
   }
 
   /** Completes once the rest have answered too, or have had their time to. */
@@ -117,7 +129,7 @@ public final class ColdStart {
 
   /** Why a cluster that says that it waits has no standing, as a clause. */
   static String reason(Configuration configuration, String cluster) {
-    return ("every host of %1$s has restarted, and it cannot tell whether its disks were put back"
+    return ("most voters of %1$s have restarted, and it cannot tell whether its disks were put back"
             + " until %2$s answers. If %2$s stays dark, run `tenure cluster recover` in %1$s")
         .formatted(cluster, others(configuration, cluster));
   }
@@ -131,7 +143,7 @@ public final class ColdStart {
     String cluster = parts.ports().self().cluster();
     long workedMs = rollbacks.lastMilestoneMs();
     return """
-        Every host of %1$s has restarted, and %2$s has not confirmed its disks since. Disks that
+        Most voters of %1$s have restarted, and %2$s has not confirmed its disks since. Disks that
         were put back look just like a restart, so %1$s grants nothing. It goes on by itself once
         %2$s answers.
 

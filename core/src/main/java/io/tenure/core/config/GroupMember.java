@@ -375,7 +375,7 @@ public final class GroupMember implements Group {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
-      rollbacks.tick(lease.knowsOfStanding());
+      rollbacks.tick(lease.knowsOfStanding() && !coldStart.needsBoth(configuration()));
       partings.tick();
       lapsed.review();
       witnesses.review();

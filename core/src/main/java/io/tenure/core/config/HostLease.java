@@ -53,6 +53,7 @@ final class HostLease {
 
   private final Set<Integer> partedSeats = new HashSet<>();
   private final PastStanding pastStanding;
+  private final Continuity continuity;
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
   private long seatedFor;
@@ -87,7 +88,8 @@ final class HostLease {
             ownersStanding,
             parting,
             partedSeats::contains,
-            () -> listener.run());
+            this::deadlinesMoved);
+    continuity = new Continuity(parts.controller(), roster);
     leaseNanos = parts.settings().hostLease().toNanos();
     periodNanos = leaseNanos / Timings.RENEWALS_PER_LEASE;
     endNanos = parts.nowNanos();
@@ -126,6 +128,22 @@ final class HostLease {
   /** Whether this process has had standing, or has heard from one of its cluster that has. */
   boolean knowsOfStanding() {
     return ownersStanding.latest().seat() != 0;
+  }
+
+  /** Whether what it knows of standing shows that the cluster's disks were not put back. */
+  boolean vouchesForDisks() {
+    return standingRuns() || continuity.isUnbroken();
+  }
+
+  private boolean standingRuns() {
+    return owningLeftNanos(ownersStanding.latest().seat()) > 0;
+  }
+
+  private void deadlinesMoved() {
+    if (standingRuns()) {
+      continuity.standingRuns();
+    }
+    listener.run();
   }
 
   long standingLeftNanos(int seat) {
@@ -257,7 +275,7 @@ final class HostLease {
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
-    listener.run();
+    deadlinesMoved();
     logChange();
     wentWell = version == parts.held().version() && (active() || seat() == null);
     if (wentWell) {

@@ -10,6 +10,8 @@ import io.tenure.core.wire.MilestoneState;
  * This cluster's last milestone, and those that the others have reported. See {@link Rollbacks}.
  */
 final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, MilestoneState> {
+  private static final int MOST_RUNS = 128;
+
   private MilestoneState own = MilestoneState.getDefaultInstance();
   private Milestones others = new Milestones();
 
@@ -20,6 +22,19 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
 
   long timestampMs() {
     return own.getTimestampMs();
+  }
+
+  /** That of the last milestone; zero if it has none. */
+  long run() {
+    return own.getRunsCount() == 0 ? 0 : own.getRunsList().getLast().getRun();
+  }
+
+  /** Whether this log is known not to have that milestone, though it may have gone further. */
+  boolean lacks(long run, long position) {
+    boolean forgotten = own.getRunsCount() == MOST_RUNS && position <= own.getRuns(0).getPosition();
+    return run != 0
+        && !forgotten
+        && own.getRunsList().stream().noneMatch(last -> last.getRun() == run && position <= last.getPosition());
   }
 
   /** Whether a log that ends there has only this machine's commands since the milestone. */
@@ -37,11 +52,24 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
     if (command.hasTimestampMs()) {
       own = own.toBuilder().setPosition(position).setTimestampMs(command.getTimestampMs()).build();
     }
+    if (command.getRun() != 0) {
+      extend(command.getRun(), position);
+    }
     // If noting another's milestone were work, two idle clusters would keep each other busy.
     if (command.hasTimestampMs() || isIdleAt(position - 1)) {
       own = own.toBuilder().setIdleUntil(position).build();
     }
     return Empty.getDefaultInstance();
+  }
+
+  private void extend(long run, long position) {
+    MilestoneState.Builder next = own.toBuilder();
+    if (run() == run) {
+      next.removeRuns(next.getRunsCount() - 1);
+    } else if (next.getRunsCount() == MOST_RUNS) {
+      next.removeRuns(0);
+    }
+    own = next.addRuns(Milestone.newBuilder().setRun(run).setPosition(position)).build();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.tenure.core.config;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.Empty;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -18,7 +21,8 @@ import java.util.function.Function;
  * clusters keep it in their own logs. A leader that lacks a reported milestone stops its cluster.
  *
  * <p>The end of the log would not do in its place: saves do not move it, and a restart does, so a
- * cluster that was put back would soon pass what it had reported.
+ * cluster that was put back would soon pass what it had reported. New milestones pass it too, so
+ * each names its <em>run</em>, which tells one history from another.
  */
 final class Rollbacks {
   /** Added to a milestone's position, so that no log's end can stand in for one. */
@@ -35,6 +39,9 @@ final class Rollbacks {
   private final Function<MilestoneCommand, Async<Empty>> commit;
   private Async<?> committing = Async.DONE;
   private boolean shardsCommitted;
+
+  /** That of the last milestone which this process proposed. */
+  private long ownRun;
 
   Rollbacks(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
@@ -75,18 +82,22 @@ final class Rollbacks {
             .setVersion(version)
             .setEra(parts.controller().era())
             .setPosition(position())
+            .setRun(logged.run())
+            .addAllHeard(known().furthest())
+            .setSoleLock(parts.controller().voters().equals(List.of(parts.ports().self().address())) ? parts.ports().disk().lock() : 0)
             .build();
     return parts
         .calls()
         .renew(seat.getClusterId(), request, StandingReply.class)
         .map(
             reply -> {
-              remembered.add(
-                  Milestone.newBuilder()
-                      .setEra(request.getEra())
-                      .setPosition(reply.getFurthest())
-                      .build());
-              if (isBehind(request.getEra(), reply.getFurthest())) {
+              var theirs = new ArrayList<>(reply.getRememberedList());
+              theirs.add(Milestone.newBuilder().setEra(request.getEra()).setPosition(reply.getFurthest()).build());
+              theirs.forEach(remembered::add);
+              if (reply.getHasTwin()) {
+                throw SoleVoters.twinAt(seat);
+              }
+              if (theirs.stream().anyMatch(this::isBehind)) {
                 throw Round.objection(seat, "has heard of later commits");
               }
               return reply;
@@ -95,21 +106,32 @@ final class Rollbacks {
 
   /** Whether this host lacks a milestone that any cluster has answered a report with. */
   boolean isContradicted() {
-    return remembered.all().stream().anyMatch(each -> lacks(each.getEra(), each.getPosition()));
+    return remembered.all().stream().anyMatch(this::lacks);
   }
 
-  /** Gives the furthest position that the asker's controller has reported in its era. */
-  long note(StandingRequest request) {
+  /** Gives how far the asker's controller is known to have come in its era. */
+  StandingReply note(StandingRequest request) {
     var reported =
         Milestone.newBuilder()
             .setCluster(request.getCluster())
             .setEra(request.getEra())
             .setPosition(request.getPosition())
+            .setRun(request.getRun())
             .build();
-    if (!request.getCluster().equals(parts.ports().self().cluster())) {
-      heard.add(reported);
-    }
-    return Math.max(heard.furthestOf(reported), logged.others().furthestOf(reported));
+    // Its only witness may be dark when a cluster starts again, so they tell each other.
+    Stream.concat(Stream.of(reported), request.getHeardList().stream())
+        .filter(each -> !each.getCluster().equals(parts.ports().self().cluster()))
+        .forEach(heard::add);
+    List<Milestone> its = known().beside(reported);
+    return StandingReply.newBuilder()
+        .addAllRemembered(its)
+        .setFurthest(its.isEmpty() ? 0 : its.getLast().getPosition())
+        .build();
+  }
+
+  private Milestones known() {
+    logged.others().all().forEach(heard::add);
+    return heard;
   }
 
   /**
@@ -129,11 +151,16 @@ final class Rollbacks {
       return;
     }
     var command = MilestoneCommand.newBuilder();
-    heard.all().stream().filter(logged.others()::lacks).forEach(command::addOthers);
+    boolean withRuns = parts.controller().clusterRuns(Release.V0_4_1);
+    heard.all().stream().map(each -> withRuns ? each : each.toBuilder().clearRun().build()).filter(logged.others()::lacks).forEach(command::addOthers);
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
     if (worked && checked && !parts.witnesses(acceptor.configuration()).isEmpty()) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
+      if (withRuns) {
+        ownRun = ownRun != 0 && ownRun == logged.run() ? ownRun : parts.ports().self().incarnation() + parts.controller().position();
+        command.setRun(ownRun);
+      }
     }
     if (command.hasTimestampMs() || command.getOthersCount() > 0) {
       committing = commit.apply(command.build());
@@ -146,22 +173,28 @@ final class Rollbacks {
    * that still leads has forgotten commits, and so stops its cluster.
    */
   boolean isBehind(long era, long reported) {
-    if (!lacks(era, reported)) {
+    return isBehind(Milestone.newBuilder().setEra(era).setPosition(reported).build());
+  }
+
+  private boolean isBehind(Milestone reported) {
+    if (!lacks(reported)) {
       return false;
     }
     parts
         .controller()
         .confirmLeadership()
-        .whenDone(leading -> stopIfStillBehind(era, reported), deposed -> {});
+        .whenDone(leading -> stopIfStillBehind(reported), deposed -> {});
     return true;
   }
 
-  private boolean lacks(long era, long position) {
-    return parts.controller().era() == era && position() < position;
+  private boolean lacks(Milestone milestone) {
+    return parts.controller().era() == milestone.getEra()
+        && (position() < milestone.getPosition()
+            || logged.lacks(milestone.getRun(), milestone.getPosition() - PAST_EVERY_LOG));
   }
 
-  private void stopIfStillBehind(long era, long reported) {
-    if (lacks(era, reported) && parts.controller().leading()) {
+  private void stopIfStillBehind(Milestone reported) {
+    if (lacks(reported) && parts.controller().leading()) {
       parts.count("controller_behind_its_report");
       var _ = acceptor.commit(VoteCommand.newBuilder().setRolledBack(true));
     }

@@ -1,5 +1,8 @@
 package io.tenure.core.config;
 
+import io.tenure.protocol.wire.ErrorCode;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Seats;
@@ -17,6 +20,7 @@ import java.util.List;
  * lease of the next being chosen.
  */
 final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
   private static final int QUICK_RETRIES = 3;
 
@@ -43,6 +47,7 @@ final class Standing {
     this.finisher = finisher;
     this.rollbacks = rollbacks;
     this.coldStart = coldStart;
+    var soleVoters = new SoleVoters(parts);
     parts
         .calls()
         .serveAtLeader(
@@ -57,8 +62,11 @@ final class Standing {
               if (request.getVersion() != NO_STANDING) {
                 otherEras.heard(request.getCluster(), request.getEra());
               }
-              long furthest = rollbacks.note(request);
-              return answer(request).map(reply -> reply.toBuilder().setFurthest(furthest).build());
+              if (!soleVoters.admits(request)) {
+                return Async.of(StandingReply.newBuilder().setHasTwin(true).build());
+              }
+              StandingReply remembered = rollbacks.note(request);
+              return answer(request).map(reply -> reply.toBuilder().mergeFrom(remembered).build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
@@ -103,6 +111,9 @@ final class Standing {
             enough -> lease.extend(own.getId(), end),
             tooFew -> {
               parts.count("standing_refused");
+              if (tooFew.code() == ErrorCode.CONFLICT) {
+                LOG.warn("no standing: {}", tooFew.reason());
+              }
               if (retries > 0) {
                 parts.scheduler().after(RETRY_NANOS, () -> ask(retries - 1));
               }

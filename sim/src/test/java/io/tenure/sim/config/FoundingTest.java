@@ -1,5 +1,6 @@
 package io.tenure.sim.config;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +91,24 @@ class FoundingTest {
         rig.change("a", Rig.add("b"));
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "second-founding: a consent lapses though the deciding cluster has voted",
+      withExceptions = AssertionError.class)
+  void aClusterThatIsCutOffAsItVotesLeavesNoRoomForASecondGroup() {
+    var rig = new Rig(new World(1));
+    Machine<Rig.Host> founder = stalledFounder(rig, VoteCommand::hasAccept);
+    rig.isolate("a");
+    founder.resume();
+    unsent.heal();
+    rig.world.runFor(ofSeconds(30));
+
+    var second = Rig.submit(rig.group("a"), found("a"));
+    rig.world.runFor(ofSeconds(15));
+
+    assertThat(List.of(rig.group("b").configuration().getVersion() > 0, second.succeeded())).contains(false);
   }
 
   /** A restart makes b keep its own consent for longer than a does. */

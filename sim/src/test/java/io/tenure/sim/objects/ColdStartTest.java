@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,7 +98,8 @@ class ColdStartTest {
         .drop(flight -> flight.from().equals(ranOn) && asksForVotes(flight.body()));
     SimNetwork.Fault unasked =
         stage.world.network().drop(flight -> flight.body() instanceof PastStandingRequest);
-    restart(hosts.subList(0, hosts.size() - 1));
+    hosts.subList(0, hosts.size() - 1).forEach(Machine::restart);
+    stage.run(10);
     assertThat(ranOn.get().controller().leading()).isFalse();
     assertThat(hosts).noneMatch(host -> group(host).active());
 
@@ -121,6 +124,45 @@ class ColdStartTest {
     putBack(voters, images);
 
     assertThat(stage.group.hosts("a")).noneMatch(host -> group(host).active());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatWasOutOfTouchSinceTheSnapshot(boolean leads) {
+    Machine<Node> ranOn =
+        hosts.stream()
+            .filter(host -> host.get().roster().voters().contains(host.name()))
+            .filter(host -> !host.get().controller().leading())
+            .findFirst()
+            .orElseThrow();
+    List<Machine<Node>> others = hosts.stream().filter(host -> !host.equals(ranOn)).toList();
+    SimNetwork.Fault away = stage.group.isolate(List.of(ranOn));
+    List<SimDisk.Snapshot> images = images(others);
+    stage.run(10);
+    stage.retire("b", "a", "b");
+    stage.run(15);
+    stage.darken("b", "c");
+    stage.world.network().drop(flight -> flight.from().equals(ranOn) != leads && asksForVotes(flight.body()));
+
+    others.forEach(Machine::powerOff);
+    stage.run(1);
+    away.heal();
+    putBack(others, images);
+
+    assertThat(ranOn.get().controller().leading()).isEqualTo(leads);
+    assertThat(hosts).noneMatch(host -> group(host).active());
+    assertThat(hosts).allMatch(host -> group(host).coldStart().question() != null);
+  }
+
+  @Test
+  void votersThatAllRanOnRegainALapsedStandingAlone() {
+    stage.darken("b");
+    hosts.forEach(Machine::pause);
+    stage.run(30);
+    hosts.forEach(Machine::resume);
+    stage.run(20);
+
+    assertServes();
   }
 
   @Test

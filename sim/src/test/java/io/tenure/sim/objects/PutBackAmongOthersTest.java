@@ -112,6 +112,56 @@ class PutBackAmongOthersTest {
     assertThat(members).noneMatch(member -> member.active());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aClusterThatMissedTheSaveHasHeardOfItFromOneThatIsDarkByNow(long seed) {
+    Stage stage = stage(seed);
+    SimNetwork.Fault cut = stage.world.network().cut(stage.group.site("a"), stage.group.site("c"));
+    undo(stage, () -> saveAndBeHeard(stage));
+    cut.heal();
+    stage.darken("b");
+
+    List<Machine<Node>> hosts = stage.group.hosts("c");
+    hosts.forEach(Machine::start);
+
+    assertThat(stage.world.runWithin(Duration.ofSeconds(15), () -> hosts.stream().anyMatch(host -> host.get().group().active())))
+        .as("a host may grant")
+        .isFalse();
+    assertThat(hosts).anyMatch(host -> host.get().controller().isLeftBehind());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOnlyWitnessShowsItUpOnItsReturnHoweverFarItHasComeSince(boolean putBack) {
+    Stage stage = stage(1);
+    stage.group.hosts("a").forEach(Machine::powerOff);
+    List<Machine<Node>> hosts = stage.group.hosts("c");
+    if (putBack) {
+      undo(stage, () -> saveAndBeHeard(stage));
+    } else {
+      saveAndBeHeard(stage);
+      hosts.forEach(Machine::powerOff);
+    }
+    stage.group.hosts("b").forEach(Machine::powerOff);
+    stage.group.hosts("a").forEach(Machine::start);
+    hosts.forEach(Machine::start);
+    stage.run(15);
+    for (int i = 0; i < 10; i++) {
+      stage.await(stage.client("c").mint("inventory"));
+      stage.run(2);
+    }
+
+    stage.group.hosts("b").forEach(Machine::start);
+    stage.run(15);
+
+    assertThat(hosts.stream().anyMatch(host -> host.get().controller().isLeftBehind())).isEqualTo(putBack);
+  }
+
+  private static void saveAndBeHeard(Stage stage) {
+    stage.put("c", "inventory", "p", "new");
+    stage.run(5);
+  }
+
   private static Stage stage(long seed) {
     var stage = new Stage(new World(seed), 3, List.of("a", "b", "c"));
     stage.group.skipComparingMaps();

@@ -1,0 +1,40 @@
+package io.tenure.core.config;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Peer;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Whether a standing that is over still says anything of the cluster's disks. This host may have
+ * been out of touch since, while a majority of the voters worked on and was then put back.
+ */
+final class Continuity {
+  private final Controller controller;
+  private final Roster roster;
+  private List<Peer> voters = List.of();
+
+  Continuity(Controller controller, Roster roster) {
+    this.controller = controller;
+    this.roster = roster;
+  }
+
+  void standingRuns() {
+    voters = roster.voters().stream().map(roster::host).filter(Objects::nonNull).map(Roster.Host::peer).toList();
+  }
+
+  /** False if this process has seen no standing run, or most voters have restarted since. */
+  boolean isUnbroken() {
+    return !voters.isEmpty() && voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2;
+  }
+
+  /** A new leader knows its voters' runs before its roster does. */
+  private boolean hasRestarted(Peer voter) {
+    Roster.Host host = roster.host(voter.name());
+    return host == null
+        || host.peer().incarnation() != voter.incarnation()
+        || controller.electorate().runs().stream()
+            .anyMatch(run -> run.getName().equals(voter.name()) && run.getIncarnation() != voter.incarnation());
+  }
+}

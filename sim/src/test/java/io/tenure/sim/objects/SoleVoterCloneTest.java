@@ -1,0 +1,54 @@
+package io.tenure.sim.objects;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The disk of cluster b's only host is copied to another machine. */
+class SoleVoterCloneTest {
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+
+  private Machine<Node> start(int clusters) {
+    List<String> names = List.of("a", "b", "c").subList(0, clusters);
+    names.forEach(name -> group.addCluster(name, 1, 1));
+    group.skipComparingMaps();
+    group.init(2);
+    group.found(names, List.of(new ClassSpec("inventory", 1, false, List.of())));
+    world.runFor(ofSeconds(10));
+    return group.host("b/h1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theCopyGrantsOnlyOnceTheOriginalHasStopped(int clusters) {
+    Machine<Node> original = start(clusters);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original), List.of(copy));
+    copy.start();
+
+    assertThat(world.pollWithin(ofSeconds(60), () -> copy.get().group().active() || !original.get().group().active())).isFalse();
+
+    original.powerOff();
+    world.runUntil(ofSeconds(30), () -> copy.get().group().active());
+  }
+
+  @Test
+  void aRestartOfTheProcessWaitsForNothing() {
+    Machine<Node> host = start(3);
+
+    host.restart();
+
+    world.runUntil(ofSeconds(5), () -> host.get().group().active());
+  }
+}
