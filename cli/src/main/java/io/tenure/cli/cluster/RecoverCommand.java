@@ -73,12 +73,42 @@ final class RecoverCommand implements Runnable {
       description = "After a rebuild: the clusters that do not answer are off for good.")
   boolean ignoreSilent;
 
+  @Option(
+      names = "--put-back",
+      description = "Rebuild a cluster whose disks were all put back from snapshots or copies.")
+  boolean putBack;
+
+  @Option(
+      names = "--resume-without",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "After a power cut: go on without these voters. No running host's disk was put back.")
+  List<String> resumeWithout = new ArrayList<>();
+
   @Override
   public void run() {
-    boolean confirms = rebuild || !lose.isEmpty() || gather || unchanged || switchedOff;
-    if (Stream.of(keepOlder, ignoreSilent, current, confirms).filter(on -> on).count() > 1) {
+    boolean confirms = rebuild || !lose.isEmpty() || gather || unchanged || switchedOff || putBack;
+    if (Stream.of(keepOlder, ignoreSilent, current, !resumeWithout.isEmpty(), confirms)
+            .filter(on -> on)
+            .count()
+        > 1) {
       throw CommandFailure.refused(
-          "nothing was changed; give --keep-older, --ignore-silent or --current by itself, when `tenure status` or this command names it");
+          "nothing was changed; give --keep-older, --ignore-silent, --current or --resume-without by itself, when `tenure status` or this command names it");
+    }
+    if (!resumeWithout.isEmpty()) {
+      ClusterRoutes.Resume done =
+          host.client()
+              .post(
+                  "/v1/cluster/resume",
+                  new ClusterRoutes.Resume(resumeWithout),
+                  ClusterRoutes.Resume.class);
+      out.print(
+          done,
+          () ->
+              "The controller has a leader. %s may come back at any time."
+                  .formatted(list(done.without())));
+      return;
     }
     if (current) {
       declareCurrent();
@@ -92,12 +122,12 @@ final class RecoverCommand implements Runnable {
       ignoreSilent();
       return;
     }
-    if (confirms && !rebuild && !gather && lose.isEmpty()) {
+    if (confirms && !rebuild && !gather && !putBack && lose.isEmpty()) {
       answerLate();
       return;
     }
     if (confirms) {
-      var body = new ClusterRoutes.Recover(lose, rebuild, gather, unchanged, switchedOff);
+      var body = new ClusterRoutes.Recover(lose, rebuild, gather, unchanged, switchedOff, putBack);
       RecoveryPlan done = host.client().post(PATH, body, RecoveryPlan.class);
       out.print(done, () -> outcome(done));
       return;
@@ -107,7 +137,7 @@ final class RecoverCommand implements Runnable {
       out.print(plan, () -> hosts(plan) + "\n" + plan.coldStart());
       throw CommandFailure.refused("nothing was changed");
     }
-    out.print(plan, () -> risks(plan));
+    out.print(plan, () -> resuming(plan) + risks(plan));
     if (plan.rebuild() || !plan.lost().isEmpty()) {
       throw CommandFailure.refused(
           "nothing was changed; to go on, repeat this with"
@@ -180,6 +210,18 @@ final class RecoverCommand implements Runnable {
     return "Running: %s\nMissing: %s\n".formatted(list(plan.survivors()), list(plan.lost()));
   }
 
+  private static String resuming(RecoveryPlan plan) {
+    return plan.awaitedVoters() == null || plan.awaitedVoters().isEmpty()
+        ? ""
+        : """
+          A majority of the voters has restarted, and waits for %1$s in case a disk was put back.
+          If every running host has the very disk that it last ran on, no rebuild is needed: run
+          `tenure cluster recover --resume-without %1$s`. Otherwise start them, or rebuild as below.
+
+          """
+            .formatted(String.join(",", plan.awaitedVoters()));
+  }
+
   private static String risks(RecoveryPlan plan) {
     if (!plan.rebuild() && plan.lost().isEmpty() && unanswered(plan).isEmpty()) {
       return "Cluster %s needs no recovery: its controller works and every host answers."
@@ -220,6 +262,9 @@ final class RecoverCommand implements Runnable {
   private String outcome(RecoveryPlan done) {
     return (done.rebuild() ? "Rebuilt the controller from " + done.source() + ".\n" : "")
         + "Declared lost: %s\n`tenure status` shows the repair.".formatted(list(done.lost()))
+        + (putBack
+            ? "\nObjects stay refused. Once `tenure status` lists lost shards, run `tenure cluster recover --keep-older`."
+            : "")
         + (rebuild && !lose.isEmpty() && !(switchedOff && unchanged)
             ? "\nObjects stay refused, as a question is unanswered. In half a minute, `tenure cluster recover` shows the ways on."
             : "");

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a cluster whose voters have restarted from vouching for itself. In a group of two, half
- * of the clusters is one alone. But disks that were put back look just like a restart, and may be
- * from before the cluster was retired. So it needs the other cluster's answer, a running host that
+ * Keeps a cluster whose voters have restarted from vouching for itself. In a group of two, half of
+ * the clusters is one alone. But disks that were put back look just like a restart, and may be from
+ * before the cluster was retired. So it needs the other cluster's answer, a running host that
  * remembers a standing which still runs, or an operator's word.
  *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.

@@ -21,12 +21,18 @@ final class Continuity {
   }
 
   void standingRuns() {
-    voters = roster.voters().stream().map(roster::host).filter(Objects::nonNull).map(Roster.Host::peer).toList();
+    voters =
+        roster.voters().stream()
+            .map(roster::host)
+            .filter(Objects::nonNull)
+            .map(Roster.Host::peer)
+            .toList();
   }
 
   /** False if this process has seen no standing run, or most voters have restarted since. */
   boolean isUnbroken() {
-    return !voters.isEmpty() && voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2;
+    return !voters.isEmpty()
+        && voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2;
   }
 
   /** A new leader knows its voters' runs before its roster does. */
@@ -35,6 +41,9 @@ final class Continuity {
     return host == null
         || host.peer().incarnation() != voter.incarnation()
         || controller.electorate().runs().stream()
-            .anyMatch(run -> run.getName().equals(voter.name()) && run.getIncarnation() != voter.incarnation());
+            .anyMatch(
+                run ->
+                    run.getName().equals(voter.name())
+                        && run.getIncarnation() != voter.incarnation());
   }
 }

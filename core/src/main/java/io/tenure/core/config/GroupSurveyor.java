@@ -11,6 +11,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.rpc.SharedRuns;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -43,8 +44,9 @@ final class GroupSurveyor {
   private boolean caughtUp;
 
   private Function<List<ObjectClass>, Async<List<Integer>>> savingTables = _ -> Async.of(List.of());
-  private final List<Async<List<Integer>>> uncounted = new ArrayList<>();
-  private boolean counting;
+
+  /** Each goes through every shard. */
+  private final SharedRuns<List<Integer>> counts;
 
   GroupSurveyor(
       Parts parts,
@@ -61,6 +63,7 @@ final class GroupSurveyor {
     this.grantor = grantor;
     this.standing = standing;
     this.coldStart = coldStart;
+    counts = new SharedRuns<>(parts.scheduler(), () -> 0, () -> savingTables.apply(List.of()));
     parts
         .calls()
         .serveAtLeader(SurveyRequest.class, SurveyReply.class, SurveyRequest::getTo, this::answer);
@@ -203,32 +206,10 @@ final class GroupSurveyor {
   private Async<SurveyReply> answer(SurveyRequest request) {
     return request.getWithoutEvidence()
         ? Async.of(reply().setEvidence(SurveyReply.Evidence.getDefaultInstance()).build())
-        : (request.getPlannedCount() == 0 ? count() : savingTables.apply(request.getPlannedList()))
+        : (request.getPlannedCount() == 0
+                ? counts.join()
+                : savingTables.apply(request.getPlannedList()))
             .map(tables -> reply().setEvidence(evidence().addAllSavingTables(tables)).build());
-  }
-
-  /** It goes through every shard, so one runs at a time. All who ask meanwhile share the next. */
-  private Async<List<Integer>> count() {
-    var counted = new Async<List<Integer>>();
-    uncounted.add(counted);
-    countIfIdle();
-    return counted;
-  }
-
-  private void countIfIdle() {
-    if (counting || uncounted.isEmpty()) {
-      return;
-    }
-    counting = true;
-    List<Async<List<Integer>>> askers = List.copyOf(uncounted);
-    uncounted.clear();
-    Async<List<Integer>> tables = Async.attempt(() -> savingTables.apply(List.of()));
-    askers.forEach(tables::forwardTo);
-    tables.always(
-        () -> {
-          counting = false;
-          countIfIdle();
-        });
   }
 
   private SurveyReply.Builder reply() {

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import com.google.protobuf.Empty;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.port.Release;
+import io.tenure.core.wire.Milestone;
 import io.tenure.core.wire.MilestoneCommand;
 import io.tenure.core.wire.MilestoneState;
 
@@ -34,7 +35,8 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
     boolean forgotten = own.getRunsCount() == MOST_RUNS && position <= own.getRuns(0).getPosition();
     return run != 0
         && !forgotten
-        && own.getRunsList().stream().noneMatch(last -> last.getRun() == run && position <= last.getPosition());
+        && own.getRunsList().stream()
+            .noneMatch(last -> last.getRun() == run && position <= last.getPosition());
   }
 
   /** Whether a log that ends there has only this machine's commands since the milestone. */

@@ -1,8 +1,5 @@
 package io.tenure.core.config;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.Empty;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -13,7 +10,10 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Finds a cluster whose every disk was put back. Before a renewal of standing, a cluster that has
@@ -84,7 +84,10 @@ final class Rollbacks {
             .setPosition(position())
             .setRun(logged.run())
             .addAllHeard(known().furthest())
-            .setSoleLock(parts.controller().voters().equals(List.of(parts.ports().self().address())) ? parts.ports().disk().lock() : 0)
+            .setSoleLock(
+                parts.controller().voters().equals(List.of(parts.ports().self().address()))
+                    ? parts.ports().disk().lock()
+                    : 0)
             .build();
     return parts
         .calls()
@@ -92,7 +95,11 @@ final class Rollbacks {
         .map(
             reply -> {
               var theirs = new ArrayList<>(reply.getRememberedList());
-              theirs.add(Milestone.newBuilder().setEra(request.getEra()).setPosition(reply.getFurthest()).build());
+              theirs.add(
+                  Milestone.newBuilder()
+                      .setEra(request.getEra())
+                      .setPosition(reply.getFurthest())
+                      .build());
               theirs.forEach(remembered::add);
               if (reply.getHasTwin()) {
                 throw SoleVoters.twinAt(seat);
@@ -152,13 +159,19 @@ final class Rollbacks {
     }
     var command = MilestoneCommand.newBuilder();
     boolean withRuns = parts.controller().clusterRuns(Release.V0_4_1);
-    heard.all().stream().map(each -> withRuns ? each : each.toBuilder().clearRun().build()).filter(logged.others()::lacks).forEach(command::addOthers);
+    heard.all().stream()
+        .map(each -> withRuns ? each : each.toBuilder().clearRun().build())
+        .filter(logged.others()::lacks)
+        .forEach(command::addOthers);
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
     if (worked && checked && !parts.witnesses(acceptor.configuration()).isEmpty()) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
       if (withRuns) {
-        ownRun = ownRun != 0 && ownRun == logged.run() ? ownRun : parts.ports().self().incarnation() + parts.controller().position();
+        ownRun =
+            ownRun != 0 && ownRun == logged.run()
+                ? ownRun
+                : parts.ports().self().incarnation() + parts.controller().position();
         command.setRun(ownRun);
       }
     }

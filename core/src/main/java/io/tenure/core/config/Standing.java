@@ -1,8 +1,5 @@
 package io.tenure.core.config;
 
-import io.tenure.protocol.wire.ErrorCode;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Seats;
@@ -12,7 +9,10 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteState;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster's lease on its version, from half of that version's clusters. A majority chose the next

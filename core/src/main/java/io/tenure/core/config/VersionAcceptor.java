@@ -43,6 +43,7 @@ final class VersionAcceptor {
         new VoteMachine(
             parts::clusterId,
             () -> parts.controller().clusterRuns(Release.V0_4),
+            parts.controller().rebuild()::keepsVote,
             () -> parts.scheduler().soon(this::machineChanged),
             () -> consentedNanos = parts.nowNanos());
     commit =

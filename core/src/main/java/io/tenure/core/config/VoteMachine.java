@@ -25,15 +25,21 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   private final LongSupplier clusterId;
   private final BooleanSupplier maySkip;
+  private final BooleanSupplier keepsVote;
   private final Runnable onChange;
   private final Runnable onConsent;
   private VoteState state = VoteState.getDefaultInstance();
 
   /** The second listener is told each time that the cluster consents to a founding. */
   VoteMachine(
-      LongSupplier clusterId, BooleanSupplier maySkip, Runnable onChange, Runnable onConsent) {
+      LongSupplier clusterId,
+      BooleanSupplier maySkip,
+      BooleanSupplier keepsVote,
+      Runnable onChange,
+      Runnable onConsent) {
     this.clusterId = clusterId;
     this.maySkip = maySkip;
+    this.keepsVote = keepsVote;
     this.onConsent = onConsent;
     this.onChange = onChange;
   }
@@ -77,6 +83,9 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   @Override
   public void recovered(long position) {
+    if (keepsVote.getAsBoolean()) {
+      return;
+    }
     restore(
         state.toBuilder()
             .setDoubtful(true)

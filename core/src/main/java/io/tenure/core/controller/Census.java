@@ -129,6 +129,9 @@ final class Census {
         pledgedNanos = now;
       }
     }
+    if (ours && query.getClusterId() == identity.clusterId() && query.getResumeWithoutCount() > 0) {
+      consensus.resumeWithout(query.getResumeWithoutList());
+    }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
       return fence(query.getFence()).then(done -> describeFully());
     }
@@ -197,7 +200,8 @@ final class Census {
   }
 
   private HostReport describeWith(List<Integer> unsure) {
-    HostReport.Builder report = describe().addAllUnsureTables(unsure);
+    HostReport.Builder report =
+        describe().addAllUnsureTables(unsure).addAllAwaitedVoters(consensus.awaitedVoters());
     report.setForgotBefore(identity.forgotBefore()).setCopied(identity.isCopy());
     contacts.all().forEach(address -> report.addContacts(address.text()));
     return report.build();

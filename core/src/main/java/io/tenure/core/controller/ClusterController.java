@@ -13,8 +13,10 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRecoverReply;
 import io.tenure.core.wire.ClusterRecoverRequest;
 import io.tenure.core.wire.ControlCommand;
@@ -27,6 +29,8 @@ import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterHost;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
+import io.tenure.core.work.Timings;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -54,6 +58,7 @@ public final class ClusterController implements Controller {
    * @param tags by host, as the source last knew them
    * @param facts absent, as {@code tags} is, in the answer of a host before 0.4.0
    * @param coldStart what an operator must decide, if the cluster waits for word of its disks
+   * @param awaitedVoters those that a restarted majority waits for; absent before 0.4.1
    */
   public record RecoveryPlan(
       String cluster,
@@ -63,9 +68,11 @@ public final class ClusterController implements Controller {
       String source,
       Map<String, Map<String, String>> tags,
       @Nullable RebuildFacts facts,
-      @Nullable String coldStart) {
+      @Nullable String coldStart,
+      @Nullable List<String> awaitedVoters) {
     public RecoveryPlan withColdStart(@Nullable String question) {
-      return new RecoveryPlan(cluster, survivors, lost, rebuild, source, tags, facts, question);
+      return new RecoveryPlan(
+          cluster, survivors, lost, rebuild, source, tags, facts, question, awaitedVoters);
     }
   }
 
@@ -372,8 +379,13 @@ public final class ClusterController implements Controller {
     } else if (isLeftBehind()) {
       return "%s serves nothing, as its controller was rolled back or is from before a rebuild. If it was declared lost, start it with an empty folder. %s"
           .formatted(ports.self(), REBUILD);
+    } else if (link.leader() == null && !consensus.awaitedVoters().isEmpty()) {
+      return ("%1$s reaches no leader of its cluster's controller, as it has restarted and waits for %2$s."
+              + " Start them; or, if no running host's disk was put back, run `tenure cluster recover --resume-without %2$s`")
+          .formatted(ports.self(), String.join(",", consensus.awaitedVoters()));
     } else if (link.leader() == null) {
-      return ports.self() + " reaches no leader of its cluster's controller";
+      return ports.self()
+          + " reaches no leader of its cluster's controller; if that lasts, see `tenure cluster recover`";
     } else if (!roster.admitted()) {
       return ports.self() + " is joining its cluster";
     }
@@ -406,10 +418,30 @@ public final class ClusterController implements Controller {
             .setConfirmed(true)
             .addAllLost(lost)
             .setRebuild(rebuild)
-            .setGather(given.contains(RecoveryOption.GATHER))
+            .setGather(
+                given.contains(RecoveryOption.GATHER)
+                    || (given.contains(RecoveryOption.PUT_BACK) && !rebuild))
+            .setPutBack(given.contains(RecoveryOption.PUT_BACK))
             .setUnchanged(given.contains(RecoveryOption.UNCHANGED))
             .setSwitchedOff(given.contains(RecoveryOption.SWITCHED_OFF));
     return recovery.recover(request.build()).map(this::describe);
+  }
+
+  /** Has a restarted majority of the voters go on without the others. Completes with a leader. */
+  public Async<Done> resumeWithout(List<String> absent) {
+    return recovery
+        .resumeWithout(absent)
+        .then(
+            _ -> Delays.until(ports.scheduler(), Timings.SUCCESSION_NANOS, () -> leader() != null))
+        .map(
+            led -> {
+              if (!led) {
+                throw new Refusal(
+                    ErrorCode.UNKNOWN,
+                    "the voters have your word, but no leader yet; see `tenure status`");
+              }
+              return Done.DONE;
+            });
   }
 
   private RecoveryPlan describe(ClusterRecoverReply reply) {
@@ -422,7 +454,8 @@ public final class ClusterController implements Controller {
         reply.getHostsList().stream()
             .collect(Collectors.toMap(RosterHost::getName, RosterHost::getTagsMap)),
         rebuildFacts.get(),
-        null);
+        null,
+        List.copyOf(reply.getAwaitedVotersList()));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.rpc.Refusal;
@@ -22,7 +23,9 @@ import io.tenure.core.wire.RosterNames;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -84,6 +87,45 @@ final class ClusterRecovery {
             });
   }
 
+  /** The voters that a restarted majority waits for; none unless that is why there is no leader. */
+  private Async<List<String>> awaitedVoters() {
+    return census.take(HostQuery.newBuilder(), List.of()).map(ClusterRecovery::awaited);
+  }
+
+  private static List<String> awaited(Census.Result found) {
+    return found.hosts().stream().anyMatch(HostReport::getLeading)
+        ? List.of()
+        : found.hosts().stream()
+            .flatMap(host -> host.getAwaitedVotersList().stream())
+            .filter(name -> !found.names().contains(name))
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  /** An operator's word that the running voters have their latest disks. */
+  Async<Done> resumeWithout(List<String> absent) {
+    return awaitedVoters()
+        .then(
+            awaited -> {
+              if (awaited.isEmpty() || !Set.copyOf(awaited).equals(new HashSet<>(absent))) {
+                throw new Refusal(
+                    ErrorCode.CONFLICT,
+                    "nothing was changed, as %s; `cluster recover` shows what is needed"
+                        .formatted(
+                            awaited.isEmpty()
+                                ? "no majority of the voters waits for others"
+                                : "the voters wait for " + String.join(",", awaited)));
+              }
+              return census.take(
+                  HostQuery.newBuilder()
+                      .setClusterId(identity.clusterId())
+                      .addAllResumeWithout(awaited),
+                  List.of());
+            })
+        .map(_ -> Done.DONE);
+  }
+
   /** The leader, if there is one that every host can follow; else the host that knows most. */
   private static HostReport source(Census.Result found) {
     List<HostReport> members =
@@ -138,7 +180,8 @@ final class ClusterRecovery {
               }
               requireAbleTo(request, found);
               requireNoSecondCluster(request, withoutDisks(plan, found));
-              return rebuild(request, hints, founder.eraAfter(latestEra(found)));
+              boolean worked = works(source, found);
+              return rebuild(request, hints, worked, founder.eraAfter(latestEra(found)));
             });
   }
 
@@ -154,6 +197,7 @@ final class ClusterRecovery {
         ClusterRecoverReply.newBuilder()
             .addAllSurvivors(survivors)
             .setRebuild(rebuild)
+            .addAllAwaitedVoters(awaited(found))
             .setSource(ports.self().name());
     RosterMachine roster = roster();
     roster.hosts().forEach(host -> plan.addHosts(roster.stored(host.peer().name())));
@@ -173,17 +217,21 @@ final class ClusterRecovery {
 
   /** An earlier release would take no notice of the operator's options. */
   private static void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
-    List<String> older =
-        found.hosts().stream()
-            .filter(host -> !new Release(host.getRelease()).atLeast(Release.V0_4))
-            .map(HostReport::getName)
-            .toList();
+    Release needed = request.getPutBack() ? Release.V0_4_1 : Release.V0_4;
+    List<String> older = before(needed, found);
     if ((request.getRebuild() || request.getGather()) && !older.isEmpty()) {
       throw new Refusal(
           ErrorCode.CHANGE_PENDING,
           "a rebuild needs every running host on release %s or later; restart %s with it first"
-              .formatted(Release.V0_4, String.join(", ", older)));
+              .formatted(needed, String.join(", ", older)));
     }
+  }
+
+  private static List<String> before(Release release, Census.Result found) {
+    return found.hosts().stream()
+        .filter(host -> !new Release(host.getRelease()).atLeast(release))
+        .map(HostReport::getName)
+        .toList();
   }
 
   /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
@@ -245,7 +293,7 @@ final class ClusterRecovery {
   }
 
   private Async<ClusterRecoverReply> rebuild(
-      ClusterRecoverRequest request, List<Address> hints, long era) {
+      ClusterRecoverRequest request, List<Address> hints, boolean worked, long era) {
     return census
         .take(HostQuery.newBuilder().setClusterId(identity.clusterId()).setFence(era), hints)
         .then(
@@ -265,19 +313,32 @@ final class ClusterRecovery {
                   .found(
                       identity.clusterId(),
                       founding(era),
-                      ControlBatch.newBuilder()
-                          .addCommands(ReleaseFloor.command(Release.V0_4))
-                          .addCommands(
-                              RebuildMachine.begin(
-                                  era,
-                                  request,
-                                  withoutDisks(plan, fenced),
-                                  forgetful(fenced),
-                                  fenced.hosts()))
-                          .addCommands(lose(plan.getLostList())),
+                      firstBatch(request, plan, fenced, worked, era),
                       fenced)
                   .map(done -> plan);
             });
+  }
+
+  private ControlBatch.Builder firstBatch(
+      ClusterRecoverRequest request,
+      ClusterRecoverReply plan,
+      Census.Result found,
+      boolean worked,
+      long era) {
+    List<RosterHost> diskless = withoutDisks(plan, found);
+    boolean keepsVote =
+        worked
+            && diskless.isEmpty()
+            && before(Release.V0_4_1, found).isEmpty()
+            && found.hosts().stream().noneMatch(HostReport::getCopied);
+    ControlBatch.Builder batch =
+        ControlBatch.newBuilder()
+            .addCommands(ReleaseFloor.command(keepsVote ? Release.V0_4_1 : Release.V0_4))
+            .addCommands(
+                RebuildMachine.begin(
+                    era, request, diskless, forgetful(found), found.hosts(), keepsVote))
+            .addCommands(lose(plan.getLostList()));
+    return request.getPutBack() ? batch.addCommands(RebuildMachine.distrust(era)) : batch;
   }
 
   /**

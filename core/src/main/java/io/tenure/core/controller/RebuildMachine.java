@@ -33,7 +33,8 @@ public final class RebuildMachine
       ClusterRecoverRequest words,
       List<RosterHost> lost,
       List<RosterHost> forgetful,
-      List<HostReport> survivors) {
+      List<HostReport> survivors,
+      boolean keepsVote) {
     List<Integer> unsure =
         survivors.stream().flatMap(host -> host.getUnsureTablesList().stream()).distinct().toList();
     return ControlCommand.newBuilder()
@@ -46,9 +47,22 @@ public final class RebuildMachine
                 .setUnchanged(words.getUnchanged() || lost.isEmpty())
                 .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
                 .addAllUnsureTables(unsure)
+                .setKeepsVote(keepsVote)
                 .build()
                 .toByteString())
         .build();
+  }
+
+  static ControlCommand distrust(long era) {
+    return ControlCommand.newBuilder()
+        .setMachine(NAME)
+        .setBody(PendingRebuild.newBuilder().setEra(era).setRolledBack(true).build().toByteString())
+        .build();
+  }
+
+  /** Whether the rebuild that is under way has cost the cluster none of its votes. */
+  public boolean keepsVote() {
+    return state.getKeepsVote() && !state.getRolledBack();
   }
 
   public @Nullable PendingRebuild pending() {
@@ -97,6 +111,7 @@ public final class RebuildMachine
               .addAllForgetful(command.getForgetfulList())
               .addAllUnsureTables(command.getUnsureTablesList())
               .setRestarted(state.getRestarted() || command.getRestarted())
+              .setKeepsVote(state.getKeepsVote() && command.getKeepsVote())
               .setUnchanged(state.getUnchanged() && command.getUnchanged())
               .setSwitchedOff(state.getSwitchedOff() && command.getSwitchedOff())
               .build();

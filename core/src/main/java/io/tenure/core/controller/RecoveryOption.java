@@ -12,5 +12,8 @@ public enum RecoveryOption {
   UNCHANGED,
 
   /** The lost hosts do not run, and never will again with their disks. */
-  SWITCHED_OFF
+  SWITCHED_OFF,
+
+  /** The cluster's disks were put back, so every class may be older than its last write. */
+  PUT_BACK
 }

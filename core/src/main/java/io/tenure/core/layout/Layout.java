@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.rpc.SharedRuns;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
@@ -26,6 +27,7 @@ import io.tenure.placement.Site;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,11 @@ public final class Layout {
   private static final Logger LOG = LoggerFactory.getLogger(Layout.class);
   private static final long MIN_BYTES_PER_SECOND = 1024;
 
+  /** Between two tallies, so that polling takes a small share of a host at any size. */
+  private static final long REST_PER_SHARD_NANOS = 50_000;
+
   private final String cluster;
+  private final SharedRuns<LayoutStatus> tallies;
   private final Roster roster;
   private final Group group;
   private final ShardControl shards;
@@ -63,6 +69,11 @@ public final class Layout {
     this.shards = shards;
     scheduler = ports.scheduler();
     map = shards.map();
+    tallies =
+        new SharedRuns<>(
+            scheduler,
+            () -> REST_PER_SHARD_NANOS * map.states().size(),
+            () -> terrain().then(this::tally));
     HostHealth health = shards.health();
     cluster = ports.self().cluster();
     orders = new Orders(controller);
@@ -93,7 +104,7 @@ public final class Layout {
   }
 
   public Async<LayoutStatus> status() {
-    return terrain().then(this::tally);
+    return tallies.join();
   }
 
   /** Off this thread, which keeps leases alive: a large cluster's shards take up to a second. */
@@ -102,9 +113,16 @@ public final class Layout {
     var outages = shards.unavailable();
     var withheld = room.withheld(now.survey(), all);
     RepairPace pace = pace();
-    var drains = orders.drained().stream().map(target -> progress(now, target)).toList();
+    var drains = orders.drained().stream().map(target -> departure(now, target)).toList();
+    boolean paused = orders.paused();
     return Delays.elsewhere(
-        scheduler, () -> new ShardTally(now, all, outages, withheld).status(cluster, pace, drains));
+        scheduler,
+        () ->
+            new ShardTally(now, all, outages, withheld)
+                .status(
+                    cluster,
+                    pace,
+                    drains.stream().map(each -> each.get().progress(true, paused)).toList()));
   }
 
   public Async<ShardExplanation> explain(ShardId shard) {
@@ -165,7 +183,9 @@ public final class Layout {
   }
 
   public Async<StopCheck> safeToStop(String target) {
-    return rollCall().map(now -> departure(now, resolve(now, target)).stopCheck());
+    return rollCall()
+        .map(now -> departure(now, resolve(now, target)))
+        .then(leaving -> Delays.elsewhere(scheduler, () -> leaving.get().stopCheck()));
   }
 
   /** Sets how fast each host may copy in. Copies under way follow at once. */
@@ -206,11 +226,16 @@ public final class Layout {
   }
 
   private DrainProgress progress(Terrain now, HostSelector target) {
-    return departure(now, target).progress(orders.drained().contains(target), orders.paused());
+    return departure(now, target)
+        .get()
+        .progress(orders.drained().contains(target), orders.paused());
   }
 
-  private Departure departure(Terrain now, HostSelector target) {
-    return new Departure(now, tables.all(), target, VoterMargin.of(now, roster.voters()));
+  /** It goes through every shard, and any thread may work it out. */
+  private Supplier<Departure> departure(Terrain now, HostSelector target) {
+    List<Table> all = List.copyOf(tables.all());
+    VoterMargin votes = VoterMargin.of(now, roster.voters());
+    return () -> new Departure(now, all, target, votes);
   }
 
   private boolean shedsVote(Roster.Host host) {

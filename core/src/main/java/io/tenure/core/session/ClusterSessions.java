@@ -170,9 +170,6 @@ public final class ClusterSessions implements Sessions {
                       + " is not joined; use one that is, or add it")
               .restingOn(group.configuration().getVersion()));
     }
-    if (count() >= SessionTable.MAX_SESSIONS) {
-      return Async.refused(tooManySessions());
-    }
     if (!group.maySave()) {
       return Async.refused(isolated());
     }
@@ -180,7 +177,11 @@ public final class ClusterSessions implements Sessions {
         SessionCommand.Open.newBuilder()
             .setSeat(seat.getId())
             .setLabel(label)
-            .setPrincipal(principal);
+            .setPrincipal(principal)
+            .setMayUseReserve(controller.clusterRuns(Release.V0_4_1));
+    if (!table.hasRoom(open)) {
+      return Async.refused(tooManySessions());
+    }
     long standing = group.standingClasses().stream().mapToLong(Session::bit).sum();
     open.setStandingTables(standing).setUnmetTables(~standing);
     return commit
@@ -454,7 +455,7 @@ public final class ClusterSessions implements Sessions {
   private static Refusal tooManySessions() {
     return new Refusal(
         ErrorCode.OVERLOADED,
-        "the cluster has its limit of " + SessionTable.MAX_SESSIONS + " sessions; close some",
+        "the cluster has its limit of " + SessionShares.USUAL + " sessions; close some",
         1_000);
   }
 

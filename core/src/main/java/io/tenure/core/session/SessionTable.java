@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The live sessions and their revocations. An id is a log position, so it is never used again. */
 final class SessionTable implements StateMachine<SessionCommand, SessionResult, SessionSnapshot> {
   static final String NAME = "sessions";
-  static final int MAX_SESSIONS = 50_000;
 
   /** Per session, so that a renewal always fits in a frame. */
   static final int MAX_REVOCATIONS = 4_096;
@@ -35,6 +34,7 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   private final LongSet dismissed = new LongLinkedOpenHashSet();
 
   private final LastHeard lastHeard;
+  private final SessionShares shares = new SessionShares();
   private Consumer<Tenancy> revocationListener = _ -> {};
   private LongMap<Session> sessions = LongMap.empty();
   private long recoveredAt;
@@ -61,6 +61,10 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   Set<Tenancy> revoked(long session) {
     return revocations.getOrDefault(session, Map.of()).keySet();
+  }
+
+  boolean hasRoom(SessionCommand.OpenOrBuilder open) {
+    return shares.hasRoom(open.getPrincipal(), open.getMayUseReserve());
   }
 
   boolean isDismissed(long session) {
@@ -138,6 +142,8 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
                   entry.getUnmetTables()));
     }
     all().forEach(session -> lastHeard.opened(session.id()));
+    shares.clear();
+    all().forEach(session -> shares.opened(session.principal()));
     before.stream().map(Session::id).filter(id -> get(id) == null).forEach(lastHeard::ended);
     for (SessionSnapshot.Revocation entry : snapshot.getRevocationsList()) {
       revocationsOf(entry.getTenancy().getSession()).put(entry.getTenancy(), entry.getPosition());
@@ -156,13 +162,15 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
     sessions = LongMap.empty();
     revocations.clear();
     dismissed.clear();
+    shares.clear();
     recoveredAt = position;
   }
 
   private SessionResult open(long position, SessionCommand.Open open) {
-    if (sessions.size() >= MAX_SESSIONS) {
+    if (!hasRoom(open)) {
       return FULL;
     }
+    shares.opened(open.getPrincipal());
     long id = Ids.session(open.getSeat(), position);
     sessions =
         sessions.with(
@@ -179,6 +187,10 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
 
   private SessionResult end(SessionCommand.End end) {
     for (long id : end.getSessionsList()) {
+      Session ending = get(id);
+      if (ending != null) {
+        shares.ended(ending.principal());
+      }
       sessions = sessions.without(id);
       revocations.remove(id);
       dismissed.remove(id);

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 /** A cluster that knows version 4, and votes on version 5. */
 class VoteMachineTest {
   private boolean upgraded;
-  private final VoteMachine machine = new VoteMachine(() -> 0, () -> upgraded, () -> {}, () -> {});
+  private final VoteMachine machine =
+      new VoteMachine(() -> 0, () -> upgraded, () -> false, () -> {}, () -> {});
 
   VoteMachineTest() {
     learn(4);

@@ -32,7 +32,8 @@ public final class ClusterRoutes implements RouteSet {
       boolean rebuild,
       @JsonInclude(NON_DEFAULT) boolean gather,
       @JsonInclude(NON_DEFAULT) boolean unchanged,
-      @JsonInclude(NON_DEFAULT) boolean switchedOff) {
+      @JsonInclude(NON_DEFAULT) boolean switchedOff,
+      @JsonInclude(NON_DEFAULT) boolean putBack) {
     private RecoveryOption[] options() {
       return Stream.of(RecoveryOption.values())
           .filter(
@@ -41,10 +42,14 @@ public final class ClusterRoutes implements RouteSet {
                     case GATHER -> gather;
                     case UNCHANGED -> unchanged;
                     case SWITCHED_OFF -> switchedOff;
+                    case PUT_BACK -> putBack;
                   })
           .toArray(RecoveryOption[]::new);
     }
   }
+
+  /** The body of {@code POST /v1/cluster/resume}, and its answer. */
+  public record Resume(List<String> without) {}
 
   /** The body of a call that only gives an operator's word. */
   public record Consent() {}
@@ -94,12 +99,22 @@ public final class ClusterRoutes implements RouteSet {
             Role.OPERATOR,
             Recover.class,
             (call, body) ->
-                (body.gather() ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
+                (body.gather() || (body.putBack() && !body.rebuild() && controller.leader() != null)
+                        ? node.aftermath().salvage().requireGroupInReach()
+                        : Async.DONE)
                     .then(_ -> controller.recover(body.lost(), body.rebuild(), body.options())))
         .describe(
             "recover",
             ClusterController.RecoveryPlan.class,
             "Recovers a cluster that has lost hosts for good");
+    router
+        .post(
+            "/v1/cluster/resume",
+            Role.OPERATOR,
+            Resume.class,
+            (call, body) -> controller.resumeWithout(body.without()).map(_ -> body))
+        .describe(
+            "resumeWithout", Resume.class, "Has a restarted majority of the voters go on alone");
     RebuildQuestions questions = node.aftermath().questions();
     router
         .post(

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.wire.PastChange;
+import io.tenure.core.wire.StandingReply;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -14,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Everyone who voted for version 2 is rebuilt from a host that was away. Spare z has heard it. */
 class ForgottenVotesTest {
@@ -68,6 +71,39 @@ class ForgottenVotesTest {
     rig.isolate("b");
     rig.world.runFor(ofSeconds(25));
     assertThat(rig.leader("a").get().group().whyAbstaining()).contains("[b]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "losing-vote-finished: all that voted for the winner have forgotten it",
+      withExceptions = AssertionError.class)
+  void aVoteThatLostIsNotFinishedUnderTheWinnersNumber() {
+    Rig rig = Rig.of("abc", "");
+    List<Machine<Rig.Host>> survivors = away(rig, "ab");
+    SimNetwork.Fault onlyItsOwn =
+        rig.world
+            .network()
+            .drop(
+                flight ->
+                    ((flight.body() instanceof VoteCommand command && command.hasAccept())
+                            || (flight.body() instanceof StandingReply reply
+                                && reply.hasAccepted()))
+                        && !flight.to().cluster().equals("c"));
+    var _ = Rig.submit(rig.group("c"), sameAgain("abc"));
+    rig.world.runFor(ofSeconds(8));
+    SimNetwork.Fault unheard = rig.isolate("c");
+    onlyItsOwn.heal();
+    rig.world.runFor(ofSeconds(5));
+    rig.change("a", sameAgain("abc"));
+    long winner = rig.group("a").configuration().getHistory(1).getId();
+    rig.hosts("ab").forEach(Machine::powerOff);
+    unheard.heal();
+
+    rebuildFrom(rig, survivors);
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.group("c").configuration().getHistoryList())
+        .noneMatch(change -> change.getVersion() == 2 && change.getId() != winner);
   }
 
   @Test

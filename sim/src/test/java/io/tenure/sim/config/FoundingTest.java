@@ -1,6 +1,5 @@
 package io.tenure.sim.config;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters that lead to one another through their seeds never come to be in two groups. */
 class FoundingTest {
@@ -108,7 +108,8 @@ class FoundingTest {
     var second = Rig.submit(rig.group("a"), found("a"));
     rig.world.runFor(ofSeconds(15));
 
-    assertThat(List.of(rig.group("b").configuration().getVersion() > 0, second.succeeded())).contains(false);
+    assertThat(List.of(rig.group("b").configuration().getVersion() > 0, second.succeeded()))
+        .contains(false);
   }
 
   /** A restart makes b keep its own consent for longer than a does. */

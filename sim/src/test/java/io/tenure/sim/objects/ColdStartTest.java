@@ -1,7 +1,5 @@
 package io.tenure.sim.objects;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,20 +8,30 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.wire.PastStandingRequest;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts of cluster a restart, in a group of two. Cluster c is a spare. */
 class ColdStartTest {
-  private final Stage stage = new Stage(List.of("a", "b"), "c");
-  private final List<Machine<Node>> hosts = stage.group.hosts("a");
+  private Stage stage;
+  private List<Machine<Node>> hosts;
 
   ColdStartTest() {
+    begin(new Stage(List.of("a", "b"), "c"));
+  }
+
+  private void begin(Stage fresh) {
+    stage = fresh;
+    hosts = stage.group.hosts("a");
     stage.put("a", "inventory", "p", "sword");
     stage.run(5);
   }
@@ -101,10 +109,12 @@ class ColdStartTest {
     hosts.subList(0, hosts.size() - 1).forEach(Machine::restart);
     stage.run(10);
     assertThat(ranOn.get().controller().leading()).isFalse();
-    assertThat(hosts).noneMatch(host -> group(host).active());
+    assertThat(hosts.subList(0, hosts.size() - 1)).noneMatch(host -> group(host).active());
 
     unasked.heal();
     stage.run(5);
+    assertServes();
+    stage.run(30);
 
     assertServes();
   }
@@ -129,6 +139,7 @@ class ColdStartTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norDoesOneThatWasOutOfTouchSinceTheSnapshot(boolean leads) {
+    begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b"), "c"));
     Machine<Node> ranOn =
         hosts.stream()
             .filter(host -> host.get().roster().voters().contains(host.name()))
@@ -142,7 +153,10 @@ class ColdStartTest {
     stage.retire("b", "a", "b");
     stage.run(15);
     stage.darken("b", "c");
-    stage.world.network().drop(flight -> flight.from().equals(ranOn) != leads && asksForVotes(flight.body()));
+    stage
+        .world
+        .network()
+        .drop(flight -> flight.from().equals(ranOn) != leads && asksForVotes(flight.body()));
 
     others.forEach(Machine::powerOff);
     stage.run(1);

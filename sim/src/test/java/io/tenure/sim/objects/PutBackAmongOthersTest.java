@@ -124,7 +124,10 @@ class PutBackAmongOthersTest {
     List<Machine<Node>> hosts = stage.group.hosts("c");
     hosts.forEach(Machine::start);
 
-    assertThat(stage.world.runWithin(Duration.ofSeconds(15), () -> hosts.stream().anyMatch(host -> host.get().group().active())))
+    assertThat(
+            stage.world.runWithin(
+                Duration.ofSeconds(15),
+                () -> hosts.stream().anyMatch(host -> host.get().group().active())))
         .as("a host may grant")
         .isFalse();
     assertThat(hosts).anyMatch(host -> host.get().controller().isLeftBehind());
@@ -154,7 +157,8 @@ class PutBackAmongOthersTest {
     stage.group.hosts("b").forEach(Machine::start);
     stage.run(15);
 
-    assertThat(hosts.stream().anyMatch(host -> host.get().controller().isLeftBehind())).isEqualTo(putBack);
+    assertThat(hosts.stream().anyMatch(host -> host.get().controller().isLeftBehind()))
+        .isEqualTo(putBack);
   }
 
   private static void saveAndBeHeard(Stage stage) {

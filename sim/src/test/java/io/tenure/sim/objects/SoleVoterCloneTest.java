@@ -37,7 +37,11 @@ class SoleVoterCloneTest {
     world.network().cut(List.of(original), List.of(copy));
     copy.start();
 
-    assertThat(world.pollWithin(ofSeconds(60), () -> copy.get().group().active() || !original.get().group().active())).isFalse();
+    assertThat(
+            world.pollWithin(
+                ofSeconds(60),
+                () -> copy.get().group().active() || !original.get().group().active()))
+        .isFalse();
 
     original.powerOff();
     world.runUntil(ofSeconds(30), () -> copy.get().group().active());

@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rack of two loses power and comes back host by host, just before the other racks are lost. */
 class SplitOverARackTest {
@@ -240,10 +239,6 @@ class SplitOverARackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "gather-needs-both-others: its disks may have been put back, and have forgotten a vote",
-      withExceptions = AssertionError.class)
   void gatheringAsAnotherClusterGoesDarkDoesNotStopTheThird() {
     build("sword");
     world.await(group.node("a").controller().recover(List.of(), false, RecoveryOption.GATHER));

@@ -6,9 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.port.Side;
+import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +51,17 @@ class CrowdedVotersTest {
 
     assertThat(cluster.lapsedSessions()).isZero();
     assertThat(world.probe("host_inactive")).isZero();
+  }
+
+  @Test
+  void thoseWhoPollTheStatusTogetherShareOneTally() {
+    SimGroup group = SimGroup.serving(1, List.of("a"));
+
+    var polls = IntStream.range(0, 100).mapToObj(_ -> group.node("a").layout().status()).toList();
+
+    Set<Object> tallies = Collections.newSetFromMap(new IdentityHashMap<>());
+    tallies.addAll(group.world().await(Async.all(polls)));
+    assertThat(tallies.size()).as("the first, and one for all that came during it").isEqualTo(2);
   }
 
   private void charge(long microsPerPacket) {

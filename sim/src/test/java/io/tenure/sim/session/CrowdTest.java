@@ -56,4 +56,24 @@ class CrowdTest {
     assertThat(held).allMatch(Holding::isOwned);
     group.check();
   }
+
+  @Test
+  void oneCertificateThatTakesEverySessionLocksNoOtherOut() {
+    group.addCluster("a", 3, 3);
+    group.init(1);
+    group.found(List.of("a"), List.of(SimGroup.INVENTORY));
+    ClusterSessions sessions = group.node("a").sessions();
+    for (String name : List.of("greedy", "second")) {
+      for (int round = 0; round < 6; round++) {
+        var opening = IntStream.range(0, 9_000).mapToObj(_ -> sessions.open("", name)).toList();
+        world.pollWithin(ofSeconds(1), () -> opening.stream().allMatch(Async::isDone));
+      }
+    }
+
+    assertThat(sessions.all())
+        .filteredOn(each -> each.principal().equals("greedy"))
+        .size()
+        .isEqualTo(50_000);
+    world.await(sessions.open("", "honest"));
+  }
 }

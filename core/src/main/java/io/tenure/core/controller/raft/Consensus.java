@@ -99,6 +99,18 @@ public final class Consensus {
     return hasLog() ? Voter.of(log.voters()).stream().map(runs::addressOf).toList() : List.of();
   }
 
+  /** See {@link Rejoining#awaited}; none unless this voter has restarted, and has yet to vote. */
+  public List<String> awaitedVoters() {
+    return rejoining == null || member != null ? List.of() : rejoining.awaited();
+  }
+
+  public void resumeWithout(List<String> absent) {
+    if (rejoining != null) {
+      LOG.warn("{} waits no longer for {}, for an operator", ports.self(), absent);
+      rejoining.excuse(absent);
+    }
+  }
+
   public boolean hasLog() {
     return log.self() != null;
   }

@@ -41,6 +41,7 @@ final class Rejoining {
   private int term;
   private int rounds;
   private boolean askedAround;
+  private List<String> excused = List.of();
 
   Rejoining(Address here, Voter self, VoterLog log, Runs runs, Supplier<List<Peer>> otherHosts) {
     this.here = here;
@@ -113,7 +114,27 @@ final class Rejoining {
       // Others may have lost the same entries, and the one that it does not hear from kept them.
       needed = voters.size() - 1;
     }
-    return voters.contains(self) && answered >= needed;
+    List<String> awaited = awaited();
+    return (voters.contains(self) && answered >= needed)
+        || (!awaited.isEmpty() && excused.containsAll(awaited));
+  }
+
+  /** The silent voters, if the rest are a majority and so would do, were this disk the latest. */
+  List<String> awaited() {
+    List<String> silent =
+        voters.stream()
+            .filter(voter -> !voter.equals(self) && !hasAnswered(voter))
+            .map(Voter::name)
+            .sorted()
+            .toList();
+    return voters.contains(self) && !truncated && 2 * silent.size() < voters.size()
+        ? silent
+        : List.of();
+  }
+
+  /** An operator says that this disk is the latest. That holds for this attempt alone. */
+  void excuse(List<String> absent) {
+    excused = List.copyOf(absent);
   }
 
   /**
