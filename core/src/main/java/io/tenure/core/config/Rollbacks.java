@@ -10,6 +10,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
+import io.tenure.core.wire.VoterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -84,10 +85,7 @@ final class Rollbacks {
             .setPosition(position())
             .setRun(logged.run())
             .addAllHeard(known().furthest())
-            .setSoleLock(
-                parts.controller().voters().equals(List.of(parts.ports().self().address()))
-                    ? parts.ports().disk().lock()
-                    : 0)
+            .setSoleLock(votesAlone() ? parts.ports().disk().lock() : 0)
             .build();
     return parts
         .calls()
@@ -134,6 +132,11 @@ final class Rollbacks {
         .addAllRemembered(its)
         .setFurthest(its.isEmpty() ? 0 : its.getLast().getPosition())
         .build();
+  }
+
+  private boolean votesAlone() {
+    VoterView view = parts.controller().electorate().view();
+    return view != null && view.getVotersCount() == 1;
   }
 
   private Milestones known() {
