@@ -11,4 +11,4 @@ Doubting at every gathering would make new names `LOST` in a cluster that has lo
 
 **Cost.** One more command, and protected classes come from their standbys. A plain `--gather` on put-back disks is as wrong as before.
 
-**Test.** `RolledBackTest.onAnOperatorsWord…`.
+**Test.** `PutBackUnnoticedTest`.

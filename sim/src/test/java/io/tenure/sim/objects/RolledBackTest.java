@@ -9,11 +9,8 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Outage;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -155,30 +152,6 @@ class RolledBackTest {
     assertThat(granted("b")).isEqualTo(REFUSED);
     assertThatThrownBy(() -> world.await(host.get().group().operator().current()))
         .hasMessageContaining("has version 1 on its disk");
-  }
-
-  @Test
-  void onAnOperatorsWordANameThatWasSavedSinceIsLostAndNotNew() {
-    SimClient creator = group.client("b");
-    SimDisk.Snapshot others = group.host("a/h1").disk().snapshot();
-    world.await(
-        creator.write(world.await(creator.activate("inventory", "q", Claim.FAIL.orCreate())), "x"));
-    group.hosts().forEach(Machine::kill);
-    group.host("a/h1").disk().restore(others);
-    group.host("a/h1").start();
-    putBack(copy);
-
-    world.await(host.get().controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
-    world.runFor(Duration.ofSeconds(40));
-    assertThat(granted("b")).isEqualTo(REFUSED);
-    world.await(host.get().aftermath().questions().keepOlder("test"));
-    world.runFor(Duration.ofSeconds(90));
-
-    assertThat(granted("b")).isEqualTo("old");
-    assertThatThrownBy(
-            () -> world.await(group.client("b").activate("inventory", "q", Claim.FAIL.orCreate())))
-        .isInstanceOfSatisfying(
-            Refusal.class, lost -> assertThat(lost.code()).isEqualTo(ErrorCode.LOST));
   }
 
   private SimDisk.Snapshot snapshotAndSave(Duration idle) {

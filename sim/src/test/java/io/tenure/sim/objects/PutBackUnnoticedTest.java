@@ -1,0 +1,47 @@
+package io.tenure.sim.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.controller.RecoveryOption;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every disk of a group is put back, so only its operator knows. */
+class PutBackUnnoticedTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNameThatWasSavedSinceIsLostAndNotNew(int size) {
+    List<String> clusters = List.of("a", "b").subList(0, size);
+    var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
+    stage.put("a", "inventory", "p", "old");
+    stage.run(5);
+    List<Machine<Node>> hosts = stage.group.hosts();
+    List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
+    stage.put("a", "inventory", "q", "sword");
+    hosts.forEach(Machine::powerOff);
+    hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
+    hosts.forEach(Machine::start);
+    stage.run(15);
+
+    for (String cluster : clusters) {
+      Node asked = stage.group.node(cluster);
+      stage.await(asked.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
+      stage.run(40);
+      stage.await(asked.aftermath().questions().keepOlder("test"));
+      stage.run(10);
+    }
+    stage.run(90);
+
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("old");
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "q", Claim.FAIL)))
+        .isEqualTo(ErrorCode.LOST);
+  }
+}
