@@ -8,6 +8,7 @@ from suite.sections import (
     bulk,
     change,
     costs,
+    crowd,
     cycles,
     history,
     interfaces,
@@ -92,6 +93,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "many-objects": sizes.many_objects,
     "mixed-views": scale.mixed_views,
     "large-cluster": scale.large_cluster,
+    "crowded-cluster": crowd.leases,
 }
 
 QUICK = ["cycles", "etcd", "latency", "regions", "ask-all", "change"]
