@@ -34,3 +34,4 @@ Polls of the voters leave each host in batches (`VoterRenewals`), about 500 a se
 **Cost.** Under grace, a save in a large cluster waits for up to an eighth of the grace, and at most 0.5 ms for each host. With no leader, a renewal waits up to 2 ms for each host. Polls go singly until every host runs 0.4.1.
 
 **Tests.** `CrowdedVotersTest`. `bench/run --only crowded-cluster` counts lost leases and holds on real hosts, and `--tree` names another checkout.
+It starts seven hosts a core. With the fix, 28 hosts on four busy cores lost no lease and no hold in 40 s, in one run.

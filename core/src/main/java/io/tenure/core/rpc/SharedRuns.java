@@ -35,7 +35,16 @@ public final class SharedRuns<T> {
     busy = true;
     next = null;
     Async.attempt(work).forwardTo(asked);
-    asked.always(() -> scheduler.after(restNanos.getAsLong(), this::rested));
+    asked.always(this::rest);
+  }
+
+  private void rest() {
+    long nanos = restNanos.getAsLong();
+    if (nanos == 0) {
+      rested();
+    } else {
+      scheduler.after(nanos, this::rested);
+    }
   }
 
   private void rested() {
