@@ -192,9 +192,9 @@ public final class ColdStart {
             });
   }
 
-  /** A host with no lease has yet to hear whether the others have standing. */
+  /** A host with no lease has yet to hear whether the others have standing, unless it leads. */
   private boolean waits() {
-    return needsBoth(parts.held().get()) && lease.isHeld();
+    return needsBoth(parts.held().get()) && (lease.isHeld() || parts.controller().leading());
   }
 
   private Async<Done> callLeader(boolean asking) {
