@@ -11,6 +11,6 @@ A mere refusal would not do in a group of three, where each copy needs only one 
 
 **Cost.** After a reboot or a move, a one-host cluster gets standing 22 s after its last request. A restart of the process waits for nothing.
 
-**What is left.** A group of one. A leader keeps the lock in memory, so after an election the copy may be heard first. Each of the two then stops once it hears of [the other's work](bug-rolled-back-disks.md).
+**What is left.** A group of one. A leader keeps the lock in memory, so after an election the copy may be heard first. A model tester showed on real hosts that both then go on saving.
 
 **Test.** `SoleVoterCloneTest`.

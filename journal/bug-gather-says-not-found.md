@@ -11,4 +11,6 @@ Doubting at every gathering would make new names `LOST` in a cluster that has lo
 
 **Cost.** One more command, and protected classes come from their standbys. A plain `--gather` on put-back disks is as wrong as before.
 
+**What is left.** With both of two clusters put back, a model tester still saw `NOT_FOUND` on real hosts.
+
 **Test.** `PutBackUnnoticedTest`.

@@ -14,5 +14,6 @@ Changing only what a restarted host is told would not do, since the stale host m
 **Cost.** If most voters restart and stay away for 20 s while the only other cluster is dark, it takes `--current`.
 
 **What is left.** Disks from when the cluster was alone vouch for themselves. So does a put-back that is over within one standing.
+A model tester showed two more on real hosts. An owner from the snapshot can still save. And this fix keeps a cluster closed beside a dark one, if one of its two voters is off for a standing and then leads.
 
 **Tests.** `ColdStartTest.norDoesOneThatWasOutOfTouch…` and `votersThatAllRanOn…`.
