@@ -35,6 +35,11 @@ final class Continuity {
         && voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2;
   }
 
+  /** Only a voter that hears its leader is sure to know of every restart. */
+  boolean mayVouchToOthers() {
+    return controller.electorate().hearsLeader() && isUnbroken();
+  }
+
   /** A new leader knows its voters' runs before its roster does. */
   private boolean hasRestarted(Peer voter) {
     Roster.Host host = roster.host(voter.name());

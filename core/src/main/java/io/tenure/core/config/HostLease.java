@@ -80,6 +80,7 @@ final class HostLease {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
+    continuity = new Continuity(parts.controller(), roster);
     pastStanding =
         new PastStanding(
             parts,
@@ -88,8 +89,8 @@ final class HostLease {
             ownersStanding,
             parting,
             partedSeats::contains,
+            continuity,
             this::deadlinesMoved);
-    continuity = new Continuity(parts.controller(), roster);
     leaseNanos = parts.settings().hostLease().toNanos();
     periodNanos = leaseNanos / Timings.RENEWALS_PER_LEASE;
     endNanos = parts.nowNanos();

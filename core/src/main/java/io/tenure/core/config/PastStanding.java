@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Parting;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -30,6 +31,7 @@ final class PastStanding {
   private final SeatLeases parting;
   private final IntPredicate hasParted;
   private final Runnable learned;
+  private final Continuity continuity;
   private long asked;
 
   PastStanding(
@@ -39,7 +41,9 @@ final class PastStanding {
       SeatLeases standing,
       SeatLeases parting,
       IntPredicate hasParted,
+      Continuity continuity,
       Runnable learned) {
+    this.continuity = continuity;
     this.learned = learned;
     this.parts = parts;
     this.roster = roster;
@@ -57,7 +61,8 @@ final class PastStanding {
 
   /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    if (standing.latest().seat() == 0 && parts.everJoined()) {
+    boolean doubts = Seats.joined(parts.held().get()).size() == 2 && !continuity.isUnbroken();
+    if ((standing.latest().seat() == 0 || doubts) && parts.everJoined()) {
       ask(PastStandingRequest.getDefaultInstance());
     }
     for (Seat seat : Parting.unfinished(parts.held().get())) {
@@ -94,6 +99,9 @@ final class PastStanding {
     if (reply.getSeat() != 0 && !rollbacks.isBehind(reply.getEra(), reply.getPosition())) {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
+      if (reply.getVouches()) {
+        continuity.standingRuns();
+      }
       learned.run();
     }
   }
@@ -103,6 +111,7 @@ final class PastStanding {
     long now = parts.nowNanos();
     return PastStandingReply.newBuilder()
         .setSeat(known.seat())
+        .setVouches(continuity.mayVouchToOthers())
         .setEra(parts.controller().era())
         .setPosition(rollbacks.position())
         .setOverForNanos(known.overForNanos(now))

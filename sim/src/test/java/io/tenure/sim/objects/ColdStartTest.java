@@ -111,6 +111,7 @@ class ColdStartTest {
     assertThat(ranOn.get().controller().leading()).isFalse();
     assertThat(hosts.subList(0, hosts.size() - 1)).noneMatch(host -> group(host).active());
 
+    assertThat(group(ranOn).active()).as("on what is left of its own standing").isTrue();
     unasked.heal();
     stage.run(5);
     assertServes();
@@ -166,6 +167,25 @@ class ColdStartTest {
     assertThat(ranOn.get().controller().leading()).isEqualTo(leads);
     assertThat(hosts).noneMatch(host -> group(host).active());
     assertThat(hosts).allMatch(host -> group(host).coldStart().question() != null);
+  }
+
+  @Test
+  void soTheyDoUnderALeaderThatAloneHasRestarted() {
+    stage.darken("b");
+    Machine<Node> restarted = hosts.getFirst();
+    stage
+        .world
+        .network()
+        .drop(flight -> !flight.from().equals(restarted) && asksForVotes(flight.body()));
+    restarted.powerOff();
+    hosts.getLast().pause();
+    stage.run(30);
+    hosts.getLast().resume();
+    restarted.start();
+    stage.run(20);
+
+    assertThat(restarted.get().controller().leading()).isTrue();
+    assertServes();
   }
 
   @Test
