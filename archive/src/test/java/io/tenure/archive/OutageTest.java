@@ -6,13 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Bases;
+import io.tenure.archive.files.Gap;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTest {
   private static final String TOPOLOGY =
@@ -26,40 +30,63 @@ class OutageTest {
         inventory: {replicas: 1, survive: cluster, history: true}
       """;
 
-  @TempDir Path folder;
+  @TempDir static Path folder;
+  private static Lab lab;
+  private static Thread archiver;
+  private static String baseTaken;
 
-  @Test
-  void momentsAreBuiltAgainOnceADarkClusterIsRetired() throws IOException, InterruptedException {
+  @BeforeAll
+  static void retireADarkCluster() throws IOException, InterruptedException {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
-    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
-      String host = " --host " + lab.host("use/h1").http();
-      Thread archiver =
-          Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
-      try {
-        awaitBaseWith(3);
-        run(0, "lab kill jpn/h1 --dir " + folder.resolve("lab"));
-        Await.until(() -> run(0, "config retire jpn" + host));
-        String at = awaitBaseWith(2);
-        Await.until(
-            () ->
-                run(
-                    0,
-                    "history build --at %s %s --archive %s"
-                        .formatted(at, folder.resolve("moment"), folder.resolve("archive"))));
-      } finally {
+    lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {});
+    String host = " --host " + lab.host("use/h1").http();
+    archiver =
+        Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
+    awaitBaseWith(3);
+    run(0, "lab kill jpn/h1 --dir " + folder.resolve("lab"));
+    Await.until(() -> run(0, "config retire jpn" + host));
+    baseTaken = awaitBaseWith(2);
+  }
+
+  @AfterAll
+  static void stop() throws IOException, InterruptedException {
+    try (Lab _ = lab) {
+      if (archiver != null) {
         archiver.interrupt();
         archiver.join();
       }
     }
   }
 
+  @Test
+  void momentsAreBuiltAgainOnceADarkClusterIsRetired() throws InterruptedException {
+    Await.until(
+        () ->
+            run(
+                0,
+                "history build --at %s %s --archive %s"
+                    .formatted(baseTaken, folder.resolve("moment"), folder.resolve("archive"))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "dark-cluster-leaves-open-gap: only a cluster's own last batch ends its series",
+      withExceptions = AssertionError.class)
+  void theGapOfARetiredDarkClusterEndsByTheNextBase() throws IOException {
+    Archive archive = Archive.open(folder.resolve("archive").toString());
+    long inAnHourMs = System.currentTimeMillis() + 3_600_000;
+    assertThat(archive.timeline(archive.series("inventory")).openGaps(inAnHourMs))
+        .extracting(Gap::cluster)
+        .doesNotContain("jpn");
+  }
+
   /** Gives its time. */
-  private String awaitBaseWith(int clusters) throws InterruptedException {
+  private static String awaitBaseWith(int clusters) throws InterruptedException {
     Await.until(() -> assertThat(latestBase().parts()).hasSize(clusters));
     return latestBase().taken();
   }
 
-  private BackupFolder.Manifest latestBase() {
+  private static BackupFolder.Manifest latestBase() {
     return assertDoesNotThrow(
         () ->
             new Bases(Archive.open(folder.resolve("archive").toString()))

@@ -16,13 +16,16 @@ import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.Visit;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.CutRecord;
+import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Stamp;
 import io.tenure.host.json.Json;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -248,6 +251,82 @@ class SoundnessTest {
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
         .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gap-lacks-deletions: a base is sealed before its gap's deletions are stored",
+      withExceptions = AssertionError.class)
+  void aDeletionInAGapIsToldThoughTheArchiverDiedBeforeStoringIt() throws IOException {
+    var bases = new Bases(archive);
+    bases.seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of()));
+    store(A, 1500, ann(1, 1000, 0));
+    store(B, FAR_MS);
+    gaps = List.of(new Gap("a", 1500, 2500, 2));
+    store(A, FAR_MS);
+    Map<String, Long> batches = Map.of(A.toString(), 2L);
+
+    Path obstacle = Files.createFile(folder.resolve("archive/changes/inventory/,last"));
+    try {
+      new BaseWriter(archive, batches, 1, Map.of(0L, gaps)).seal(cutAt(0));
+      throw new IllegalStateException("the archiver was not stopped");
+    } catch (FileAlreadyExistsException died) {
+      Files.delete(obstacle);
+    }
+    // The next archiver takes a base unless one follows the gap.
+    if (bases.all().size() == 1) {
+      new BaseWriter(archive, batches, 1, Map.of(0L, gaps)).seal(cutAt(0));
+    }
+
+    assertThat(printed(""))
+        .extracting(line -> line.get("kind").asString())
+        .containsExactly("write", "delete");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "moment-erases-by-clock: an erasure counts only if its time is after the base's",
+      withExceptions = AssertionError.class)
+  void aLetterToAnErasedObjectSetsNobodyBackWhateverTheClocksSay() throws IOException {
+    // The clock of the one who erases is an hour behind all others.
+    long cutMs = System.currentTimeMillis() + 3_600_000;
+    String json =
+        """
+        {"taken": "%s", "clusters": ["a"], "classes": {"inventory": {"replicas": 1, "survive": "rack"}},
+         "parts": [], "losses": {"ids": []}, "feeds": {"0": -1}}
+        """
+            .formatted(Instant.ofEpochMilli(cutMs));
+    BackupFolder.Manifest cut = Json.TOLERANT.readValue(json, BackupFolder.Manifest.class);
+    CutRecord bob = atCut(ann(1, 1000, 0).toBuilder().setId("bob").build());
+    var bases = new Bases(archive);
+    bases.addRun(
+        cutMs,
+        CLASS,
+        0,
+        Stream.of(atCut(ann(1, 1000, 0)), bob)
+            .map(each -> Change.inBase(each, "a", cutMs))
+            .toList());
+    bases.seal(new Base(cutMs, cut, Map.of(), 1, Map.of(CLASS, 1)));
+    Envelope.Builder booked = Envelope.newBuilder();
+    booked.addBookingsBuilder().setTicket(5).getFromBuilder().setClassName(CLASS).setId("ann");
+    Envelope.Builder sent = Envelope.newBuilder();
+    sent.addOutboxBuilder().setTicket(5).getToBuilder().setClassName(CLASS).setId("bob");
+    store(
+        A,
+        FAR_MS,
+        ann(1, cutMs + 1000, 1000).toBuilder()
+            .setId("bob")
+            .setEnvelope(booked.build().toByteString())
+            .build(),
+        ann(2, cutMs + 2000, 1000).toBuilder().setEnvelope(sent.build().toByteString()).build());
+    store(B, FAR_MS);
+    archive.noteErased(CLASS, "bob", new Visit.Reach(1, 0));
+
+    Moment.Built built =
+        new Moment(archive, Instant.ofEpochMilli(cutMs + 3000))
+            .build(Files.createDirectory(folder.resolve("moment")));
+
+    assertThat(built.setBack()).as("objects set back").isZero();
   }
 
   @Test

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group with TLS, set up and used through the commands and the client. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -180,6 +181,34 @@ class TlsTest {
     assertThat(tenure("certs", "host", "later", "--dir", folder).output())
         .contains("less 1 revoked");
     assertThat(tenure("certs", "revoke", file("authority"), "--dir", folder).status()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "revoked-host-stays-connected: a client checks revocations only in a handshake",
+      withExceptions = AssertionError.class)
+  void aClientStopsUsingAHostOnceItHasReadItsRevocation() throws IOException {
+    // A copy of the authority keeps this revocation from the other tests.
+    Path apart = Files.createDirectory(folder.resolve("apart"));
+    for (String name : List.of("authority.pem", "authority.key")) {
+      Files.copy(folder.resolve(name), apart.resolve(name));
+    }
+    tenure("certs", "revoke", file("host-all"), "--dir", apart);
+    String revocation = Files.readString(apart.resolve("revoked.pem"));
+
+    // One client alone could be refused because it happened to reconnect.
+    for (String name : List.of("wary-1", "wary-2", "wary-3")) {
+      CertificateFile own = CertificateFile.open(Files.copy(file("game-server-one"), file(name)));
+      try (var game = Tenure.connect(options(), own.context())) {
+        Owned owned = game.activate("inventory", name, Claim.FAIL.orCreate());
+        owned.write(new byte[1]);
+        Files.writeString(own.path(), revocation, StandardOpenOption.APPEND);
+        own.reload();
+
+        assertThatThrownBy(() -> owned.write(new byte[2]), "a write to a revoked host")
+            .hasMessageContaining("revoked");
+      }
+    }
   }
 
   @Test
