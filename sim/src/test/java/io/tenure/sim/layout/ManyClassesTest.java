@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One host's heap has room for the directory and three classes. */
 final class ManyClassesTest {
@@ -59,6 +60,35 @@ final class ManyClassesTest {
     assertThat(namedMib).isLessThan(256);
     restartWith(namedMib << 20);
     assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "too-many-classes-stored: a start counts only the shards that the host holds",
+      withExceptions = AssertionError.class)
+  void norDoThoseThatTheHostHoldsNoShardOf() {
+    Rig wide = Rig.of(3, 3, 2 * SHARDS, Rig.BY_RACK);
+    List<ClassSpec> elsewhere =
+        added(60).stream()
+            .map(each -> new ClassSpec(each.getName(), 1, false, List.of("host != h3")))
+            .toList();
+    wide.group.change(wide.cluster, new ConfigChange.ApplyClasses(elsewhere));
+    wide.world.runFor(Duration.ofSeconds(5));
+    var small = wide.host("h3");
+    small.heap(10 << 20);
+
+    Throwable refusal =
+        catchThrowable(
+            () -> {
+              small.restart();
+              wide.world.runFor(Duration.ofSeconds(5));
+            });
+
+    if (refusal == null) {
+      assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+    } else {
+      assertThat(refusal).hasMessageContaining("-Xmx");
+    }
   }
 
   private void apply(int count) {

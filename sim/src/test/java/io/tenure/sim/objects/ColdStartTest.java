@@ -8,6 +8,9 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.wire.PastStandingRequest;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
@@ -19,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hosts of cluster a restart, in a group of two. Cluster c is a spare. */
 class ColdStartTest {
@@ -167,6 +171,36 @@ class ColdStartTest {
     assertThat(ranOn.get().controller().leading()).isEqualTo(leads);
     assertThat(hosts).noneMatch(host -> group(host).active());
     assertThat(hosts).allMatch(host -> group(host).coldStart().question() != null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stale-host-vouches: a standing that is over still lets owners save",
+      withExceptions = AssertionError.class)
+  void norDoesItLetAnOwnerFromTheSnapshotSave() {
+    begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b"), "c"));
+    Machine<Node> ranOn = hosts.getLast();
+    List<Machine<Node>> others = hosts.subList(0, 2);
+    Hold old = stage.holdDeaf("a", "inventory", "p");
+    stage.run(2);
+    SimNetwork.Fault away = stage.group.isolate(List.of(ranOn));
+    stage.run(8);
+    List<SimDisk.Snapshot> images = images(others);
+    stage.raw("a", Request.newBuilder().setRelease(old.toBuilder().setVersion(1)));
+    stage.retire("b", "a", "b");
+    stage.put("b", "inventory", "p", "sold");
+    stage.group.isolate(stage.group.site("b", "c"));
+
+    // Its standing is over, but not yet the isolation limit, which would end the session.
+    others.forEach(Machine::powerOff);
+    stage.run(14);
+    others.forEach(host -> host.disk().restore(images.get(others.indexOf(host))));
+    away.heal();
+    others.forEach(Machine::start);
+    stage.run(10);
+
+    Response answer = stage.raw("a", Stage.write(old, 2, "kept"));
+    assertThat(answer.hasFailure()).as("a refusal, but got %s", answer).isTrue();
   }
 
   @Test

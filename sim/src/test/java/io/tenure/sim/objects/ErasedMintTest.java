@@ -10,8 +10,10 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id is minted in cluster a, saved in a backup, and then erased by its owner. */
 final class ErasedMintTest {
@@ -43,5 +45,31 @@ final class ErasedMintTest {
 
     assertThat(stage.refusal(stage.client("c").activate(className, name.id(), Claim.FAIL)))
         .isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "erased-returns-after-abandon: only the lost tombstone knew of the erasure",
+      withExceptions = AssertionError.class)
+  void norOnceItsClusterIsAbandoned() {
+    var survivor =
+        new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
+    Holding minted =
+        stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("me")));
+    stage.await(stage.client("a").release(minted));
+    Keeper.Backup backup = survivor.backup();
+    Hold hold = stage.holdPastTheLibrary("a", "inventory", minted.id());
+    var erasure = Request.newBuilder().setDelete(hold.toBuilder().setErase(true));
+    if (!stage.raw("a", erasure).hasDone()) {
+      throw new IllegalStateException("not erased");
+    }
+    stage.run(100);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.abandon("b", "a");
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", minted.id())).isIn("NOT_FOUND", "LOST");
   }
 }

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LetterTest {
   private final Stage stage = Stage.of("a", "b", "c");
@@ -415,6 +416,20 @@ class LetterTest {
 
   private static Keeper keeper(Stage stage) {
     return new Keeper(stage.group, () -> stage.group.hosts("c").getFirst(), Keeper.PATIENCE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repeated-post-refused: a lost receiver refuses a post that it may have taken",
+      withExceptions = AssertionError.class)
+  void theRepeatOfADeliveredPostIsNotRefusedOnceItsReceiverIsLost() {
+    long now = stage.world.wallMillis();
+    stage.await(
+        stage.client("a").post(RACK, "bob", "coins", now, ByteString.copyFromUtf8("coins")));
+    stage.darken("b");
+    stage.retire("a", "b", "a");
+    stage.abandon("a", "b");
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isIn("repeat", "TOO_OLD", "UNKNOWN");
   }
 
   @Test

@@ -11,21 +11,48 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk of a group is put back, so only its operator knows. */
 class PutBackUnnoticedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aNameThatWasSavedSinceIsLostAndNotNew(int size) {
+    Stage stage = putBackAndRecover(size, List.of("q"));
+
+    assertThat(stage.get("a", "inventory", "p")).isEqualTo("old");
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "q", Claim.FAIL)))
+        .isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "gather-says-not-found: both copies of the directory are old, and each is made whole from the other",
+      withExceptions = AssertionError.class)
+  void soIsEveryOtherWhicheverClusterIsAsked() {
+    List<String> ids = IntStream.range(0, 8).mapToObj(n -> "new" + n).toList();
+    Stage stage = putBackAndRecover(2, ids);
+
+    assertThat(
+            Stream.of("b", "a")
+                .flatMap(asked -> ids.stream().map(id -> stage.shown(asked, "inventory", id))))
+        .containsOnly("LOST");
+  }
+
+  private static Stage putBackAndRecover(int size, List<String> savedSince) {
     List<String> clusters = List.of("a", "b").subList(0, size);
     var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
     stage.put("a", "inventory", "p", "old");
     stage.run(5);
     List<Machine<Node>> hosts = stage.group.hosts();
     List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
-    stage.put("a", "inventory", "q", "sword");
+    savedSince.forEach(id -> stage.put("a", "inventory", id, "sword"));
     hosts.forEach(Machine::powerOff);
     hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
     hosts.forEach(Machine::start);
@@ -39,9 +66,6 @@ class PutBackUnnoticedTest {
       stage.run(10);
     }
     stage.run(90);
-
-    assertThat(stage.get("a", "inventory", "p")).isEqualTo("old");
-    assertThat(stage.refusal(stage.client("a").activate("inventory", "q", Claim.FAIL)))
-        .isEqualTo(ErrorCode.LOST);
+    return stage;
   }
 }

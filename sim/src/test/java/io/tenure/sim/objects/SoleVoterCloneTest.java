@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of cluster b's only host is copied to another machine. */
 class SoleVoterCloneTest {
@@ -54,5 +55,28 @@ class SoleVoterCloneTest {
     host.restart();
 
     world.runUntil(ofSeconds(5), () -> host.get().group().active());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cloned-sole-voter: a new leader next door has forgotten which process it heard",
+      withExceptions = AssertionError.class)
+  void theyDoNotBothServeAfterAnElectionInTheOtherCluster() {
+    Machine<Node> original = start(2);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original), List.of(copy));
+    copy.start();
+    world.runFor(ofSeconds(10));
+
+    Machine<Node> witness = group.host("a/h1");
+    var copyIsHeardFirst = world.network().cut(List.of(original), List.of(witness));
+    witness.restart();
+    world.runFor(ofSeconds(5));
+    copyIsHeardFirst.heal();
+    world.runFor(ofSeconds(60));
+
+    assertThat(List.of(original, copy))
+        .filteredOn(host -> host.running() && host.get().group().active())
+        .hasSizeLessThan(2);
   }
 }
