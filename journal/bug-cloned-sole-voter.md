@@ -11,6 +11,8 @@ A mere refusal would not do in a group of three, where each copy needs only one 
 
 **Cost.** After a reboot or a move, a one-host cluster gets standing 22 s after its last request. A restart of the process waits for nothing.
 
-**What is left.** A group of one. A leader keeps the lock in memory, so after an election the copy may be heard first. A model tester showed on real hosts that both then go on saving.
+**What is left.** A group of one. A leader keeps the lock in memory, so after an election the copy may be heard first. Both then serve until their work differs.
+
+**A wrong first version** answered the second process before noting its milestones. A model tester showed on real hosts that neither then ever stopped, where 0.4.0 had stopped one after 3 s. Milestones are now compared first.
 
 **Test.** `SoleVoterCloneTest`.

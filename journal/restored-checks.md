@@ -20,6 +20,6 @@ A review compared the tests of 0.4.0 with those of 0.3.1, and listed those that 
 One failed, and was [a bug](bug-pair-marks-leader-down.md). Seeds 1 to 300 passed with all of them.
 
 The case in which an ignored witness runs on needed no restoring: `SecondClusterTest.aClusterWithVersionsThatWereDecidedAnew…` has it.
-A second review read every test that the fixes of 0.4.1 had changed by then, and found two weaker. It also noted that one rebuild excuses every later gap in the versions.
+A second review read every test that the fixes of 0.4.1 had changed by then, and found two weaker. Both are mended, though the restore command's check of heaps has no test of its own, and `ColdStartTest` still copies no folder back. It also noted that one rebuild excuses every later gap in the versions.
 
 Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, since nothing is in doubt. After a give-up of the whole shard the objects are rightly `LOST`, since they may have arrived and been saved.

@@ -99,11 +99,11 @@ final class Rollbacks {
                       .setPosition(reply.getFurthest())
                       .build());
               theirs.forEach(remembered::add);
-              if (reply.getHasTwin()) {
-                throw SoleVoters.twinAt(seat);
-              }
               if (theirs.stream().anyMatch(this::isBehind)) {
                 throw Round.objection(seat, "has heard of later commits");
+              }
+              if (reply.getHasTwin()) {
+                throw SoleVoters.twinAt(seat);
               }
               return reply;
             });

@@ -62,10 +62,10 @@ final class Standing {
               if (request.getVersion() != NO_STANDING) {
                 otherEras.heard(request.getCluster(), request.getEra());
               }
-              if (!soleVoters.admits(request)) {
-                return Async.of(StandingReply.newBuilder().setHasTwin(true).build());
-              }
               StandingReply remembered = rollbacks.note(request);
+              if (!soleVoters.admits(request)) {
+                return Async.of(remembered.toBuilder().setHasTwin(true).build());
+              }
               return answer(request).map(reply -> reply.toBuilder().mergeFrom(remembered).build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));

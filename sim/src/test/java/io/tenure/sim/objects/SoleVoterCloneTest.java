@@ -62,6 +62,20 @@ class SoleVoterCloneTest {
       value = "cloned-sole-voter: a new leader next door has forgotten which process it heard",
       withExceptions = AssertionError.class)
   void theyDoNotBothServeAfterAnElectionInTheOtherCluster() {
+    assertThat(twinsAfterAnElection()).filteredOn(SoleVoterCloneTest::serves).hasSizeLessThan(2);
+  }
+
+  @Test
+  void butOneStopsOnceTheyHaveDoneDifferentWork() {
+    List<Machine<Node>> twins = twinsAfterAnElection();
+
+    var _ = group.client("b").mint("inventory");
+    world.runFor(ofSeconds(60));
+
+    assertThat(twins).filteredOn(SoleVoterCloneTest::serves).hasSizeLessThan(2);
+  }
+
+  private List<Machine<Node>> twinsAfterAnElection() {
     Machine<Node> original = start(2);
     Machine<Node> copy = group.cloneOf(original);
     world.network().cut(List.of(original), List.of(copy));
@@ -73,10 +87,11 @@ class SoleVoterCloneTest {
     witness.restart();
     world.runFor(ofSeconds(5));
     copyIsHeardFirst.heal();
-    world.runFor(ofSeconds(60));
+    world.runFor(ofSeconds(1));
+    return List.of(original, copy);
+  }
 
-    assertThat(List.of(original, copy))
-        .filteredOn(host -> host.running() && host.get().group().active())
-        .hasSizeLessThan(2);
+  private static boolean serves(Machine<Node> host) {
+    return host.running() && host.get().group().active();
   }
 }
