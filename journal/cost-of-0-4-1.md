@@ -18,3 +18,18 @@ The new commit is 58f5eeb7.
 | p99 | 16.9; 16.8; 17.8 | 18.1; 19.5; 18.2 |
 
 Flat out no cost shows, since large batches never shared a flush. At a light load an activation waits 1 ms longer, and there are three fifths more flushes.
+
+## All fixes up to d8cd3257
+
+| | Old | New |
+|---|---|---|
+| Flat out, cycles per core-second | 13,850; 15,260; 16,320 | 12,970; 13,750; 14,480 |
+| Light load, flushes per activation | 5.6; 5.7; 5.6 | 8.2; 8.6; 8.5 |
+| CPU, ms | 4.42; 4.28; 4.06 | 5.00; 4.75; 4.73 |
+| Local activation p50, ms | 2.4; 2.3; 2.3 | 4.3; 3.8; 3.9 |
+| p99 | 8.6; 7.9; 7.2 | 10.7; 11.1; 9.5 |
+| Write p50, ms | 10.5; 10.4; 10.4 | 11.8; 11.4; 11.4 |
+| p99 | 17.8; 17.3; 16.5 | 21.1; 21.3; 19.6 |
+
+Flat out, each new run was 6 to 11% below the old one before it. Which fix costs that is not known. Other tenants held up the first two new runs more than any old one.
+Atomic writes, which now wait for more commits, were not timed.
