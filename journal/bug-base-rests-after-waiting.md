@@ -1,9 +1,13 @@
-# After waiting for a backup, an archiver takes no base for minutes
+# After waiting for a backup, an archiver took no base for minutes
 
-**Open.** **Found by** a model tester, on real hosts of 0.4.0 and 0.4.1.
+**Found by** a model tester, on real hosts.
 
 **How it showed.** A base waited 31 s for an interrupted backup. A later gap got no base, and a moment 35 s after it was refused.
 
-**Cause,** by reading. `BaseTaker` rests for ten times as long as the last base took, and counts the wait.
+**Cause.** `BaseTaker` rested for ten times as long as the last base took, with its waits. It also noted the archive's batches before the wait, so a gap that ended during it counted as after the base.
 
-No fix has been tried, and it has no test yet.
+**Fix.** It makes one try at a cut, and looks at the archive again before the next. `Rest` counts at most a second between two pages, so a wait for a dark cluster in the middle of the reading is no work either.
+
+**Cost.** A try comes every 3 s, not every half second.
+
+**Test.** `RestTest`. The stale batches have no test of their own, since the wait is gone.

@@ -1,13 +1,22 @@
 # A consumer that died lost the lines in its pipe
 
-**Found by** a review.
+**Found by** a review, and shown on real hosts.
 
-**Cause.** `--cursor` is saved once lines are written. The tail cannot know which were handled.
+**Cause.** `--cursor` was saved once lines were written.
 
 **Fix.** The last line from each file carries a `cursor`. The consumer stores it with its own work, and gives it back with `--after`.
 
-**Test.** `SoundnessTest.aConsumerGoesOnFromTheLastLineThatItHandled`.
+`--cursor FILE` now watches its pipe. A consumer reads again once it has handled what it had, so the tail sends a file's last newline only when the pipe is empty, and saves once that is read too.
+If the reader goes, the cursor is put back by one file, since it may have died of that last line. `--once` waits half a second for that.
 
-**Not taken.** Waiting until the pipe is empty leaves the consumer's own buffer. A new kind of line would break readers.
+| Not taken | Why |
+|---|---|
+| Only waiting until the pipe is empty | It leaves the consumer's own buffer |
+| One more line or byte, to be read after the last | Readers would fail on it |
+| A cursor that lags by a megabyte | Every `--once` would repeat that much, and a quiet feed would never save its place |
 
-**Open.** A pipeline that keeps `--cursor` is as it was.
+**Cost.** About 10 ms a file. A program that waits for the tail's end before it reads the pipe now hangs with any output, not only with over 64 KiB.
+
+**Open.** A pipe carries no acknowledgement. So the tail cannot see a consumer that reads ahead, or one that dies on its last line with or after the tail. Only Linux tells a writer what a pipe holds.
+
+**Tests.** `SoundnessTest.aConsumerGoesOnFromTheLastLineThatItHandled` and `linesThatNobodyHandled…`. `soDoesTheLastOne…` is expected to fail.

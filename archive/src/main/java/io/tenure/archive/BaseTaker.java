@@ -4,8 +4,10 @@ import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Base;
 import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Coverage;
+import io.tenure.archive.files.Departures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
+import io.tenure.archive.files.LostDeletions;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.HostClient;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -33,15 +36,15 @@ import java.util.function.Supplier;
 final class BaseTaker implements Chore.Step {
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(3);
 
-  /** However often gaps come or cuts fail, bases take the hosts' time only so much of the time. */
-  private static final int REST_FACTOR = 10;
+  private static final Duration SEARCH_AGAIN = Duration.ofSeconds(30);
 
   private final Archive archive;
   private final Bases bases;
   private final Supplier<HostClient> contact;
   private final Archiver.Job job;
   private final Consumer<String> log;
-  private long restsUntilNanos = System.nanoTime();
+  private final Rest rest = new Rest(System::nanoTime);
+  private long searchesFromNanos = System.nanoTime();
 
   BaseTaker(Archive archive, Supplier<HostClient> contact, Archiver.Job job, Consumer<String> log) {
     this.archive = archive;
@@ -57,14 +60,28 @@ final class BaseTaker implements Chore.Step {
     List<String> joined = host.get("/v1/config", ConfigDocument.class).clusters();
     Map<String, ClassEntry> classes = host.get("/v1/classes", ClassRoutes.Listing.class).classes();
     Set<String> archived = Archiver.withHistory(classes);
-    long began = System.nanoTime();
-    if (archived.isEmpty() || !job.covers(joined.getFirst()) || began - restsUntilNanos < 0) {
+    if (archived.isEmpty() || !job.covers(joined.getFirst())) {
       return LOOK_AGAIN;
     }
+    boolean taken = rest.isOver() && takeIfDue(host, joined, archived, classes.size());
+    try {
+      addLostDeletions();
+    } finally {
+      if (taken) {
+        expire(classes.keySet());
+      }
+    }
+    return LOOK_AGAIN;
+  }
+
+  /** It makes one try, so that what it notes of the archive is from just before the cut. */
+  private boolean takeIfDue(
+      HostClient host, List<String> joined, Set<String> archived, int classCount)
+      throws IOException {
     Base last = bases.latest();
     boolean due =
         last == null
-            || last.classCount() != classes.size()
+            || last.classCount() != classCount
             || !last.runs().keySet().equals(archived)
             || System.currentTimeMillis() - last.beganMs() > job.baseEvery().toMillis();
     List<Status.Cluster> gone =
@@ -73,15 +90,26 @@ final class BaseTaker implements Chore.Step {
             .toList();
     var batches = new TreeMap<String, Long>();
     var gapsByFeed = new HashMap<Long, List<Gap>>();
+    var owing = new TreeSet<String>();
     for (String className : archived) {
       List<Series> all = archive.series(className);
       Timeline timeline = archive.timeline(all);
       if (joined.stream().anyMatch(cluster -> timeline.throughMs(cluster) == 0)) {
-        return LOOK_AGAIN; // Its feeds begin with a gap, which would call for another base.
+        return false; // Its feeds begin with a gap, which would call for another base.
       }
-      due |=
-          last != null
-              && gone.stream().anyMatch(cluster -> holdsMomentsUp(cluster, last, all, timeline));
+      for (Status.Cluster cluster : gone) {
+        String name = cluster.name();
+        if (!cluster.state().equals("unjoined") && timeline.throughMs(name) < Long.MAX_VALUE) {
+          owing.add(name);
+        }
+        if (last == null || holdsMomentsUp(cluster, last, all, timeline)) {
+          due = true;
+        } else if ((cluster.dark() || cluster.state().equals("abandoned"))
+            && timeline.clustersSince().containsKey(name)
+            && timeline.isBehind(name)) {
+          new Departures(archive, className).endFeed(all, name, last.cutByMs());
+        }
+      }
       for (Series series : all) {
         batches.put(series.name().toString(), series.lastBatch());
         List<Gap> gaps =
@@ -99,30 +127,48 @@ final class BaseTaker implements Chore.Step {
       }
     }
     if (due) {
+      rest.beginWork();
       try {
         BackupFolder.Manifest manifest =
             new Backup(host, archived::contains, _ -> {})
-                .take(() -> new BaseWriter(archive, batches, classes.size(), gapsByFeed));
+                .tryOnce(
+                    new BaseWriter(
+                        archive, batches, owing, classCount, gapsByFeed, rest::noteStep));
         log.accept(
             "Took a base of %d objects, for moments from %s"
                 .formatted(manifest.objects(), manifest.taken()));
       } finally {
-        restsUntilNanos = began + REST_FACTOR * (System.nanoTime() - began);
-      }
-      long keepFromMs = System.currentTimeMillis() - job.keep().toMillis();
-      bases.expire(keepFromMs);
-      for (String className : classes.keySet()) {
-        new LastStates(archive, className).expire(keepFromMs);
+        rest.noteStep();
       }
     }
-    return LOOK_AGAIN;
+    return due;
+  }
+
+  /** A search may read many files before it fails. */
+  private void addLostDeletions() throws IOException {
+    try {
+      if (System.nanoTime() - searchesFromNanos >= 0) {
+        LostDeletions.addOwed(archive);
+      }
+    } catch (IOException failure) {
+      searchesFromNanos = System.nanoTime() + SEARCH_AGAIN.toNanos();
+      throw failure;
+    }
+  }
+
+  private void expire(Set<String> classes) throws IOException {
+    long keepFromMs = System.currentTimeMillis() - job.keep().toMillis();
+    bases.expire(keepFromMs);
+    for (String className : classes) {
+      new LastStates(archive, className).expire(keepFromMs);
+    }
   }
 
   /** For one that is not joined, and so leaves a gap that no file tells of. */
   private static boolean holdsMomentsUp(
       Status.Cluster cluster, Base base, List<Series> all, Timeline timeline) {
     String name = cluster.name();
-    if (base.manifest().parts().stream().anyMatch(part -> part.cluster().equals(name))) {
+    if (base.has(name)) {
       return timeline.isBehind(name)
           || (cluster.dark() && timeline.throughMs(name) < Long.MAX_VALUE);
     }

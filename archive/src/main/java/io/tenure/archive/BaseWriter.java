@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Stores a cut as a base while it is read, so that its states lie nowhere but in the archive. */
@@ -33,14 +34,27 @@ final class BaseWriter implements CutSink {
   private final Archive archive;
   private final Bases bases;
   private final Map<String, Long> batches;
+  private final Set<String> owing;
+  private final Runnable afterPage;
   private final int classCount;
   private final Map<Long, List<Gap>> gapsByFeed;
   private final Map<String, Runs> byClass = new TreeMap<>();
   private long heldBytes;
 
-  /** The gaps are those since the last base. */
+  /**
+   * Is made before the cut.
+   *
+   * @param gapsByFeed those since the last base
+   */
   BaseWriter(
-      Archive archive, Map<String, Long> batches, int classCount, Map<Long, List<Gap>> gapsByFeed) {
+      Archive archive,
+      Map<String, Long> batches,
+      Set<String> owing,
+      int classCount,
+      Map<Long, List<Gap>> gapsByFeed,
+      Runnable afterPage) {
+    this.owing = owing;
+    this.afterPage = afterPage;
     this.archive = archive;
     this.batches = batches;
     this.classCount = classCount;
@@ -71,14 +85,14 @@ final class BaseWriter implements CutSink {
       runs.store();
       counts.put(className, runs.count);
     }
-    var base = new Base(beganMs, manifest, batches, classCount, counts);
-    bases.seal(base);
+    var base = new Base(beganMs, manifest, batches, classCount, counts, owing);
     OptionalLong fromMs = gaps().stream().mapToLong(Gap::fromMs).min();
     if (fromMs.isPresent()) {
       for (String className : counts.keySet()) {
-        new LostDeletions(archive, base, className).addSince(fromMs.getAsLong());
+        new LostDeletions(archive, base, className).oweSince(fromMs.getAsLong());
       }
     }
+    bases.seal(base);
   }
 
   private List<Gap> gaps() {
@@ -142,6 +156,7 @@ final class BaseWriter implements CutSink {
         stateBytes += record.getObject().getState().size();
       }
       lines += records.size();
+      afterPage.run();
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Leaves out of a moment each step of a transfer whose cause is not in it, with that object's later
@@ -41,6 +42,7 @@ final class Causes {
   private final Set<Loaded> loaded = new HashSet<>();
   private final Map<Fact, Integer> begun = new HashMap<>();
   private final Map<Fact, Integer> ended = new HashMap<>();
+  private final Map<ObjectRef, Set<Long>> excused = new HashMap<>();
   private final List<Need> needs = new ArrayList<>();
   private final Map<ObjectRef, Integer> firstLeftOut = new HashMap<>();
 
@@ -80,6 +82,27 @@ final class Causes {
     was.stream().filter(fact -> !is.contains(fact)).forEach(fact -> ended.put(fact, change));
   }
 
+  /** Once all are added: the objects that lack a step which another's step follows. */
+  Set<ObjectRef> withMissingSteps() {
+    return needs.stream()
+        .filter(this::isMissing)
+        .map(need -> need.fact().object())
+        .collect(Collectors.toSet());
+  }
+
+  /** Nothing waits for the object's missing steps, except under these tickets. */
+  void excuse(ObjectRef object, Set<Long> awaited) {
+    excused.put(object, awaited);
+  }
+
+  private boolean isMissing(Need need) {
+    return !need.over() && !begun.containsKey(need.fact());
+  }
+
+  static List<Long> ticketsIn(Envelope envelope) {
+    return facts(ObjectRef.getDefaultInstance(), envelope).stream().map(Fact::ticket).toList();
+  }
+
   /** Once all are added. Gives the number of objects that it has set back. */
   int settle() {
     for (boolean again = true; again; ) {
@@ -103,7 +126,10 @@ final class Causes {
     Fact fact = need.fact();
     boolean hasBegun = has(fact.object(), begun.getOrDefault(fact, Integer.MAX_VALUE));
     boolean hasEnded = has(fact.object(), ended.getOrDefault(fact, Integer.MAX_VALUE));
-    return (need.over() ? !hasBegun || hasEnded : hasBegun) || isOutside.test(fact.object());
+    Set<Long> awaited = excused.get(fact.object());
+    return (need.over() ? !hasBegun || hasEnded : hasBegun)
+        || isOutside.test(fact.object())
+        || (awaited != null && isMissing(need) && !awaited.contains(fact.ticket()));
   }
 
   private static Set<Fact> facts(ObjectRef object, Envelope envelope) {

@@ -3,6 +3,7 @@ package io.tenure.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.archive.files.Archive;
+import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
@@ -17,6 +18,7 @@ import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.status.Status;
+import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -102,7 +104,9 @@ final class EraseCommand implements Callable<Integer> {
       var visit = new Visit(named, object);
       try (visit) {
         Visit.Reach reach = visit.erase();
-        archive.noteErased(object.className(), object.id(), reach);
+        // An id with no object may have yet to be minted, and must then keep its history.
+        boolean found = reach.generation() != Erasures.EVERY_GENERATION;
+        archive.noteErased(object.className(), object.id(), found ? reach : new Visit.Reach(0, 0));
         erased.add(new PurgeRoutes.Erased(object.className(), object.id(), reach.generation()));
       } catch (CommandFailure failure) {
         refused.add(object.className() + "/" + object.id());
@@ -112,6 +116,17 @@ final class EraseCommand implements Callable<Integer> {
     out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");
     // Hosts keep a change until it is archived, so after this none is on its way there.
     int hosts = purge(named, erased);
+    for (PurgeRoutes.Erased each : List.copyOf(erased)) {
+      if (each.generation() == Erasures.EVERY_GENERATION
+          && new Upkeep(archive).knows(each.className(), each.id())) {
+        if (isGone(named, new ObjectName(each.className(), each.id()))) {
+          archive.noteErased(each.className(), each.id(), new Visit.Reach(each.generation(), 0));
+        } else {
+          erased.remove(each);
+          refused.add(each.className() + "/" + each.id());
+        }
+      }
+    }
     for (var each : ids.entrySet()) {
       new Upkeep(archive).scrub(each.getKey(), each.getValue());
     }
@@ -130,6 +145,15 @@ final class EraseCommand implements Callable<Integer> {
             "%d objects are erased from %d hosts and the archive. Backups and exports that you keep still have them, so give every restore this --archive"
                 .formatted(objects.size(), hosts));
     return 0;
+  }
+
+  private boolean isGone(HostClient named, ObjectName object) {
+    try {
+      Pending.begin(out::progress, () -> named.get(object.path(), Map.class));
+      return false;
+    } catch (CommandFailure failure) {
+      return failure.code() == ErrorCode.NOT_FOUND;
+    }
   }
 
   private int era(HostClient named) {

@@ -24,8 +24,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +51,9 @@ final class Moment {
 
   /** By class. Both passes read the same files. */
   private final Map<String, List<Series>> series = new TreeMap<>();
+
+  /** Names that were erased before the base, which has their next objects. */
+  private final Set<ObjectRef> madeAnew = new HashSet<>();
 
   private final Set<String> outdated = new TreeSet<>();
   private int classCount;
@@ -83,11 +89,7 @@ final class Moment {
                                 + all.getFirst().manifest().taken()
                                 + "; name a later one"));
     erasures = archive.erasures();
-    causes =
-        new Causes(
-            object ->
-                !base.runs().containsKey(object.getClassName())
-                    || erasures.has(object.getClassName(), object.getId(), base.beganMs()));
+    causes = new Causes(object -> !base.runs().containsKey(object.getClassName()));
     classCount = base.classCount();
     for (String className : base.runs().keySet()) {
       series.put(className, requireWhole(className));
@@ -133,12 +135,18 @@ final class Moment {
       }
     }
     classCount = Math.max(classCount, timeline.classCountAt(atMs));
-    return all;
+    // What comes late from a cluster that had left is older than the base, whatever its time.
+    var left = new HashSet<>(Objects.requireNonNullElse(base.owing(), Set.of()));
+    left.removeAll(clusters);
+    return all.stream().filter(each -> !left.contains(each.name().cluster())).toList();
   }
 
   Built build(Path dir) throws IOException {
     for (String className : series.keySet()) {
       walk(className, (number, before, change) -> note(className, number, before, change), _ -> {});
+    }
+    for (String className : series.keySet()) {
+      excuseErased(className);
     }
     int setBack = causes.settle();
     var folder = new BackupFolder(dir);
@@ -150,7 +158,51 @@ final class Moment {
     }
   }
 
+  /**
+   * No step waits for one that was erased. A missing step may instead be by the next object of that
+   * name, at a host whose clock is ahead, and then some later file has its ticket.
+   */
+  private void excuseErased(String className) throws IOException {
+    var tickets = new HashMap<String, Set<Long>>();
+    for (ObjectRef object : causes.withMissingSteps()) {
+      if (object.getClassName().equals(className)
+          && erasures.has(className, object.getId())
+          && !madeAnew.contains(object)) {
+        tickets.put(object.getId(), new HashSet<>());
+      }
+    }
+    if (tickets.isEmpty()) {
+      return;
+    }
+    var loaded = new HashSet<Long>();
+    for (Change change : Archive.steadily(() -> sinceBase(className, tickets.keySet()))) {
+      (LOADS.contains(change.kind()) ? loaded : requireNonNull(tickets.get(change.id())))
+          .addAll(Causes.ticketsIn(change.parsedEnvelope()));
+    }
+    tickets.values().forEach(own -> own.removeAll(loaded));
+    tickets.forEach((id, own) -> causes.excuse(Requests.name(className, id), own));
+  }
+
+  /** The newest files are read first, as they are the next to be merged. */
+  private List<Change> sinceBase(String className, Set<String> ids) throws IOException {
+    var found = new ArrayList<Change>();
+    for (Series each : archive.series(className)) {
+      for (Series.Piece piece : each.after(base.batchOf(each)).reversed()) {
+        for (String id : ids) {
+          archive
+              .read(piece.item(), id, true)
+              .where(change -> change.envelope().length > 0 && !erasures.hide(className, change))
+              .forEach(found::add);
+        }
+      }
+    }
+    return found;
+  }
+
   private boolean note(String className, int number, @Nullable Change before, Change change) {
+    if (change.isInBase() && !change.deleted() && erasures.has(className, change.id())) {
+      madeAnew.add(Requests.name(className, change.id()));
+    }
     if (change.envelope().length > 0 || (before != null && before.envelope().length > 0)) {
       ObjectRef object = Requests.name(className, change.id());
       Envelope was = before == null ? Envelope.getDefaultInstance() : before.parsedEnvelope();

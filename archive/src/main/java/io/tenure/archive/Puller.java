@@ -20,7 +20,6 @@ import io.tenure.core.wire.FeedPages;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.host.api.HistoryRoutes;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,7 +126,7 @@ final class Puller implements Chore.Step {
         ends.add(each.name(), piece, archive.coverage(piece.item()));
       }
       last = ends.startOf(name);
-      run = Map.of(lastBatch + 1, new SecureRandom().nextLong(1, 1L << 53));
+      run = Coverage.newRun(lastBatch + 1);
       latestChangeMs = last.throughMs();
       var resumed = new FeedCursors(blank, last.throughMs(), last.era());
       learnPositions(resumed);

@@ -4,18 +4,15 @@ import io.tenure.archive.files.Archive;
 import io.tenure.cli.CommandFailure;
 import io.tenure.host.json.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +21,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tenure history tail}. */
 @Command(
@@ -44,8 +40,7 @@ final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--cursor",
       paramLabel = "FILE",
-      description =
-          "Notes what has been printed, and goes on from there. Behind a pipe, use --after.")
+      description = "Notes what has been printed, or read from the pipe, and goes on from there.")
   @Nullable Path cursor;
 
   @Option(
@@ -65,72 +60,38 @@ final class TailCommand implements Callable<Integer> {
       @Nullable Map<String, Long> runs,
       @Nullable Set<String> lastStates) {}
 
-  /** Holds a line back until it is known whether a cursor goes with it. */
-  private static final class Printer {
-    private final PrintWriter out;
-    private @Nullable Object held;
-
-    Printer(PrintWriter out) {
-      this.out = out;
-    }
-
-    void print(@Nullable Object next) {
-      if (held != null) {
-        out.print(Json.TOLERANT.writeValueAsString(held) + "\n");
-      }
-      held = next;
-    }
-
-    void finish(byte[] reached) {
-      if (held != null) {
-        held =
-            Json.TOLERANT
-                .<ObjectNode>valueToTree(held)
-                .put("cursor", Base64.getUrlEncoder().encodeToString(reached));
-      }
-      print(null);
-      if (out.checkError()) {
-        throw CommandFailure.refused(
-            "cannot write the changes: the disk is full, or their reader gone");
-      }
-    }
-  }
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     Archive archive = place.openWith(className);
-    var out = new Printer(command.commandLine().getOut());
+    Function<Tail.Position, byte[]> json =
+        at ->
+            Json.write(
+                new Cursor(archive.id(), className, at.batches(), at.runs(), at.lastStates()));
+    Tail.Position start = load(archive);
+    var out = new TailOutput(command.commandLine().getOut(), cursor, json.apply(start));
     var tail =
         new Tail(
             archive,
             className,
-            load(archive),
+            start,
             change -> out.print(Lines.of(className, change, true)),
             gap -> out.print(Lines.of(gap)));
-    Supplier<byte[]> reached =
-        () -> {
-          Tail.Position at = tail.cursor();
-          return Json.write(
-              new Cursor(archive.id(), className, at.batches(), at.runs(), at.lastStates()));
-        };
-    Runnable checkpoint =
-        () -> {
-          byte[] json = reached.get();
-          out.finish(json);
-          save(json);
-        };
-    while (true) {
+    Runnable checkpoint = () -> out.checkpoint(json.apply(tail.cursor()));
+    do {
       Archive.steadily(
           () -> {
             tail.at(System.currentTimeMillis()).catchUp(checkpoint);
             return tail;
           });
-      out.finish(reached.get());
-      if (once) {
-        return 0;
+      if (out.holdsLine()) {
+        checkpoint.run();
       }
-      Thread.sleep(POLL);
-    }
+      if (!once || out.watchesReader()) {
+        Thread.sleep(POLL);
+        out.requireReader();
+      }
+    } while (!once);
+    return 0;
   }
 
   private Tail.Position load(Archive archive) throws IOException {
@@ -159,24 +120,6 @@ final class TailCommand implements Callable<Integer> {
           Objects.requireNonNullElse(saved.lastStates(), Set.of()));
     } catch (JacksonException foreign) {
       throw CommandFailure.badInput(source + " is not a cursor: " + Json.explain(foreign));
-    }
-  }
-
-  private void save(byte[] reached) {
-    if (cursor == null) {
-      return;
-    }
-    try {
-      Path next =
-          Files.write(
-              Path.of(cursor + ".new"),
-              reached,
-              StandardOpenOption.CREATE,
-              StandardOpenOption.TRUNCATE_EXISTING,
-              StandardOpenOption.DSYNC);
-      Files.move(next, cursor, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException failure) {
-      throw CommandFailure.refused("cannot write the cursor: " + failure);
     }
   }
 }

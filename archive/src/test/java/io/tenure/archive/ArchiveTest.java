@@ -99,7 +99,7 @@ class ArchiveTest {
             false,
             null,
             null);
-    new Bases(archive).seal(new Base(5, manifest, Map.of(), 1, Map.of(CLASS, 0)));
+    new Bases(archive).seal(new Base(5, manifest, Map.of(), 1, Map.of(CLASS, 0), null));
     store("a", 3000, ann(1, 1000, 0), ann(2, 2000, 1000));
     assertThatThrownBy(() -> moment(1500)).hasMessageContaining("changes in b may be missing");
     store("b", 1800);

@@ -4,17 +4,20 @@ import static io.tenure.archive.HistoryTest.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cli.HostClient;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.json.Json;
+import io.tenure.host.status.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +106,39 @@ class ErasureTest {
       run(0, "lab kill deu/h1 --dir " + folder.resolve("lab"));
       assertThat(run(1, erase + " inventory/ann --timeout 20s")).contains("not yet erased");
       run(0, erase + " inventory/ann --timeout 90s --switched-off deu");
+    }
+  }
+
+  @Test
+  void anIdThatIsErasedBeforeItIsMintedKeepsItsHistory() throws Exception {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = " --host " + lab.host("use/h1").http();
+      String archive = " --archive " + folder.resolve("archive");
+      history(true, host);
+      Thread archiver =
+          Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
+      try {
+        Await.until(() -> run(0, "history show inventory/ann" + archive));
+        HostClient game = lab.host("use/h1").client();
+        Object session = game.post("/v1/sessions", Map.of(), Map.class).get("session");
+        game.post(
+            "/v1/objects/inventory/reserve", Map.of("session", session, "request", 1), Map.class);
+        String id = "~%s-%s-1".formatted(game.get("/v1/status", Status.class).group(), session);
+        String show = "history show --state inventory/" + id + archive;
+        String erase = "history erase inventory/" + id + host + archive;
+        run(0, erase);
+        var mint = Map.of("session", session, "request", 1, "state", "c2VjcmV0");
+        assertThat(game.post("/v1/objects/inventory", mint, Map.class).get("id")).isEqualTo(id);
+        game.delete("/v1/sessions/" + session, Map.class);
+        run(0, "object delete inventory/" + id + host);
+        Await.until(() -> assertThat(run(0, show)).contains("c2VjcmV0", "delete"));
+        run(0, erase);
+        assertThat(run(0, show)).contains("delete").doesNotContain("c2VjcmV0");
+      } finally {
+        archiver.interrupt();
+        archiver.join();
+      }
     }
   }
 

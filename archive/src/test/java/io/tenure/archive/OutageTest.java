@@ -7,16 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.Timeline;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTest {
   private static final String TOPOLOGY =
@@ -33,6 +34,7 @@ class OutageTest {
   @TempDir static Path folder;
   private static Lab lab;
   private static Thread archiver;
+  private static long killedMs;
   private static String baseTaken;
 
   @BeforeAll
@@ -44,6 +46,7 @@ class OutageTest {
         Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
     awaitBaseWith(3);
     run(0, "lab kill jpn/h1 --dir " + folder.resolve("lab"));
+    killedMs = System.currentTimeMillis();
     Await.until(() -> run(0, "config retire jpn" + host));
     baseTaken = awaitBaseWith(2);
   }
@@ -69,15 +72,22 @@ class OutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "dark-cluster-leaves-open-gap: only a cluster's own last batch ends its series",
-      withExceptions = AssertionError.class)
-  void theGapOfARetiredDarkClusterEndsByTheNextBase() throws IOException {
+  void theGapOfARetiredDarkClusterEnds() throws IOException, InterruptedException {
     Archive archive = Archive.open(folder.resolve("archive").toString());
     long inAnHourMs = System.currentTimeMillis() + 3_600_000;
-    assertThat(archive.timeline(archive.series("inventory")).openGaps(inAnHourMs))
-        .extracting(Gap::cluster)
-        .doesNotContain("jpn");
+    Await.until(
+        () -> {
+          Timeline timeline =
+              assertDoesNotThrow(() -> archive.timeline(archive.series("inventory")));
+          assertThat(timeline.openGaps(inAnHourMs)).extracting(Gap::cluster).doesNotContain("jpn");
+          assertThat(timeline.closedGaps())
+              .filteredOn(gap -> gap.cluster().equals("jpn") && gap.fromMs() > 0)
+              .singleElement()
+              .matches(
+                  gap ->
+                      gap.contains(killedMs)
+                          && gap.contains(Instant.parse(baseTaken).toEpochMilli()));
+        });
   }
 
   /** Gives its time. */

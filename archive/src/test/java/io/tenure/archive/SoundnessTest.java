@@ -10,9 +10,13 @@ import io.tenure.archive.files.Bases;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.LastStates;
+import io.tenure.archive.files.LostDeletions;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Upkeep;
+import io.tenure.cli.Main;
 import io.tenure.cli.data.BackupFolder;
+import io.tenure.cli.data.ClassSize;
 import io.tenure.cli.data.Visit;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.CutRecord;
@@ -25,10 +29,12 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +47,7 @@ class SoundnessTest {
   private static final Series.Name A = new Series.Name(CLASS, "a", 1, 1);
   private static final Series.Name HALF_OF_A = new Series.Name(CLASS, "a", 1, 2);
   private static final Series.Name B = new Series.Name(CLASS, "b", 1, 1);
+  private static final long HOUR_MS = 3_600_000;
   private static final long FAR_MS = 1L << 50;
   private static final List<String> SEATS = List.of("a", "b");
 
@@ -227,8 +234,7 @@ class SoundnessTest {
   void aLastStateThatOnlyABaseFoundFollowsTheGapUnlessALaterOneHasCome() throws IOException {
     store(A, 1500, ann(1, 1000, 0));
     store(B, 1500);
-    var base =
-        new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))));
+    BaseWriter base = afterAGap(Map.of());
     base.writer(CLASS, "b").appendRecords(List.of(atCut(ann(2, 2000, 1000))));
     base.seal(cutAt(0));
     assertThat(tail(0)).containsExactly("1");
@@ -243,23 +249,20 @@ class SoundnessTest {
 
   @Test
   void anObjectThatWentDuringAGapIsToldAsDeleted() throws IOException {
-    new Bases(archive).seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of()));
+    new Bases(archive).seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of(), null));
     store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
     store(B, FAR_MS);
-    new BaseWriter(archive, Map.of(), 1, Map.of(0L, List.of(new Gap("a", 1500, 2500, 2))))
-        .seal(cutAt(0));
+    afterAGap(Map.of()).seal(cutAt(0));
+    LostDeletions.addOwed(archive);
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
         .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gap-lacks-deletions: a base is sealed before its gap's deletions are stored",
-      withExceptions = AssertionError.class)
   void aDeletionInAGapIsToldThoughTheArchiverDiedBeforeStoringIt() throws IOException {
     var bases = new Bases(archive);
-    bases.seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of()));
+    bases.seal(new Base(1, cutAt(-1), Map.of(), 1, Map.of(), null));
     store(A, 1500, ann(1, 1000, 0));
     store(B, FAR_MS);
     gaps = List.of(new Gap("a", 1500, 2500, 2));
@@ -267,77 +270,95 @@ class SoundnessTest {
     Map<String, Long> batches = Map.of(A.toString(), 2L);
 
     Path obstacle = Files.createFile(folder.resolve("archive/changes/inventory/,last"));
-    try {
-      new BaseWriter(archive, batches, 1, Map.of(0L, gaps)).seal(cutAt(0));
-      throw new IllegalStateException("the archiver was not stopped");
-    } catch (FileAlreadyExistsException died) {
-      Files.delete(obstacle);
-    }
-    // The next archiver takes a base unless one follows the gap.
-    if (bases.all().size() == 1) {
-      new BaseWriter(archive, batches, 1, Map.of(0L, gaps)).seal(cutAt(0));
-    }
+    afterAGap(batches).seal(cutAt(0));
+    assertThatThrownBy(() -> LostDeletions.addOwed(archive))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    Files.delete(obstacle);
+    LostDeletions.addOwed(Archive.open(folder.resolve("archive").toString()));
+    LostDeletions.addOwed(archive);
 
+    assertThat(new LastStates(archive, CLASS).files()).hasSize(1);
     assertThat(printed(""))
         .extracting(line -> line.get("kind").asString())
         .containsExactly("write", "delete");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "moment-erases-by-clock: an erasure counts only if its time is after the base's",
-      withExceptions = AssertionError.class)
   void aLetterToAnErasedObjectSetsNobodyBackWhateverTheClocksSay() throws IOException {
     // The clock of the one who erases is an hour behind all others.
-    long cutMs = System.currentTimeMillis() + 3_600_000;
-    String json =
-        """
-        {"taken": "%s", "clusters": ["a"], "classes": {"inventory": {"replicas": 1, "survive": "rack"}},
-         "parts": [], "losses": {"ids": []}, "feeds": {"0": -1}}
-        """
-            .formatted(Instant.ofEpochMilli(cutMs));
-    BackupFolder.Manifest cut = Json.TOLERANT.readValue(json, BackupFolder.Manifest.class);
-    CutRecord bob = atCut(ann(1, 1000, 0).toBuilder().setId("bob").build());
-    var bases = new Bases(archive);
-    bases.addRun(
-        cutMs,
-        CLASS,
-        0,
-        Stream.of(atCut(ann(1, 1000, 0)), bob)
-            .map(each -> Change.inBase(each, "a", cutMs))
-            .toList());
-    bases.seal(new Base(cutMs, cut, Map.of(), 1, Map.of(CLASS, 1)));
-    Envelope.Builder booked = Envelope.newBuilder();
-    booked.addBookingsBuilder().setTicket(5).getFromBuilder().setClassName(CLASS).setId("ann");
-    Envelope.Builder sent = Envelope.newBuilder();
-    sent.addOutboxBuilder().setTicket(5).getToBuilder().setClassName(CLASS).setId("bob");
-    store(
-        A,
-        FAR_MS,
-        ann(1, cutMs + 1000, 1000).toBuilder()
-            .setId("bob")
-            .setEnvelope(booked.build().toByteString())
-            .build(),
-        ann(2, cutMs + 2000, 1000).toBuilder().setEnvelope(sent.build().toByteString()).build());
+    long cutMs = System.currentTimeMillis() + HOUR_MS;
+    base(cutMs, Set.of(), ann(1, 1000, 0), bob(1, 1000, 0));
+    store(A, FAR_MS, booking(bob(1, cutMs + 1000, 1000)), sending(ann(2, cutMs + 2000, 1000)));
     store(B, FAR_MS);
     archive.noteErased(CLASS, "bob", new Visit.Reach(1, 0));
 
-    Moment.Built built =
-        new Moment(archive, Instant.ofEpochMilli(cutMs + 3000))
-            .build(Files.createDirectory(folder.resolve("moment")));
+    assertThat(moment(cutMs + 3000)).containsExactly("ann 2");
+  }
 
-    assertThat(built.setBack()).as("objects set back").isZero();
+  @Test
+  void aLetterToTheNextObjectOfThatNameIsNotSplitByItsHostsClock() throws IOException {
+    base(2000, Set.of(), ann(1, 1000, 0), bob(1, 1000, 0));
+    archive.noteErased(CLASS, "bob", new Visit.Reach(1, 0));
+    store(A, FAR_MS, bob(2, 3000, 0), sending(ann(2, 4000, 1000)));
+    store(B, HOUR_MS);
+    store(B, FAR_MS, booking(bob(3, HOUR_MS + 3500, 3000)));
+
+    assertThat(moment(5000)).containsExactlyInAnyOrder("ann 1", "bob 2");
+  }
+
+  @Test
+  void aClusterThatJoinsAfterABaseIsInItsMomentsThoughItsClockIsBehind() throws IOException {
+    base(HOUR_MS, Set.of(), ann(1, 1000, 0));
+    store(A, FAR_MS);
+    store(B, FAR_MS, outsideTheCut(ann(2, 2000, 1000)));
+
+    assertThat(moment(2 * HOUR_MS)).containsExactly("ann 2");
+  }
+
+  @Test
+  void andOneThatHadLeftIsNotThoughItsClockWasAhead() throws IOException {
+    seats = Map.of("b", new Coverage.Seat(2, 0));
+    base(3000, Set.of("b"), ann(2, 2000, 0));
+    store(A, FAR_MS);
+    store(B, FAR_MS, outsideTheCut(ann(1, HOUR_MS, 0)));
+
+    assertThat(moment(2 * HOUR_MS)).containsExactly("ann 2");
   }
 
   @Test
   @ExpectedToFail(
-      value = "tail-skips-changes: --cursor is saved once lines are written, not handled",
+      value = "wall-clocks-decide: only the hosts' clocks order the plain saves of two objects",
       withExceptions = AssertionError.class)
-  void linesThatNobodyHandledComeAgainWithACursorFile() throws IOException {
+  void aMomentHasNoSaveWithoutOneThatWasAcknowledgedBeforeIt() throws IOException {
+    base(2000, Set.of(), ann(1, 1000, 0), bob(1, 1000, 0));
+    // Ann is saved at 3000 by a host whose clock is 2 s ahead, and then Bob.
+    store(A, FAR_MS, ann(2, 5000, 1000));
+    store(B, FAR_MS, bob(2, 3500, 1000));
+
+    assertThat(Set.copyOf(moment(4000))).isNotEqualTo(Set.of("ann 1", "bob 2"));
+  }
+
+  @Test
+  void linesThatNobodyHandledComeAgainWithACursorFile() throws Exception {
+    store(A, FAR_MS, ann(1, 1000, 0), ann(2, 2000, 1000), ann(3, 3000, 2000));
+    store(B, FAR_MS);
+    for (int lines = 1; lines <= 3; lines++) {
+      consume(lines, Duration.ofSeconds(lines < 3 ? 1 : 0));
+    }
+    assertThat(consume(9, Duration.ZERO)).hasSize(3);
+    assertThat(consume(9, Duration.ZERO)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "tail-skips-changes: nothing shows a tail that ends whether its last line was handled",
+      withExceptions = AssertionError.class)
+  void soDoesTheLastOneIfItsConsumerOutlivesTheTail() throws Exception {
     store(A, FAR_MS, ann(1, 1000, 0));
-    String tail = tailAfter("") + " --cursor " + folder.resolve("cursor");
-    HistoryTest.run(0, tail);
-    assertThat(HistoryTest.run(0, tail)).contains("\"ann\"");
+    store(B, FAR_MS);
+    consume(1, Duration.ofMinutes(1));
+    assertThat(consume(9, Duration.ZERO)).hasSize(1);
   }
 
   @Test
@@ -372,6 +393,90 @@ class SoundnessTest {
     assertThatThrownBy(() -> tail(0))
         .hasMessageContaining("is damaged")
         .hasMessageContaining("delete it");
+  }
+
+  /** Reads up to so many lines from a tail's pipe, and dies then or when the tail has ended. */
+  private List<String> consume(int lines, Duration diesAfter) throws Exception {
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(
+        List.of((tailAfter("") + " --cursor " + folder.resolve("cursor")).split(" ", -1)));
+    Process tail =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try (var pipe = tail.getInputStream()) {
+      var read = new StringBuilder();
+      for (int left = lines, next; left > 0 && (next = pipe.read()) >= 0; ) {
+        read.append((char) next);
+        left -= next == '\n' ? 1 : 0;
+      }
+      tail.waitFor(diesAfter);
+      return read.toString().lines().toList();
+    } finally {
+      tail.waitFor();
+    }
+  }
+
+  private BaseWriter afterAGap(Map<String, Long> batches) {
+    Map<Long, List<Gap>> gap = Map.of(0L, List.of(new Gap("a", 1500, 2500, 2)));
+    return new BaseWriter(archive, batches, Set.of(), 1, gap, () -> {});
+  }
+
+  private void base(long cutMs, Set<String> owing, FeedChange... objects) throws IOException {
+    String json =
+        """
+        {"taken": "%s", "clusters": ["a"], "classes": {"inventory": {"replicas": 1, "survive": "rack"}},
+         "parts": [], "losses": {"ids": []}, "feeds": {"0": -1}}
+        """
+            .formatted(Instant.ofEpochMilli(cutMs));
+    BackupFolder.Manifest cut = Json.TOLERANT.readValue(json, BackupFolder.Manifest.class);
+    var bases = new Bases(archive);
+    bases.addRun(
+        cutMs,
+        CLASS,
+        0,
+        Stream.of(objects).map(each -> Change.inBase(atCut(each), "a", cutMs)).toList());
+    bases.seal(new Base(cutMs, cut, Map.of(), 1, Map.of(CLASS, 1), owing));
+  }
+
+  /** Each object's id and version. */
+  private List<String> moment(long atMs) throws IOException {
+    Path dir = Files.createDirectory(folder.resolve("moment"));
+    var objects = new ArrayList<String>();
+    for (ClassSize part :
+        new Moment(archive, Instant.ofEpochMilli(atMs)).build(dir).manifest().parts()) {
+      Files.readAllLines(dir.resolve(CLASS + "," + part.cluster() + ".jsonl")).stream()
+          .map(Json.TOLERANT::readTree)
+          .forEach(line -> objects.add(line.get("id").asString() + " " + line.get("version")));
+    }
+    return objects;
+  }
+
+  private static FeedChange bob(int version, long timeMs, long previousMs) {
+    return ann(version, timeMs, previousMs).toBuilder().setId("bob").build();
+  }
+
+  private static FeedChange booking(FeedChange change) {
+    Envelope.Builder booked = Envelope.newBuilder();
+    booked.addBookingsBuilder().setTicket(5).getFromBuilder().setClassName(CLASS).setId("ann");
+    return change.toBuilder().setEnvelope(booked.build().toByteString()).build();
+  }
+
+  private static FeedChange sending(FeedChange change) {
+    Envelope.Builder sent = Envelope.newBuilder();
+    sent.addOutboxBuilder().setTicket(5).getToBuilder().setClassName(CLASS).setId("bob");
+    return change.toBuilder().setEnvelope(sent.build().toByteString()).build();
+  }
+
+  private static FeedChange outsideTheCut(FeedChange change) {
+    FeedChange.Builder moved = change.toBuilder();
+    moved.getStampBuilder().getEntryBuilder().getPositionBuilder().setFeed(9);
+    return moved.build();
   }
 
   private static BackupFolder.Manifest cutAt(long serial) {

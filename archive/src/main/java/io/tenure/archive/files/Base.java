@@ -3,6 +3,8 @@ package io.tenure.archive.files;
 import io.tenure.cli.data.BackupFolder;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup of the classes with history, from which moments are built. Its objects lie in Parquet
@@ -12,13 +14,15 @@ import java.util.Map;
  * @param batches for each series, one that came before the cut
  * @param classCount how many classes the group had, with history or not
  * @param runs how many files each class has
+ * @param owing the clusters that had left with changes yet to be archived; null from 0.4.0
  */
 public record Base(
     long beganMs,
     BackupFolder.Manifest manifest,
     Map<String, Long> batches,
     int classCount,
-    Map<String, Integer> runs) {
+    Map<String, Integer> runs,
+    @Nullable Set<String> owing) {
   static final String FOLDER = "bases/";
   static final String FILE = "base.json";
 
@@ -34,10 +38,21 @@ public record Base(
     return batches.getOrDefault(series.name().toString(), 0L);
   }
 
-  /** Only a feed that ended before the cut or began after it has no position. */
+  /**
+   * Only a feed that ended before the cut or began after it has no position. A clock must tell
+   * which only if its cluster may have both kinds.
+   */
   public boolean precedes(Change change) {
     Map<Long, Long> feeds = manifest.feeds();
     Long atCut = feeds == null ? null : feeds.get(change.feed());
-    return atCut == null ? change.timeMs() > beganMs : change.serial() > atCut;
+    if (atCut != null) {
+      return change.serial() > atCut;
+    }
+    return change.timeMs() > beganMs
+        || (owing != null && !owing.contains(change.cluster()) && !has(change.cluster()));
+  }
+
+  public boolean has(String cluster) {
+    return manifest.parts().stream().anyMatch(part -> part.cluster().equals(cluster));
   }
 }

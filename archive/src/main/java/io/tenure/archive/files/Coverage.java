@@ -1,5 +1,6 @@
 package io.tenure.archive.files;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,10 @@ public record Coverage(
     seats = Objects.requireNonNullElse(seats, Map.of());
     runs = Objects.requireNonNullElse(runs, Map.of());
     positions = Objects.requireNonNullElse(positions, Map.of());
+  }
+
+  public static Map<Long, Long> newRun(long firstBatch) {
+    return Map.of(firstBatch, new SecureRandom().nextLong(1, 1L << 53));
   }
 
   static Coverage ofGaps(List<Gap> gaps) {

@@ -23,6 +23,9 @@ public final class Erasures implements Erased {
   /** A name loses its mark with its tombstone, so a backup that is this much later is believed. */
   static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
+  /** How far the erasure of a minted id reaches if it found no object. */
+  public static final long EVERY_GENERATION = Epochs.generationOf(Long.MAX_VALUE);
+
   /** For {@code tenure restore}. */
   public static final class Provider implements Reader {
     @Override
@@ -36,7 +39,7 @@ public final class Erasures implements Erased {
     boolean covers(Change change) {
       if (!change.isInBase()) {
         // A minted id that was gone already gets no row for its erasure, so its deletion stays.
-        boolean wasGone = generation == Epochs.generationOf(Long.MAX_VALUE);
+        boolean wasGone = generation == EVERY_GENERATION;
         return wasGone ? !change.deleted() : change.generation() <= generation;
       }
       // A base of 0.4.0 has only its time to go by.
@@ -107,10 +110,9 @@ public final class Erasures implements Erased {
     return byMark == byTime ? byMark : Fate.UNSURE;
   }
 
-  /** Whether the object was erased at that time or later. */
-  public boolean has(String className, String id, long sinceMs) {
-    Erasure erasure = find(className, id);
-    return erasure != null && erasure.timeMs() >= sinceMs;
+  /** Whether any object of that name was erased. */
+  public boolean has(String className, String id) {
+    return find(className, id) != null;
   }
 
   /** The erasure itself stays, so that consumers hear of it. */

@@ -14,12 +14,41 @@ import java.util.Map;
  */
 public record LostDeletions(Archive archive, Base base, String className) {
   private static final int MOST_IN_A_FILE = 100_000;
+  private static final String OWED = ",deletions-from-";
 
-  /** Adds them to the {@link LastStates}. A restore or a loss is not looked across. */
-  public void addSince(long gapFromMs) throws IOException {
+  /** Before the base is sealed. The note stays until an archiver has stored them. */
+  public void oweSince(long gapFromMs) throws IOException {
+    archive.bucket.create(Base.folder(base.beganMs()) + className + OWED + gapFromMs, new byte[0]);
+  }
+
+  /** Adds those that any sealed base owes to the {@link LastStates}. */
+  public static void addOwed(Archive archive) throws IOException {
+    List<String> notes =
+        archive.bucket.list(Base.FOLDER).stream()
+            .map(Bucket.Item::name)
+            .filter(name -> name.contains(OWED))
+            .toList();
+    for (String note : notes) {
+      for (Base base : new Bases(archive).all()) {
+        String folder = Base.folder(base.beganMs());
+        if (note.startsWith(folder)) {
+          String[] classAndTime = note.substring(folder.length()).split(OWED, 2);
+          new LostDeletions(archive, base, classAndTime[0])
+              .addSince(Long.parseLong(classAndTime[1]));
+          archive.bucket.delete(note);
+        }
+      }
+    }
+  }
+
+  /** A restore or a loss is not looked across. */
+  private void addSince(long gapFromMs) throws IOException {
     List<Base> ofEra =
         new Bases(archive)
-            .all().stream().filter(each -> each.manifest().era() == base.manifest().era()).toList();
+            .all().stream()
+                .filter(each -> each.manifest().era() == base.manifest().era())
+                .filter(each -> each.beganMs() <= base.beganMs())
+                .toList();
     Base earlier =
         ofEra.reversed().stream()
             .filter(each -> each.cutByMs() <= gapFromMs)

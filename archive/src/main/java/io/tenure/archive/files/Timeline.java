@@ -148,7 +148,7 @@ public final class Timeline {
     return bySeries.values().stream().reduce(Coverage.NOTHING, Coverage::then);
   }
 
-  private Coverage latest() {
+  Coverage latest() {
     return bySeries.values().stream()
         .max(Comparator.comparingLong(Coverage::throughMs))
         .orElse(Coverage.NOTHING);

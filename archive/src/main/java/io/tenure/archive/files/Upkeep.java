@@ -147,15 +147,32 @@ public record Upkeep(Archive archive) {
     }
   }
 
-  private boolean scrubOnce(String className, List<String> ids) throws IOException {
-    Erasures erasures = archive.erasures();
+  /** Whether any file has a row of the object. */
+  public boolean knows(String className, String id) throws IOException {
+    return Archive.steadily(
+        () -> {
+          for (Bucket.Item item : filesOf(className)) {
+            if (archive.read(item, id, false).next() != null) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+
+  private List<Bucket.Item> filesOf(String className) throws IOException {
     var items = new ArrayList<>(archive.bucket.list("changes/" + className + "/"));
     archive.bucket.list(Base.FOLDER).stream()
         .filter(item -> item.name().matches("bases/\\d+/" + Pattern.quote(className) + "/.*"))
         .forEach(items::add);
     items.removeIf(item -> revision(item) < 0);
+    return items;
+  }
+
+  private boolean scrubOnce(String className, List<String> ids) throws IOException {
+    Erasures erasures = archive.erasures();
     boolean found = false;
-    for (Bucket.Item item : items) {
+    for (Bucket.Item item : filesOf(className)) {
       for (String id : ids) {
         if (archive.read(item, id, false).where(change -> erasures.hide(className, change)).next()
             != null) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Has the group make a cut, and reads it. */
@@ -23,12 +22,18 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
 
   public BackupFolder.Manifest take(Path dir) throws IOException {
     makeFolder(dir);
-    return take(() -> new BackupFolder(dir));
+    return save(dir, MOST_CUTS);
   }
 
-  /** Each cut that it tries gets a sink of its own. */
-  public BackupFolder.Manifest take(Supplier<CutSink> sinks) throws IOException {
-    return save(sinks, MOST_CUTS);
+  /** Fails if the group cannot make a cut now. */
+  public BackupFolder.Manifest tryOnce(CutSink sink) throws IOException {
+    BackupRoutes.Taken cut = cut();
+    try {
+      return read(only(cut), sink);
+    } catch (CommandFailure failure) {
+      sink.discard();
+      throw failure;
+    }
   }
 
   public static void makeFolder(Path dir) throws IOException {
@@ -42,12 +47,13 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
     }
   }
 
-  private BackupFolder.Manifest save(Supplier<CutSink> sinks, int cutsLeft) throws IOException {
-    BackupRoutes.Taken cut =
-        Pending.begin(
-            progress,
-            () -> named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class));
-    CutSink sink = sinks.get();
+  private BackupRoutes.Taken cut() {
+    return named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class);
+  }
+
+  private BackupFolder.Manifest save(Path dir, int cutsLeft) throws IOException {
+    BackupRoutes.Taken cut = Pending.begin(progress, this::cut);
+    var sink = new BackupFolder(dir);
     try {
       return read(only(cut), sink);
     } catch (CommandFailure failure) {
@@ -56,7 +62,7 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
       }
       progress.accept("The group has changed too much for that cut to be read; making another");
       sink.discard();
-      return save(sinks, cutsLeft - 1);
+      return save(dir, cutsLeft - 1);
     }
   }
 

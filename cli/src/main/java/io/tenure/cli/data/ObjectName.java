@@ -15,7 +15,7 @@ public record ObjectName(String className, String id) {
     return new ObjectName(name.substring(0, slash), name.substring(slash + 1));
   }
 
-  String path() {
+  public String path() {
     return "/v1/objects/" + HostClient.encode(className) + "/" + HostClient.encode(id);
   }
 }
