@@ -215,7 +215,7 @@ public final class Host implements AutoCloseable {
 
   private Guard secure(Path certificate) throws IOException {
     Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
-    CertificateFile file = CertificateWatch.open(certificate, advertised);
+    CertificateFile file = CertificateWatch.open(certificate, spec.cluster() + "/" + spec.name(), advertised);
     var tls = new TlsGuard(file, counters);
     new CertificateWatch(file, tls).start(chores);
     return tls;

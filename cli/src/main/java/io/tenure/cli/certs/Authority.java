@@ -1,5 +1,7 @@
 package io.tenure.cli.certs;
 
+import io.tenure.host.tls.HostNames;
+import java.util.stream.Stream;
 import io.netty.util.NetUtil;
 import io.tenure.cli.CommandFailure;
 import io.tenure.protocol.tls.Credentials;
@@ -131,8 +133,10 @@ public final class Authority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-      if (!addresses.isEmpty()) {
-        var names = addresses.stream().map(Authority::generalName).toArray(GeneralName[]::new);
+      var names =
+          Stream.concat(addresses.stream().map(Authority::generalName), binding(holder))
+              .toArray(GeneralName[]::new);
+      if (names.length > 0) {
         draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
       }
       Pem pem = Pem.of(pair.getPrivate()).plus(Pem.of(sign(draft, key)));
@@ -184,6 +188,13 @@ public final class Authority {
         | IllegalArgumentException failed) {
       throw CommandFailure.badInput("cannot revoke " + file + ": " + failed.getMessage());
     }
+  }
+
+  /** A host's certificate that is named {@code cluster/name} is for that host alone. */
+  private static Stream<GeneralName> binding(Identity holder) {
+    return holder.kind() == Identity.Kind.HOST && holder.name().contains("/")
+        ? Stream.of(new GeneralName(GeneralName.uniformResourceIdentifier, HostNames.URI_PREFIX + holder.name()))
+        : Stream.empty();
   }
 
   private static GeneralName generalName(String address) {

@@ -1,5 +1,6 @@
 package io.tenure.cli.certs;
 
+import io.tenure.host.tls.HostNames;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
@@ -136,7 +137,7 @@ public final class CertsCommand implements Subcommand {
                 .formatted(made.certificate(), made.key()));
   }
 
-  @Command(description = "Make a certificate for a host.")
+  @Command(description = "Make a certificate for a host, which is named as CLUSTER/HOST.")
   void host(
       @Mixin Order order,
       @Option(
@@ -149,6 +150,9 @@ public final class CertsCommand implements Subcommand {
     Stream<String> given = addresses == null ? Stream.empty() : addresses.stream();
     var all = Stream.concat(given, Stream.of("localhost", "127.0.0.1")).distinct().toList();
     make(Kind.HOST, all, order, output);
+    if (!order.name.contains("/")) {
+      output.progress("Name it CLUSTER/HOST, such as eu/h1, and its key can speak as no other host");
+    }
   }
 
   @Command(description = "Make a certificate for an operator, and a copy for their browser.")
@@ -227,15 +231,20 @@ public final class CertsCommand implements Subcommand {
   private static void print(Path file, @Nullable Browser browser, Output output) {
     try {
       Credentials read = CertificateFile.open(file).current();
+      HostNames names = HostNames.of(read.certificate());
       var shown =
           new Shown(
               file.toString(),
               read.identity().kind().toString(),
               read.identity().name(),
               read.expiry().toString(),
-              CertificateWatch.addresses(read.certificate()),
+              names.addresses(),
               read.authorities().stream().map(a -> a.getSubjectX500Principal().getName()).toList(),
-              read.identity().kind() == Kind.LIMITED ? read.identity().rights().toString() : null,
+              switch (read.identity().kind()) {
+ case LIMITED -> read.identity().rights().toString();
+ case HOST -> "speak as " + names.host().map(host -> host + " alone").orElse("any host");
+ case OPERATOR, GAME_SERVER, READER -> null;
+},
               read.revocations().size(),
               browser);
       output.print(shown, shown::text);

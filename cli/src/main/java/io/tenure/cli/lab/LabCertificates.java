@@ -36,7 +36,7 @@ final class LabCertificates {
   }
 
   Path host(Slot slot, String machine) {
-    var holder = new Identity(Kind.HOST, slot.cluster() + "-" + slot.name());
+    var holder = new Identity(Kind.HOST, slot.cluster() + "/" + slot.name());
     return file(holder, List.of(machine, "localhost"));
   }
 

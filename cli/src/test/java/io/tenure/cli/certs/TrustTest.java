@@ -79,7 +79,7 @@ class TrustTest {
 
   @Test
   void aHandshakeThatEndsAfterItsAuthorityWasRemovedIsCutOff() throws Exception {
-    CertificateFile file = CertificateWatch.open(path, ADVERTISED);
+    CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
     var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
     loop.execute(() -> listener.accept(new TlsGuard(file, _ -> {})::accepted));
     Socket plain =
@@ -124,7 +124,7 @@ class TrustTest {
 
   @Test
   void aRenewalForAnotherAddressIsNeverPutToUse() throws Exception {
-    CertificateFile file = CertificateWatch.open(path, ADVERTISED);
+    CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
     Pem misnamed = Authority.open(folder).issue(HOST, List.of("h2"), Instant.now().plus(LIFE));
     Files.writeString(path, misnamed.text());
 
@@ -133,48 +133,14 @@ class TrustTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "host-poses-as-another: a link believes the name in its hello",
-      withExceptions = AssertionError.class)
-  void aHostCannotSpeakUnderAnothersName() throws Exception {
-    var heard = new CompletableFuture<String>();
-    var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
-    var guard = new TlsGuard(CertificateWatch.open(path, ADVERTISED), _ -> {});
-    TcpNetwork honest = network(new Peer("eu", "h1", 1, listener.address()), heard);
-    TcpNetwork thief = network(new Peer("eu", "h2", 2, ADVERTISED), heard);
-    loop.execute(
-        () -> {
-          var deaf = new Entrance(loop, loop, (_, _, _) -> {}, new Memory(_ -> {}, 1L << 30));
-          ProtocolDetector.serve(
-              listener, loop, guard, _ -> honest, new ClientListener(loop, Guard.NONE, deaf, deaf));
-          thief.send(listener.address(), new Packet(0, 0, 0, 0, HostBeat.getDefaultInstance()));
-        });
-    assertThat(heard.join()).isEqualTo("cut off");
-  }
+  void norIsOneForAnotherHost() throws Exception {
+    CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
+    var other = new Identity(Identity.Kind.HOST, "us/h1");
+    Pem misnamed = Authority.open(folder).issue(other, List.of("127.0.0.1"), Instant.now().plus(LIFE));
+    Files.writeString(path, misnamed.text());
 
-  /** Under the certificate of h1, whatever it calls itself. */
-  private TcpNetwork network(Peer self, CompletableFuture<String> heard) throws IOException {
-    var guard = new TlsGuard(CertificateWatch.open(path, ADVERTISED), _ -> {});
-    var network = new TcpNetwork(loop, Side.CONTROL, self, guard, _ -> {});
-    var receiver =
-        new Network.Receiver() {
-          @Override
-          public Parser<HostBeat> parser(int typeId) {
-            return HostBeat.parser();
-          }
-
-          @Override
-          public void receive(Peer from, Packet packet) {
-            heard.complete("a packet from " + from);
-          }
-
-          @Override
-          public void disconnected(Address address) {
-            heard.complete("cut off");
-          }
-        };
-    loop.execute(() -> network.listen(receiver));
-    return network;
+    assertThatThrownBy(file::reload).hasMessageContaining("tenure certs host eu/h1");
+    assertThat(file.current().certificate()).isEqualTo(own.certificates().getFirst());
   }
 
   private static Pem authorityIn(Path folder) throws IOException {

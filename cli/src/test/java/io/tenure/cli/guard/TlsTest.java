@@ -351,7 +351,7 @@ class TlsTest {
 
   @Test
   void aHostTakesUpAReplacedFileAndOutlivesABadOne() throws Exception {
-    tenure("certs", "host", "use/h1", "--dir", folder, "--out", file("renewed"));
+    tenure("certs", "host", "all", "--dir", folder, "--out", file("renewed"));
     X509Certificate renewed = CertificateFile.open(file("renewed")).current().certificate();
     assertThat(served()).isNotEqualTo(renewed);
     Files.move(file("renewed"), file("host-all"), StandardCopyOption.ATOMIC_MOVE);

@@ -24,6 +24,11 @@ public interface Network {
 
   void listen(Receiver receiver);
 
+  /** Whether packets for an address that is not the peer's own, such as a seed, may have reached it. */
+  default boolean mayBeAt(Peer peer, Address alias) {
+    return true;
+  }
+
   /** The released names of messages that have been renamed since. */
   Map<String, String> RELEASED_NAMES =
       Map.of(

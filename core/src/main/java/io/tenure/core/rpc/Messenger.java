@@ -428,8 +428,10 @@ public final class Messenger {
       return;
     }
     if (packet.call() < 0) {
-      Call call = calls.remove(-packet.call());
-      if (call != null) {
+      Call call = calls.get(-packet.call());
+      if (call != null
+          && (from.address().equals(call.to) || ports.network().mayBeAt(from, call.to))) {
+        calls.remove(-packet.call());
         call.deadline.cancel();
         call.reply.complete(packet.body());
       }

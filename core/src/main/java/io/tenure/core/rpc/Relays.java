@@ -12,7 +12,7 @@ import io.tenure.core.wire.RelayedPacket;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a packet into an envelope that a third host can pass on unread, and takes it out again. */
-final class Relays {
+public final class Relays {
   private Relays() {}
 
   static RelayedPacket wrap(Peer from, Address to, Packet packet) {
@@ -33,7 +33,7 @@ final class Relays {
         .build();
   }
 
-  static Peer sender(RelayedPacket envelope) {
+  public static Peer sender(RelayedPacket envelope) {
     LinkHello from = envelope.getFrom();
     return new Peer(
         from.getCluster(), from.getName(), from.getIncarnation(), new Address(from.getAddress()));

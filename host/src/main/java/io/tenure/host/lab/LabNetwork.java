@@ -82,6 +82,11 @@ public final class LabNetwork implements Network {
   }
 
   @Override
+  public boolean mayBeAt(Peer peer, Address alias) {
+    return real.mayBeAt(peer, alias);
+  }
+
+  @Override
   public void listen(Receiver core) {
     real.listen(
         new Receiver() {

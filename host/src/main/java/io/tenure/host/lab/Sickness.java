@@ -1,5 +1,6 @@
 package io.tenure.host.lab;
 
+import io.tenure.core.port.Peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.gateway.Gateway;
@@ -76,6 +77,11 @@ public final class Sickness {
         } else {
           Network.super.sendFlat(to, stamps, bytes, offset, length);
         }
+      }
+
+      @Override
+      public boolean mayBeAt(Peer peer, Address alias) {
+        return network.mayBeAt(peer, alias);
       }
 
       @Override

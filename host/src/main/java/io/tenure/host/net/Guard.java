@@ -1,5 +1,7 @@
 package io.tenure.host.net;
 
+import io.tenure.core.wire.RelayedPacket;
+import io.tenure.core.port.Peer;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.tenure.core.port.Address;
@@ -47,6 +49,26 @@ public interface Guard {
   /** Whether the connection was opened under a certificate that this host has since replaced. */
   default boolean superseded(Channel connection) {
     return false;
+  }
+
+  /** The one host, as {@code cluster/name}, that the other end's certificate is bound to. */
+  default Optional<String> boundHost(Channel connection) {
+    return Optional.empty();
+  }
+
+  /** Whether the other end's certificate lets it speak under that name and address. */
+  default boolean maySpeakAs(Channel connection, Peer peer) {
+    return true;
+  }
+
+  /** Adds the proof that this host wrote it. */
+  default RelayedPacket seal(RelayedPacket envelope) {
+    return envelope;
+  }
+
+  /** Whether an envelope that came by that connection is from the sender that it names. */
+  default boolean isAuthentic(Channel connection, RelayedPacket envelope) {
+    return true;
   }
 
   /** Comes before any other handler is added. */

@@ -1,5 +1,7 @@
 package io.tenure.host.net;
 
+import io.tenure.core.wire.RelayedPacket;
+import java.util.Objects;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Internal;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -206,8 +208,12 @@ final class Link extends Framed {
       var stamps = new Packet(group, clusterId, version, call, Flat.getDefaultInstance());
       network.deliverFlat(from, stamps, outbox.scratch().lend(frame), frame.readableBytes());
     } else {
-      network.deliver(
-          from, new Packet(group, clusterId, version, call, outbox.scratch().parse(parser, frame)));
+      Message body = outbox.scratch().parse(parser, frame);
+      if (body instanceof RelayedPacket envelope
+          && !network.guard().isAuthentic(Objects.requireNonNull(channel), envelope)) {
+        throw new InvalidProtocolBufferException("it is relayed, with no proof of who sent it");
+      }
+      network.deliver(from, new Packet(group, clusterId, version, call, body));
     }
   }
 
@@ -243,7 +249,13 @@ final class Link extends Framed {
     }
     var advertised = new Address(hello.getAddress());
     Endpoints.parse(advertised);
-    peer = new Peer(hello.getCluster(), hello.getName(), hello.getIncarnation(), advertised);
+    var named = new Peer(hello.getCluster(), hello.getName(), hello.getIncarnation(), advertised);
+    if (!network.guard().maySpeakAs(Objects.requireNonNull(channel), named)) {
+      throw new InvalidProtocolBufferException(
+          "it speaks as %s at %s with another host's certificate; revoke that"
+              .formatted(named, advertised));
+    }
+    peer = named;
     if (address == null) {
       address = advertised;
     }

@@ -1,5 +1,7 @@
 package io.tenure.host.net;
 
+import io.tenure.core.wire.RelayedPacket;
+import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -63,6 +65,10 @@ public final class TcpNetwork implements Network {
   private final List<TcpNetwork> siblings = new ArrayList<>();
   private final Set<Link> connected = new LinkedHashSet<>();
   private final Map<Address, Integer> turns = new HashMap<>();
+
+  /** For each address dialled, the hosts that the certificates shown there were bound to. */
+  private final Map<Address, Set<Optional<String>>> reached = new HashMap<>();
+
   private @Nullable Receiver receiver;
   private @Nullable Sender sender;
 
@@ -108,8 +114,30 @@ public final class TcpNetwork implements Network {
     Side far = oneThreaded.contains(to) ? side : Side.of(packet);
     Link link = linkWithRoom(to, new Way(side, far, Lane.of(packet.body())));
     if (link != null) {
-      link.send(packet);
+      link.send(sealed(packet));
     }
+  }
+
+  private Packet sealed(Packet packet) {
+    if (packet.body() instanceof RelayedPacket envelope && !envelope.getPassedOn()) {
+      RelayedPacket body = guard.seal(envelope);
+      if (body.getSerializedSize() <= MAX_BODY_BYTES) {
+        return new Packet(packet.group(), packet.clusterId(), packet.version(), packet.call(), body);
+      }
+    }
+    return packet;
+  }
+
+  @Override
+  public boolean mayBeAt(Peer peer, Address alias) {
+    Set<Optional<String>> hosts = reached.getOrDefault(alias, Set.of());
+    return !guard.encrypts()
+        || hosts.contains(Optional.<String>empty())
+        || hosts.contains(Optional.of(peer.toString()));
+  }
+
+  Guard guard() {
+    return guard;
   }
 
   @Override
@@ -322,6 +350,7 @@ public final class TcpNetwork implements Network {
         .addListener(
             shown -> {
               if (shown.isSuccess()) {
+                reached.computeIfAbsent(to, _ -> new HashSet<>()).add(guard.boundHost(channel));
                 channel.pipeline().remove(UntilLinked.class);
                 channel.write(Unpooled.copiedBuffer(Link.FORMAT, StandardCharsets.US_ASCII));
                 attach(link, channel);

@@ -38,10 +38,11 @@ public final class CertificateWatch {
   /**
    * Opens a host's file.
    *
-   * @throws IOException unless clients that are sent to {@code advertised} would accept it
+   * @param host as {@code cluster/name}
+   * @throws IOException unless other hosts, and clients that are sent to {@code advertised}, would accept it
    */
-  public static CertificateFile open(Path path, Address advertised) throws IOException {
-    return CertificateFile.open(path, reading -> requireFit(path, reading, advertised));
+  public static CertificateFile open(Path path, String host, Address advertised) throws IOException {
+    return CertificateFile.open(path, reading -> requireFit(path, reading, host, advertised));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the thread.
@@ -79,40 +80,23 @@ public final class CertificateWatch {
     lastWarning = warning;
   }
 
-  private static void requireFit(Path path, Credentials reading, Address advertised)
+  private static void requireFit(Path path, Credentials reading, String host, Address advertised)
       throws IOException {
     if (reading.identity().kind() != Identity.Kind.HOST) {
       throw new IOException(
           path + " is for " + reading.identity() + "; a host needs one from `tenure certs host`");
     }
-    if (!isFor(reading.certificate(), advertised)) {
+    HostNames names = HostNames.of(reading.certificate());
+    String bound = names.host().orElse(host);
+    if (!bound.equals(host)) {
+      throw new IOException(
+          "%s is for the host %s alone; make one with `tenure certs host %s`".formatted(path, bound, host));
+    }
+    if (!names.covers(advertised)) {
       String wanted = Endpoints.parse(advertised).getHostString();
-      List<String> names = addresses(reading.certificate());
       throw new IOException(
           "%s is for %s, but clients are sent to %s; make one with `tenure certs host --address %s`"
-              .formatted(path, names, wanted, wanted));
+              .formatted(path, names.addresses(), wanted, wanted));
     }
-  }
-
-  static boolean isFor(X509Certificate certificate, Address address) throws IOException {
-    String host = Endpoints.parse(address).getHostString();
-    return addresses(certificate).stream().anyMatch(name -> covers(name, host));
-  }
-
-  /** The names and IP addresses that a certificate is for. */
-  public static List<String> addresses(X509Certificate certificate) throws IOException {
-    try {
-      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names == null ? List.of() : names.stream().map(name -> "" + name.get(1)).toList();
-    } catch (CertificateParsingException malformed) {
-      throw new IOException(malformed.getMessage(), malformed);
-    }
-  }
-
-  private static boolean covers(String name, String host) {
-    byte[] ip = NetUtil.createByteArrayFromIpAddressString(host);
-    return ip != null
-        ? Arrays.equals(ip, NetUtil.createByteArrayFromIpAddressString(name))
-        : name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("^[^.]+", "*"));
   }
 }

@@ -1,5 +1,8 @@
 package io.tenure.host.tls;
 
+import io.tenure.core.rpc.Relays;
+import io.tenure.core.wire.RelayedPacket;
+import io.tenure.core.port.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -54,21 +57,9 @@ public final class TlsGuard implements Guard {
 
   private static final AttributeKey<X509Certificate> SHOWN = AttributeKey.valueOf("shown");
 
-  /** The other end, with the reading of the file that vouched for it, and until when. */
-  private record Holder(
-      Identity identity, X509Certificate certificate, Credentials voucher, Instant until) {
-    static Holder of(X509Certificate certificate, Credentials voucher) {
-      return new Holder(
-          Identity.of(certificate), certificate, voucher, voucher.expiryOf(certificate));
-    }
-
-    boolean isStillTrusted(Credentials current) {
-      return voucher.equals(current) && !Instant.now().isAfter(until);
-    }
-  }
-
   private final CertificateFile file;
   private final Probe probe;
+  private final Seals seals;
   private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
   /** A handshake's arithmetic takes milliseconds, which every call on the core would wait for. */
@@ -78,6 +69,7 @@ public final class TlsGuard implements Guard {
   public TlsGuard(CertificateFile file, Probe probe) {
     this.file = file;
     this.probe = probe;
+    seals = new Seals(file);
   }
 
   @Override
@@ -92,10 +84,31 @@ public final class TlsGuard implements Guard {
 
   @Override
   public boolean isAcceptedAt(Address address) {
+    return HostNames.of(file.current().certificate()).covers(address);
+  }
+
+  @Override
+  public Optional<String> boundHost(Channel connection) {
+    return connection.attr(HOLDER).get().names().host();
+  }
+
+  @Override
+  public boolean maySpeakAs(Channel connection, Peer peer) {
+    return connection.attr(HOLDER).get().names().allow(peer);
+  }
+
+  @Override
+  public RelayedPacket seal(RelayedPacket envelope) {
+    return seals.seal(envelope);
+  }
+
+  @Override
+  public boolean isAuthentic(Channel connection, RelayedPacket envelope) {
     try {
-      return CertificateWatch.isFor(file.current().certificate(), address);
-    } catch (IOException malformed) {
-      throw new UncheckedIOException(malformed);
+      return (envelope.getPassedOn() && seals.verify(envelope))
+          || maySpeakAs(connection, Relays.sender(envelope));
+    } catch (IllegalArgumentException malformed) {
+      return false;
     }
   }
 

@@ -25,7 +25,8 @@ public record Credentials(
     List<X509Certificate> authorities,
     List<X509CRL> revocations,
     X509TrustManager trust,
-    SSLContext context) {
+    SSLContext context,
+    Signer signer) {
 
   /** Refuses what every peer would refuse, since a failed handshake hardly says why. */
   public static Credentials of(Pem pem) throws GeneralSecurityException, IOException {
@@ -64,7 +65,7 @@ public record Credentials(
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
     var credentials =
-        new Credentials(Identity.of(own), own, authorities, revocations, trust, context);
+        new Credentials(Identity.of(own), own, authorities, revocations, trust, context, new Signer(key));
     credentials.vouchFor(own);
     return credentials;
   }
@@ -116,17 +117,7 @@ public record Credentials(
   /** Throws unless the key is the one that the certificate is about. */
   public static void requirePair(PrivateKey key, X509Certificate certificate)
       throws GeneralSecurityException {
-    var signature =
-        Signature.getInstance(
-            switch (key.getAlgorithm()) {
-              case "EC" -> "SHA256withECDSA";
-              case "RSA" -> "SHA256withRSA";
-              default -> key.getAlgorithm();
-            });
-    signature.initSign(key);
-    byte[] signed = signature.sign();
-    signature.initVerify(certificate.getPublicKey());
-    if (!signature.verify(signed)) {
+    if (!Signer.verify(certificate, new byte[0], new Signer(key).sign(new byte[0]))) {
       throw new CertificateException("the key does not belong to the certificate");
     }
   }
