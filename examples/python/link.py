@@ -24,6 +24,7 @@ CONNECT_SECONDS = 1.0
 PING_SECONDS = 2.0
 GIVE_UP_SECONDS = 8.0
 FRAME_BYTES = (4 << 20) + (64 << 10)
+REVOKED = "its certificate was revoked; make another with `tenure certs host`"
 
 
 async def resolve(host: str, port: str) -> Sequence[tuple[Any, ...]]:
@@ -41,6 +42,11 @@ def failure(code: wire.ErrorCode, message: str) -> wire.Response:
 def frame(request: wire.Request) -> bytes:
     body = request.SerializeToString()
     return len(body).to_bytes(4, "big") + bytes(body)
+
+
+def serial_of(connection: asyncio.StreamWriter) -> int | None:
+    shown = connection.get_extra_info("peercert")
+    return int(shown["serialNumber"], 16) if shown else None
 
 
 @dataclass
@@ -190,9 +196,10 @@ class Link:
 
     async def _run(self) -> None:
         """The connection's whole life."""
-        origin = writer = None
+        origin = writer = watch = None
         try:
             reader, writer = await self._connect()
+            watch = asyncio.create_task(self._watch(reader, writer))
             writer.write(b"TNC1" + frame(wire.Request(id=next(self._ids))))
             async with asyncio.timeout(PING_SECONDS):
                 greeting = await self._receive(reader)
@@ -212,6 +219,8 @@ class Link:
         finally:
             self._writer, self._unheard_since = None, -math.inf
             self._dialled.set()
+            if watch:
+                watch.cancel()
             if writer:
                 writer.close()
             if origin is None:
@@ -243,12 +252,18 @@ class Link:
             except OSError as error:
                 trouble = error
                 continue
-            shown = writer.get_extra_info("peercert")
-            if not (self._tls and shown and self._tls.is_revoked(int(shown["serialNumber"], 16))):
+            serial = serial_of(writer)
+            if not (self._tls and serial is not None and self._tls.is_revoked(serial)):
                 return reader, writer
             writer.transport.abort()
-            trouble = OSError("its certificate was revoked; make another with `tenure certs host`")
+            trouble = OSError(REVOKED)
         raise trouble
+
+    async def _watch(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if self._tls and (serial := serial_of(writer)) is not None:
+            await self._tls.until_revoked(serial)
+            reader.set_exception(OSError(REVOKED))
+            writer.transport.abort()
 
     async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:
         length = int.from_bytes(await reader.readexactly(4), "big")

@@ -48,7 +48,15 @@ int refuse_revoked(int fit, X509_STORE_CTX* check) {
   return 1;
 }
 
+size_t count(const std::string& pem, const char* marker) {
+  size_t found = 0;
+  for (size_t at = 0; (at = pem.find(marker, at)) != std::string::npos; at++) found++;
+  return found;
+}
+
 void add_revocations(const std::string& pem, X509_STORE* store) {
+  if (count(pem, "-----BEGIN") != count(pem, "-----END"))
+    throw std::runtime_error("a revocation or certificate in it is cut short");
   const std::unique_ptr<BIO, decltype(&BIO_free)> text(
       BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
   while (X509_CRL* list = PEM_read_bio_X509_CRL(text.get(), nullptr, nullptr, nullptr)) {
@@ -65,11 +73,11 @@ std::shared_ptr<asio::ssl::context> context_from(const std::string& pem) {
   auto made = std::make_shared<context>(context::tlsv13_client);
   // OpenSSL would otherwise ask for an encrypted key's password at the terminal.
   made->set_password_callback([](size_t, context::password_purpose) { return std::string(); });
+  SSL_CTX* native = made->native_handle();
+  add_revocations(pem, SSL_CTX_get_cert_store(native));
   made->use_certificate(asio::buffer(pem), context::pem);
   made->use_private_key(asio::buffer(pem), context::pem);
   made->add_certificate_authority(asio::buffer(pem));
-  SSL_CTX* native = made->native_handle();
-  add_revocations(pem, SSL_CTX_get_cert_store(native));
   SSL_CTX_set_verify(native, SSL_VERIFY_PEER, refuse_revoked);
   // Every authority in the file is trusted, whether or not it is a root.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(native), X509_V_FLAG_PARTIAL_CHAIN);
@@ -92,12 +100,37 @@ std::shared_ptr<asio::ssl::context> CertificateFile::context() {
   return context_;
 }
 
+void CertificateFile::watch() {
+  if (found_.valid() && found_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  try {
+    if (found_.valid() && found_.get() != contents_) load();
+    found_ = std::async(std::launch::async, read_file, std::filesystem::u8path(path_));
+  } catch (const std::runtime_error&) {
+    // The file cannot be read just now, or there is no thread to be had. The next call tries again.
+  }
+}
+
+bool CertificateFile::vouches_for(SSL* connection) const {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  auto* shown = SSL_get_peer_cert_chain(connection);
+  X509_STORE* store = SSL_CTX_get_cert_store(context_->native_handle());
+  if (!check || X509_STORE_CTX_init(check.get(), store, sk_X509_value(shown, 0), shown) != 1)
+    throw std::bad_alloc();
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_STORE_CTX_set_verify_cb(check.get(), refuse_revoked);
+  const bool trusted = X509_verify_cert(check.get()) == 1;
+  SSL_set_verify_result(connection, X509_STORE_CTX_get_error(check.get()));
+  return trusted;
+}
+
 void CertificateFile::load() {
   std::string fault;
   try {
     std::string contents = read_file(std::filesystem::u8path(path_));
-    if (!context_ || contents != contents_) context_ = context_from(contents);
+    if (context_ && contents == contents_) return;
+    context_ = context_from(contents);
     contents_ = std::move(contents);
+    reading_++;
   } catch (const std::runtime_error& unfit) {
     fault = unfit.what();
   }

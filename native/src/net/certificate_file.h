@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <string>
 #include <system_error>
@@ -21,12 +22,24 @@ class CertificateFile {
   /// unfit.
   std::shared_ptr<asio::ssl::context> context();
 
+  /// Takes up a change that the last call found, and looks again. It looks on another thread, so
+  /// that a slow disk holds up no renewal.
+  void watch();
+
+  /// Counts the good readings of the file.
+  size_t reading() const { return reading_; }
+
+  /// Whether the last good reading trusts a connected host. If not, explain_tls_failure says why.
+  bool vouches_for(ssl_st* connection) const;
+
  private:
   void load();
 
   const std::string path_;
   std::string contents_;
   std::shared_ptr<asio::ssl::context> context_;
+  size_t reading_ = 0;
+  std::future<std::string> found_;
 };
 
 /// Makes a handshake fail unless the host's certificate names this host. False if it cannot.

@@ -18,7 +18,13 @@ EventLoop::EventLoop(std::unique_ptr<CertificateFile> certificate, Names::Resolv
 
 void EventLoop::run() {
   const auto until_stopped = asio::make_work_guard(io_);
+  if (certificate_) watch_certificate();
   io_.run();
+}
+
+void EventLoop::watch_certificate() {
+  certificate_->watch();
+  after(std::chrono::seconds(1), [this] { watch_certificate(); });
 }
 
 void EventLoop::post(core::Task task) { asio::post(io_, std::move(task)); }

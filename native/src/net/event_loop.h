@@ -35,6 +35,8 @@ class EventLoop final : public core::Ports {
   CertificateFile& certificate() { return *certificate_; }
 
  private:
+  void watch_certificate();
+
   asio::io_context io_{1};
   const std::unique_ptr<CertificateFile> certificate_;
   Names names_;

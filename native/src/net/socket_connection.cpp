@@ -51,6 +51,7 @@ class SocketConnection final : public core::Connection,
   void dial_next(const std::string& last_fault);
   void connected();
   void start_talking();
+  bool hang_up_if_distrusted();
   void flush();
   void read();
   void deliver(size_t bytes);
@@ -68,6 +69,8 @@ class SocketConnection final : public core::Connection,
   size_t dialled_ = 0;
   tcp::socket socket_;
   std::shared_ptr<asio::ssl::context> tls_context_;
+  /// The reading of the certificate file that vouched for the host.
+  size_t vouched_by_ = 0;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   core::FrameReader reader_;
   std::string unsent_{core::kPreamble};
@@ -125,6 +128,7 @@ void SocketConnection::connected() {
     return;
   }
   tls_context_ = loop_.certificate().context();
+  vouched_by_ = loop_.certificate().reading();
   tls_.emplace(socket_, *tls_context_);
   if (!require_certificate_for(address_.host, tls_->native_handle())) {
     fail("no certificate can name that host");
@@ -156,7 +160,17 @@ bool SocketConnection::may_shrink_after(size_t bytes) {
   return now > keep_large_until_;
 }
 
+// The host's certificate may have been revoked since the handshake, or its authority removed.
+bool SocketConnection::hang_up_if_distrusted() {
+  if (!tls_ || vouched_by_ == loop_.certificate().reading()) return false;
+  vouched_by_ = loop_.certificate().reading();
+  if (loop_.certificate().vouches_for(tls_->native_handle())) return false;
+  fail(explain_tls_failure({}, tls_->native_handle()));
+  return true;
+}
+
 void SocketConnection::flush() {
+  if (hang_up_if_distrusted()) return;
   const bool shrink = may_shrink_after(sending_.size());
   sending_.clear();
   if (shrink && sending_.capacity() > kLargeBytes) sending_.shrink_to_fit();
@@ -188,6 +202,7 @@ void SocketConnection::read() {
 }
 
 void SocketConnection::deliver(size_t bytes) {
+  if (hang_up_if_distrusted()) return;
   reader_.filled(bytes);
   awaits_answer_ = false;
   listener_.receiving();

@@ -41,9 +41,6 @@ public final class HostClient {
   private final Duration timeout;
   private final @Nullable SSLContext tls;
 
-  /** One for all calls, as the JDK reuses a connection only under the same factory. */
-  private final @Nullable SSLSocketFactory sockets;
-
   public HostClient(String url) {
     this(url, null, USUAL_TIMEOUT);
   }
@@ -54,14 +51,12 @@ public final class HostClient {
     this.base = checked((url.contains("://") ? url : scheme + url).replaceFirst("/+$", ""));
     this.timeout = timeout;
     tls = base.startsWith("https:") ? load(certificate) : null;
-    sockets = tls == null ? null : tls.getSocketFactory();
   }
 
   private HostClient(HostClient model, String url, Duration timeout) {
     this.base = checked(url);
     this.timeout = timeout;
     tls = model.tls;
-    sockets = model.sockets;
   }
 
   /** A client for another host of the same group, with the same certificate. */
@@ -98,8 +93,8 @@ public final class HostClient {
   private <T> T call(String method, String path, @Nullable Object body, Class<T> answerType) {
     try {
       var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection(Proxy.NO_PROXY);
-      if (sockets != null && http instanceof HttpsURLConnection https) {
-        https.setSSLSocketFactory(sockets);
+      if (tls != null && http instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tls.getSocketFactory());
       }
       http.setRequestMethod(method);
       http.setConnectTimeout(CONNECT_MS);

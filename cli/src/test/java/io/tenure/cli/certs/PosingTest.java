@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.tenure.core.async.Async;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;

@@ -184,9 +184,6 @@ class TlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revoked-host-stays-connected: a client checks revocations only in a handshake",
-      withExceptions = AssertionError.class)
   void aClientStopsUsingAHostOnceItHasReadItsRevocation() throws IOException {
     // A copy of the authority keeps this revocation from the other tests.
     Path apart = Files.createDirectory(folder.resolve("apart"));
@@ -209,6 +206,14 @@ class TlsTest {
             .hasMessageContaining("revoked");
       }
     }
+    Files.copy(file("operator-ann"), file("archiver"));
+    HostClient command = client("archiver", 0);
+    command.get("/v1/config", Map.class);
+    Files.writeString(file("archiver"), revocation, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> command.get("/v1/config", Map.class)).hasMessageContaining("revoked");
+
+    Files.writeString(file("archiver"), revocation.substring(0, 200), StandardOpenOption.APPEND);
+    assertThat(tenure("certs", "show", file("archiver")).output()).contains("cut short");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tenure.client.net;
 
+import io.tenure.protocol.tls.ReloadingContext;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.LookUps;
@@ -33,6 +34,8 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   /** Then the sockets get a turn, so that a flood of calls cannot hold up a renewal. */
   private static final int TASKS_PER_TURN = 4_096;
 
+  private static final long RELOAD_MS = 1_000;
+
   private record Timer(long due, Runnable task) {}
 
   private final @Nullable SSLContext tls;
@@ -58,6 +61,20 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
     }
     thread = daemons("tenure-client").newThread(this::run);
     thread.start();
+    if (tls instanceof ReloadingContext file) {
+      daemons("tenure-certificate").newThread(() -> watch(file)).start();
+    }
+  }
+
+  /** On a thread of its own, so that a slow disk holds up no renewal. */
+  private void watch(ReloadingContext file) {
+    try {
+      for (thread.join(RELOAD_MS); !closed; thread.join(RELOAD_MS)) {
+        file.reload();
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   public static ThreadFactory daemons(String name) {

@@ -1,5 +1,10 @@
 package io.tenure.client.net;
 
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import org.jspecify.annotations.Nullable;
+import io.tenure.protocol.tls.Credentials;
+import io.tenure.protocol.tls.ReloadingContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -19,9 +24,15 @@ final class TlsWire implements Wire {
   private final ByteBuffer sealedIn;
   private final ByteBuffer sealedOut;
   private final ByteBuffer opened;
+  private final @Nullable ReloadingContext file;
+
+  /** The reading of the file that vouched for the host. */
+  private @Nullable Credentials voucher;
 
   TlsWire(SocketChannel channel, SSLContext context, String host, int port) throws SSLException {
     this.channel = channel;
+    file = context instanceof ReloadingContext reloading ? reloading : null;
+    voucher = file == null ? null : file.current();
     engine = context.createSSLEngine(host, port);
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
@@ -57,6 +68,7 @@ final class TlsWire implements Wire {
         }
       }
     }
+    requireTrusted();
     int count = Math.min(into.remaining(), opened.remaining());
     into.put(opened.slice(opened.position(), count));
     opened.position(opened.position() + count);
@@ -77,6 +89,9 @@ final class TlsWire implements Wire {
           || (status != HandshakeStatus.NEED_WRAP && !from.hasRemaining())) {
         return false;
       }
+      if (status == HandshakeStatus.NOT_HANDSHAKING) {
+        requireTrusted();
+      }
       SSLEngineResult result = engine.wrap(from, sealedOut.clear());
       sealedOut.flip();
       if (result.getStatus() != SSLEngineResult.Status.OK) {
@@ -88,6 +103,19 @@ final class TlsWire implements Wire {
   @Override
   public boolean buffers() {
     return true;
+  }
+
+  /** The host's certificate may have been revoked since the handshake, or its authority removed. */
+  private void requireTrusted() throws IOException {
+    if (file != null && !file.current().equals(voucher)) {
+      Credentials reading = file.current();
+      try {
+        reading.vouchFor((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+      } catch (CertificateException unfit) {
+        throw new IOException(unfit.getMessage(), unfit);
+      }
+      voucher = reading;
+    }
   }
 
   private HandshakeStatus status() {

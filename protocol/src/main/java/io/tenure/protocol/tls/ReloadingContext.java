@@ -16,19 +16,42 @@ import javax.net.ssl.TrustManager;
  * Swaps whole contexts, not the keys inside one, because a resumed TLS session would carry on under
  * the old certificate.
  */
-final class ReloadingContext extends SSLContext {
+public final class ReloadingContext extends SSLContext {
   private static final System.Logger log = System.getLogger(CertificateFile.class.getName());
 
+  private final Latest latest;
+
   ReloadingContext(CertificateFile file) {
-    super(new Latest(file), file.current().context().getProvider(), "TLSv1.3");
+    this(new Latest(file));
+  }
+
+  private ReloadingContext(Latest latest) {
+    super(latest, latest.file.current().context().getProvider(), "TLSv1.3");
+    this.latest = latest;
+  }
+
+  /** The last good reading. It does not touch the file. */
+  public Credentials current() {
+    return latest.file.current();
+  }
+
+  /** Takes up the file if it has changed, or logs why it cannot. */
+  public void reload() {
+    latest.context();
   }
 
   private static final class Latest extends SSLContextSpi {
     private final CertificateFile file;
     private String lastProblem = "";
+    private SSLContext context;
+
+    /** One for each reading, as the JDK keeps HTTPS connections alive by their factory. */
+    private SSLSocketFactory sockets;
 
     Latest(CertificateFile file) {
       this.file = file;
+      context = file.current().context();
+      sockets = context.getSocketFactory();
     }
 
     private synchronized SSLContext context() {
@@ -42,7 +65,11 @@ final class ReloadingContext extends SSLContext {
         }
         lastProblem = problem;
       }
-      return file.current().context();
+      if (!context.equals(file.current().context())) {
+        context = file.current().context();
+        sockets = context.getSocketFactory();
+      }
+      return context;
     }
 
     @Override
@@ -52,8 +79,9 @@ final class ReloadingContext extends SSLContext {
     }
 
     @Override
-    protected SSLSocketFactory engineGetSocketFactory() {
-      return context().getSocketFactory();
+    protected synchronized SSLSocketFactory engineGetSocketFactory() {
+      context();
+      return sockets;
     }
 
     @Override

@@ -14,6 +14,8 @@ import java.util.Set;
  * none expires: a host must not start to refuse everybody, or to admit them, on a date.
  */
 final class Revocations extends PKIXCertPathChecker {
+  static final String REVOKED = "the certificate was revoked; make another with `tenure certs`";
+
   private final List<X509CRL> lists;
 
   Revocations(List<X509CRL> lists) {
@@ -22,8 +24,7 @@ final class Revocations extends PKIXCertPathChecker {
 
   void requireUnrevoked(Certificate certificate) throws CertificateException {
     if (lists.stream().anyMatch(list -> list.isRevoked(certificate))) {
-      throw new CertificateException(
-          "the certificate was revoked; make another with `tenure certs`");
+      throw new CertificateException(REVOKED);
     }
   }
 

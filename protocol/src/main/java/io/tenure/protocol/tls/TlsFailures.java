@@ -23,6 +23,9 @@ public final class TlsFailures {
         return "its certificate is not valid yet (" + cause.getMessage() + "); check the clocks";
       }
     }
+    if (said.contains(Revocations.REVOKED)) {
+      return Revocations.REVOKED;
+    }
     if (said.contains("PKIX path")) {
       return "its certificate is from an authority that the file here does not hold";
     }
