@@ -1,5 +1,7 @@
 package io.tenure.host.tls;
 
+import java.net.InetSocketAddress;
+import javax.net.ssl.SSLParameters;
 import io.tenure.core.rpc.Relays;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.core.port.Peer;
@@ -53,6 +55,10 @@ public final class TlsGuard implements Guard {
   private static final String[] SUITES = {
     "TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"
   };
+
+  /** Without the finite-field ones, of which a caller could choose one that costs a hundred times more. */
+  private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "secp521r1", "x448"};
+
   private static final AttributeKey<Holder> HOLDER = AttributeKey.valueOf("holder");
 
   private static final AttributeKey<X509Certificate> SHOWN = AttributeKey.valueOf("shown");
@@ -61,15 +67,13 @@ public final class TlsGuard implements Guard {
   private final Probe probe;
   private final Seals seals;
   private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
-
-  /** A handshake's arithmetic takes milliseconds, which every call on the core would wait for. */
-  private final Executor handshakes =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
+  private final Handshakes handshakes;
 
   public TlsGuard(CertificateFile file, Probe probe) {
     this.file = file;
     this.probe = probe;
     seals = new Seals(file);
+    handshakes = new Handshakes(probe);
   }
 
   @Override
@@ -218,16 +222,22 @@ public final class TlsGuard implements Guard {
     engine.setWantClientAuth(!dialling);
     engine.setEnabledProtocols(PROTOCOLS);
     engine.setEnabledCipherSuites(SUITES);
-    var handler = new SslHandler(engine, handshakes);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setNamedGroups(GROUPS);
+    engine.setSSLParameters(parameters);
+    SocketAddress other = connection.remoteAddress();
+    Handshakes.Handshake steps =
+        !dialling && other instanceof InetSocketAddress caller ? handshakes.acceptedFrom(caller.getAddress()) : handshakes.dialled();
+    connection.closeFuture().addListener(_ -> steps.closed());
+    var handler = new PausingSslHandler(engine, steps);
     // Closing must not wait for a peer that has stopped reading. Zero would mean for ever.
     handler.setCloseNotifyFlushTimeoutMillis(1);
-    SocketAddress other = connection.remoteAddress();
     handler
         .handshakeFuture()
         .addListener(
             handshake -> {
               if (handshake.isSuccess()) {
-                identify(connection, engine, own);
+                identify(connection, engine, own, steps);
               } else if (handshake.cause() instanceof SSLException failure) {
                 probe.count("tls_handshake_failed");
                 Complaints.about(other, TlsFailures.explain(failure));
@@ -236,13 +246,14 @@ public final class TlsGuard implements Guard {
     return handler;
   }
 
-  private void identify(Channel connection, SSLEngine engine, Credentials voucher) {
+  private void identify(Channel connection, SSLEngine engine, Credentials voucher, Handshakes.Handshake steps) {
     try {
       var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
       // The file may have changed during the handshake, and a resumed session was checked long ago.
       if (review(connection, Holder.of(certificate, voucher))) {
         secured.add(connection);
         Listener.proved(connection);
+        steps.proved();
       }
     } catch (SSLPeerUnverifiedException anonymous) {
       probe.count("tls_without_certificate");

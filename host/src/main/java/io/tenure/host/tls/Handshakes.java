@@ -1,0 +1,171 @@
+package io.tenure.host.tls;
+
+import java.util.Comparator;
+import java.util.Collections;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.core.port.Probe;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does the arithmetic of handshakes, off the threads that serve calls.
+ *
+ * <p>Its processor time is charged to a token bucket and to the caller's address, and is refunded
+ * once the caller has shown a certificate. So strangers are limited, and a fleet is not. While the
+ * bucket is empty callers wait, and then the address that owes least goes first.
+ */
+final class Handshakes {
+  private static final int THREADS = 2;
+
+  /** The bucket fills at a fifth of one processor. */
+  private static final int SHARE = 5;
+
+  private static final long BURST_NANOS = SECONDS.toNanos(1);
+  private static final long DEBT_HALF_LIFE_NANOS = SECONDS.toNanos(10);
+  private static final long LEAST_DEBT_NANOS = 100_000;
+
+  /** An address, with the steps that wait. Later steps go first, since they bring the refunds. */
+  private static final class Source {
+    final SequencedMap<Handshake, Runnable> first = new LinkedHashMap<>();
+    final SequencedMap<Handshake, Runnable> later = new LinkedHashMap<>();
+    long debtNanos;
+    int connections;
+  }
+
+  private record Step(Handshake handshake, Runnable work) {}
+
+  private final Probe probe;
+  private final Map<InetAddress, Source> sources = new HashMap<>();
+  private final Source self = new Source();
+  private final Set<Source> waiting = new LinkedHashSet<>();
+  private long creditNanos = BURST_NANOS;
+  private long filledAt = System.nanoTime();
+  private long halvedAt = filledAt;
+
+  Handshakes(Probe probe) {
+    this.probe = probe;
+    var threads = new DefaultThreadFactory("handshake", true);
+    for (int i = 0; i < THREADS; i++) {
+      threads.newThread(this::work).start();
+    }
+  }
+
+  synchronized Handshake acceptedFrom(InetAddress caller) {
+    refill();
+    return new Handshake(sources.computeIfAbsent(caller, _ -> new Source()), false);
+  }
+
+  synchronized Handshake dialled() {
+    return new Handshake(self, true);
+  }
+
+  /** One connection's, which gives it one step at a time. */
+  final class Handshake implements Executor {
+    private final Source source;
+    private boolean begun;
+    private boolean free;
+    private long costNanos;
+
+    private Handshake(Source source, boolean free) {
+      this.source = source;
+      this.free = free;
+      source.connections++;
+    }
+
+    @Override
+    public void execute(Runnable step) {
+      synchronized (Handshakes.this) {
+        Source payer = free ? self : source;
+        (begun ? payer.later : payer.first).put(this, step);
+        if (!free && creditNanos <= 0) {
+          probe.count("tls_handshake_delayed");
+        }
+        begun = true;
+        waiting.add(payer);
+        Handshakes.this.notifyAll();
+      }
+    }
+
+    /** The caller has shown a certificate. */
+    void proved() {
+      synchronized (Handshakes.this) {
+        charge(-costNanos);
+        free = true;
+        Handshakes.this.notifyAll();
+      }
+    }
+
+    void closed() {
+      synchronized (Handshakes.this) {
+        source.first.remove(this);
+        source.later.remove(this);
+        source.connections--;
+      }
+    }
+
+    private void charge(long nanos) {
+      synchronized (Handshakes.this) {
+        if (!free) {
+          costNanos += nanos;
+          creditNanos -= nanos;
+          source.debtNanos = Math.max(0, source.debtNanos + nanos);
+        }
+      }
+    }
+  }
+
+  private void work() {
+    ThreadMXBean meter = ManagementFactory.getThreadMXBean();
+    try {
+      while (true) {
+        Step step = take();
+        long before = meter.getCurrentThreadCpuTime();
+        step.work().run();
+        step.handshake().charge(meter.getCurrentThreadCpuTime() - before);
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized Step take() throws InterruptedException {
+    Source source;
+    while ((source = next()) == null) {
+      NANOSECONDS.timedWait(this, waiting.isEmpty() ? Long.MAX_VALUE : SHARE * (1 - creditNanos));
+    }
+    var step = (source.later.isEmpty() ? source.first : source.later).pollFirstEntry();
+    return new Step(step.getKey(), step.getValue());
+  }
+
+  private @Nullable Source next() {
+    refill();
+    waiting.removeIf(source -> source.first.isEmpty() && source.later.isEmpty());
+    if (waiting.contains(self)) {
+      return self;
+    }
+    return creditNanos <= 0 || waiting.isEmpty() ? null : Collections.min(waiting, Comparator.comparingLong(source -> source.debtNanos));
+  }
+
+  private void refill() {
+    long now = System.nanoTime();
+    creditNanos = Math.min(BURST_NANOS, creditNanos + (now - filledAt) / SHARE);
+    filledAt = now;
+    if (now - halvedAt > DEBT_HALF_LIFE_NANOS) {
+      halvedAt = now;
+      sources.values().forEach(source -> source.debtNanos /= 2);
+      sources.values().removeIf(source -> source.connections == 0 && source.debtNanos < LEAST_DEBT_NANOS);
+    }
+  }
+}
