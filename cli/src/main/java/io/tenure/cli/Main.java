@@ -45,6 +45,13 @@ public final class Main {
   @Option(names = "--version", versionHelp = true, description = "Show the release.")
   boolean version;
 
+  @Option(
+      names = "--verbatim",
+      scope = ScopeType.INHERIT,
+      hidden = true,
+      description = "Take arguments that look spoilt as they are.")
+  boolean verbatim;
+
   public static void main(String[] args) {
     Names.switchOffTheJvmsCache();
     // Picocli's own writer would not pass on the stream's failures.
@@ -66,26 +73,32 @@ public final class Main {
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }
 
+  private static int run(CommandLine.ParseResult parsed) {
+    if (!parsed.commandSpec().commandLine().<Main>getCommand().verbatim) {
+      refuseSpoiltArguments(parsed);
+    }
+    return new CommandLine.RunLast().execute(parsed);
+  }
+
   /**
    * Java puts U+FFFD for each byte that the locale cannot read, which would name something else. So
    * would what a shell leaves of a Windows file's marks, since an id may contain those.
    */
-  private static int run(CommandLine.ParseResult parsed) {
+  private static void refuseSpoiltArguments(CommandLine.ParseResult parsed) {
     for (String argument : parsed.originalArgs()) {
       if (argument.contains("\uFFFD")) {
         throw new ParameterException(
             parsed.asCommandLineList().getLast(),
-            "the argument '%s' is not text in this locale; give it in UTF-8, with LC_ALL=C.UTF-8"
+            "the argument '%s' is not text in this locale; give it in UTF-8, with LC_ALL=C.UTF-8, or add --verbatim if you mean U+FFFD"
                 .formatted(Output.printable(argument)));
       }
       if (FROM_WINDOWS_LIST.matcher(argument).find()) {
         throw new ParameterException(
             parsed.asCommandLineList().getLast(),
-            "the argument '%s' has a carriage return or a byte-order mark, as from a list that was saved on Windows; convert the list with dos2unix"
+            "the argument '%s' has a carriage return or a byte-order mark, as from a list that was saved on Windows; convert the list with dos2unix, or add --verbatim if you mean it"
                 .formatted(Output.printable(argument)));
       }
     }
-    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** Modelling a command takes milliseconds, so only the one that is named is modelled. */

@@ -1,5 +1,6 @@
 package io.tenure.cli.guard;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.cli.guard.LocalGroup.tenure;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -261,6 +262,21 @@ class TlsTest {
             "operator ann asks to delete inventory/edited",
             "operator ann asks to activate inventory/a?b")
         .doesNotContain("played");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"odd\r", "odd\uFFFD"})
+  void anOperatorReachesAnIdThatLooksSpoilt(String id) throws IOException {
+    try (var game = Tenure.connect(options(), context("game-server-one"))) {
+      game.activate("inventory", id, Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
+    }
+    Path ann = file("operator-ann");
+    String name = "inventory/" + id;
+
+    assertThat(tenure("object", "show", name, "--host", url(), "--tls", ann).output()).contains("add --verbatim");
+    for (String verb : List.of("show", "delete")) {
+      assertThat(tenure("object", verb, name, "--verbatim", "--host", url(), "--tls", ann).status()).isZero();
+    }
   }
 
   @Test
