@@ -1,18 +1,23 @@
-# One host's certificate can pose as any host
+# One host's certificate could pose as any host
 
-**Open.** Found by the models that built it, who listed it as a limit. It takes a stolen key: no fault or documented step shows it.
+**Found by** the models that built it, who listed it as a limit. It takes a stolen key.
 
-**Cause.** A link checks that the certificate is a host's, and then believes the name in the hello.
+**Cause.** Three things were believed: the name and address in a link's hello, the sender on a relayed packet's envelope, and any host's answer that had a call's id. Those ids count up.
 
-**Tried.** [A patch](../experiments/named-links/README.md) compares the hello with the certificate's name, in each form that the pages show. The open test then passes. Two new ones fail:
-- A host whose certificate has its machine's name is cut off. The released pages allow any `CN` under one's own authority, and never tie it to the host's name.
-- In the simulator, whose links know their true sender, `h3` sent a relayed packet with `h2` on its envelope, and `h1` took it for `h2`'s. So no check of a link is enough. Senders would have to sign what is relayed.
+**Fix.** `certs host CLUSTER/HOST` adds an alternative name that binds the certificate to that host.
+- A hello must have that name, and an address of the certificate's, since the link becomes the route to it.
+- An answer must come from the address that was called, or from a host whose certificate was shown there, as at a seed.
+- A relay with a bound certificate is believed about no other sender. The two ends agree on an X25519 key, signed by their certificates, in the probe with which each bypass begins. Each packet then has an HMAC.
 
-**Not tried.**
-- Checking only new certificates that carry a mark would cut nobody off, but leaves the relayed packet.
-- Comparing the certificate with the advertised address would break none of them, but stops nothing: hosts may change their addresses, so the thief gives its own.
-- With either, a host that lies in its own name can still overwrite the shards that it serves. Only another protocol tolerates that.
+**Tried before.** Comparing the `CN` of every certificate cut off documented installations, whose `CN` may be anything. So older certificates stay unbound, and work as they did.
 
-A leaked key is ended by [replacing the authority](../docs/security.md#when-a-key-leaks), which needs no restart and [closes its connections](bug-removed-authority-survives.md).
+**Not taken.** A signature on each relayed packet would take a fraction of a millisecond of the shard loop, and so would one on each probe, which overloaded hosts send most.
+Demanding the HMAC by the group's release would have a host trust each sender's word on that. The relay's certificate says it with no state.
 
-**Test.** `TlsTest.onlyAHostMaySpeakToAHostAsOne` and `TrustTest` hold the bounds: it takes a host's key, and ends with its authority. `TrustTest.aHostCannotSpeakUnderAnothersName` shows the posing, and is expected to fail.
+**Cost.** Nothing on a direct link. With TLS a relayed packet is some 700 bytes longer, and is hashed at both ends. A host refuses a file that is bound to another.
+A host of 0.4.0 cannot reach an upgraded one through a neighbour with a bound certificate. With TLS, a seed that is no host's own address is not reached through a neighbour.
+
+**What is left.** An unbound certificate poses as before, until it is revoked. Hosts whose certificates share an address can claim each other's, and a thief who also controls the network can answer at another's.
+A host can still lie in its own name, also about the leases and renewals that it gathers for others. Only another protocol tolerates that.
+
+**Tests.** `PosingTest`, and `TrustTest.norIsOneForAnotherHost`.

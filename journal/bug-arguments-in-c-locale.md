@@ -6,6 +6,6 @@
 
 **Fix.** `bin/tenure` uses `C.UTF-8` where the locale is ASCII, which includes one that is named but not installed. Whatever is still spoilt is refused.
 
-**Cost.** An id that really contains U+FFFD can be shown over HTTP, but not by a command.
+**Cost.** An id that really contains U+FFFD needs [`--verbatim`](bug-odd-ids-out-of-reach.md).
 
 **Tests.** `LauncherTest.withNoLocaleArgumentsAreReadAsUtf8` and `HostCommandTest.badInputIsRefusedBeforeAnythingIsMade`.

@@ -7,6 +7,6 @@ A review of the manual found that the C, C++, C# and Python clients went on trus
 **Fix.** Both libraries check every list in their file at each new connection. OpenSSL's own check would not do: it needs a list from each authority, and goes by only one, whereas `certs revoke` makes one for each certificate.
 Python's `ssl` cannot show a context's lists, so that client takes the file's path and reads the serial numbers itself.
 
-**Cost.** Python refuses an `SSLContext` that holds revocations, and asks for the path. Open connections are not checked again.
+**Cost.** Python refuses an `SSLContext` that holds revocations, and asks for the path. Open connections were [checked only later](bug-revoked-host-stays-connected.md).
 
 **Test.** The conformance suite's `sendsNothingToAHostWhoseCertificateIsRevoked`.

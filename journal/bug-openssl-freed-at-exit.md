@@ -9,4 +9,8 @@ The review proposed closing all clients from an `atexit` handler. That would run
 
 **Cost.** The library is larger, needs OpenSSL's static libraries to build, and must be rebuilt to take up OpenSSL's security updates.
 
+**Looked at again.** No way was found to keep the whole fix with the system's copy. OpenSSL's exit handler cannot be taken back, and it marks itself stopped before it calls anybody's hook.
+A private copy by `dlmopen` would work only with glibc, and Asio calls OpenSSL directly; it was not built.
+But the fault needs a library that is loaded late. So `TENURE_STATIC_OPENSSL=OFF` lets a game that links it use the system's, and the default stays the safe one.
+
 **Test.** `TlsDeathTest.TheEndOfTheGamesOwnOpenSslLeavesTheLibrarysAlone`. It still crashed after the first try, since CMake had cached the shared libraries.

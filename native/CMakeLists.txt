@@ -18,7 +18,8 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 # A copy of its own. The game's may be freed at exit, before a global client has made its last saves.
-set(OPENSSL_USE_STATIC_LIBS ON)
+option(TENURE_STATIC_OPENSSL "Turn off only if the game is linked to this library, and does not load it later" ON)
+set(OPENSSL_USE_STATIC_LIBS ${TENURE_STATIC_OPENSSL})
 # An older build in the same folder has cached the shared ones.
 unset(OPENSSL_CRYPTO_LIBRARY CACHE)
 unset(OPENSSL_SSL_LIBRARY CACHE)

@@ -2,7 +2,7 @@ package io.tenure.host;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.core.Node;
-import io.tenure.core.controller.WrongRelease;
+import io.tenure.core.controller.UnfitHost;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.Origins;
 import io.tenure.core.port.Address;
@@ -65,7 +65,7 @@ import org.slf4j.LoggerFactory;
  * on disk, so it may end at any moment; {@link #handOver} first only spares its clients a failover.
  */
 public final class Host implements AutoCloseable {
-  /** The exit status of a host that met a bug or a failed disk, or has the wrong release. */
+  /** The exit status of a host that met a bug or a failed disk, or has the wrong release or heap. */
   public static final int CRASHED = 70;
 
   /** With fewer, a second loop would only add wake-ups to the same processors' work. */
@@ -309,7 +309,7 @@ public final class Host implements AutoCloseable {
 
   private static void crash(Throwable cause) {
     try {
-      if (cause instanceof WrongRelease) {
+      if (cause instanceof UnfitHost) {
         log.error("{}", cause.getMessage());
       } else {
         log.error("Stopping, as this host can no longer be trusted. Restarting it is safe.", cause);

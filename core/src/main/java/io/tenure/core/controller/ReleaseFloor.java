@@ -73,7 +73,7 @@ final class ReleaseFloor implements StateMachine<LeastRelease, LeastRelease, Lea
   public void restore(LeastRelease snapshot) {
     floor = new Release(Math.max(floor.number(), snapshot.getNumber()));
     if (!own.atLeast(floor)) {
-      throw new WrongRelease(tooOld(own));
+      throw new UnfitHost(tooOld(own));
     }
   }
 

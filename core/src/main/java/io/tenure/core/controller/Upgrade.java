@@ -57,7 +57,7 @@ final class Upgrade {
         && roster.has(leader)
         && !roster.release(leader.name()).refuses(floor.get())
         && !olderHosts().isEmpty()) {
-      throw new WrongRelease(
+      throw new UnfitHost(
           ports.release().refusalOf(String.join(", ", olderHosts()))
               + ". Until then, start this one with the release that it had");
     }

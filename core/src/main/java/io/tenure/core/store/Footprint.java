@@ -14,11 +14,7 @@ record Footprint(Segments segments, long firstSegment, long end, long heapBytes)
   void requireRoom(int replicas, long address) {
     long kept = bytes(segments, replicas) + replicas * Memory.MAPPED_SHARD_BYTES;
     if (kept > Memory.startableBytes(heapBytes)) {
-      throw new Refusal(
-          ErrorCode.INVALID,
-          "its objects and shards do not fit a heap of %d MiB; start it with TENURE_JAVA_OPTS=%s, or more"
-              .formatted(
-                  heapBytes >> 20, Memory.heapOptionFor((long) (kept / shareBefore(address)))));
+throw new Refusal(ErrorCode.INVALID, Memory.tooSmall(heapBytes, (long) (kept / shareBefore(address))));
     }
   }
 

@@ -137,6 +137,12 @@ public final class Memory {
     return "-Xmx" + Math.ceilDiv(heapBytes, 1 << 20) + "m";
   }
 
+  /** Tells an operator that a host cannot start, and with what heap it could. */
+  public static String tooSmall(long heapBytes, long keptBytes) {
+    return "its objects and shards do not fit a heap of %d MiB; start it with TENURE_JAVA_OPTS=%s, or more"
+        .formatted(heapBytes >> 20, heapOptionFor(keptBytes));
+  }
+
   /** How much a host with that heap can keep, and still start. */
   public static long startableBytes(long heapBytes) {
     return (long) (usable(heapBytes) * FATAL_SHARE);

@@ -11,7 +11,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Folding;
 import io.tenure.core.controller.RecoveryOption;
-import io.tenure.core.controller.WrongRelease;
+import io.tenure.core.controller.UnfitHost;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Configuration;
@@ -65,7 +65,7 @@ class OlderReleasesTest {
 
     assertThatThrownBy(() -> world.runFor(ofSeconds(10)))
         .rootCause()
-        .isInstanceOf(WrongRelease.class)
+        .isInstanceOf(UnfitHost.class)
         .hasMessageContainingAll(UPGRADE_STEP, "the release that it had");
   }
 

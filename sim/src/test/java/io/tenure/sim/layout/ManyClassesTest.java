@@ -56,16 +56,13 @@ final class ManyClassesTest {
     Throwable refusal = catchThrowable(() -> restartWith(10 << 20));
 
     assertThat(refusal).hasMessageContaining("do not fit a heap of 10 MiB");
-    long namedMib = Long.parseLong(refusal.toString().replaceAll(".*-Xmx|m, or more.*", ""));
+    long namedMib = namedMib(refusal);
     assertThat(namedMib).isLessThan(256);
     restartWith(namedMib << 20);
     assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "too-many-classes-stored: a start counts only the shards that the host holds",
-      withExceptions = AssertionError.class)
   void norDoThoseThatTheHostHoldsNoShardOf() {
     Rig wide = Rig.of(3, 3, 2 * SHARDS, Rig.BY_RACK);
     List<ClassSpec> elsewhere =
@@ -84,11 +81,15 @@ final class ManyClassesTest {
               wide.world.runFor(Duration.ofSeconds(5));
             });
 
-    if (refusal == null) {
-      assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
-    } else {
-      assertThat(refusal).hasMessageContaining("-Xmx");
-    }
+    assertThat(refusal).hasMessageContaining("do not fit a heap of 10 MiB");
+    small.heap(namedMib(refusal) << 20);
+    small.restart();
+    wide.world.runFor(Duration.ofSeconds(5));
+    assertThat(small.reachableBytes()).isLessThan(small.heapBytes());
+  }
+
+  private static long namedMib(Throwable refusal) {
+    return Long.parseLong(refusal.toString().replaceAll("(?s).*-Xmx|m, or more.*", ""));
   }
 
   private void apply(int count) {

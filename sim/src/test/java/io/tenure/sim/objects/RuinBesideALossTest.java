@@ -155,6 +155,21 @@ class RuinBesideALossTest {
     assertThatAllOutliveADarkHolder();
   }
 
+  /** To the clusters that are left, this run looks just like the one above. */
+  @Test
+  void butTheOtherStandbysOlderStateIsNeverGranted() {
+    save();
+    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(staying));
+    stage.put("a", "escrow", ID, "later");
+    ruin(leaving, Key.Kind.COPY, ID);
+    stage.darken("a");
+    stage.retire(staying, "a", staying);
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isEqualTo("UNAVAILABLE");
+  }
+
   private void assertThatAllOutliveADarkHolder() {
     stage.darken("a");
     stage.retire(staying, "a", staying);

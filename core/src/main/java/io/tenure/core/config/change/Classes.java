@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Applies an operator's classes to a configuration. */
 public final class Classes {
-  private static final int MAX_CLASSES = 64;
+  public static final int MAX_CLASSES = 64;
 
   private Classes() {}
 

@@ -1,5 +1,8 @@
 package io.tenure.core.shard.service;
 
+import io.tenure.core.config.change.Classes;
+import io.tenure.core.controller.UnfitHost;
+import io.tenure.core.work.Memory;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Ports;
@@ -68,6 +71,15 @@ public final class ShardControl {
     complainant = new Complainant(ports, messenger, controller, roster, health);
   }
 
+  /** The map may be loaded only in part, so the heap that is named has room for the largest. */
+  private void requireRoomBeside(long replayedBytes) {
+    long kept = replayedBytes + map.states().size() * Memory.MAPPED_SHARD_BYTES;
+    if (kept > Memory.startableBytes(ports.heapBytes())) {
+      long most = (Classes.MAX_CLASSES + 1L) * controller.shardCount();
+      throw new UnfitHost(Memory.tooSmall(ports.heapBytes(), replayedBytes + most * Memory.MAPPED_SHARD_BYTES));
+    }
+  }
+
   /**
    * Makes the shard loop's part from that loop's own things, with all that the two ask each other.
    */
@@ -79,6 +91,8 @@ public final class ShardControl {
       Views seen,
       Store store,
       LongSupplier ownGraceNanos) {
+    long replayedBytes = work.memory().keptBytes();
+    map.onMove(() -> requireRoomBeside(replayedBytes));
     Hop back = toLoop.back();
 
     var service =
