@@ -65,7 +65,9 @@ import org.slf4j.LoggerFactory;
  * on disk, so it may end at any moment; {@link #handOver} first only spares its clients a failover.
  */
 public final class Host implements AutoCloseable {
-  /** The exit status of a host that met a bug or a failed disk, or has the wrong release or heap. */
+  /**
+   * The exit status of a host that met a bug or a failed disk, or has the wrong release or heap.
+   */
   public static final int CRASHED = 70;
 
   /** With fewer, a second loop would only add wake-ups to the same processors' work. */
@@ -215,7 +217,8 @@ public final class Host implements AutoCloseable {
 
   private Guard secure(Path certificate) throws IOException {
     Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
-    CertificateFile file = CertificateWatch.open(certificate, spec.cluster() + "/" + spec.name(), advertised);
+    CertificateFile file =
+        CertificateWatch.open(certificate, spec.cluster() + "/" + spec.name(), advertised);
     var tls = new TlsGuard(file, counters);
     new CertificateWatch(file, tls).start(chores);
     return tls;

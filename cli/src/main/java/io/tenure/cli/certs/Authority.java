@@ -1,9 +1,8 @@
 package io.tenure.cli.certs;
 
-import io.tenure.host.tls.HostNames;
-import java.util.stream.Stream;
 import io.netty.util.NetUtil;
 import io.tenure.cli.CommandFailure;
+import io.tenure.host.tls.HostNames;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Pem;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.CRLReason;
@@ -193,7 +193,9 @@ public final class Authority {
   /** A host's certificate that is named {@code cluster/name} is for that host alone. */
   private static Stream<GeneralName> binding(Identity holder) {
     return holder.kind() == Identity.Kind.HOST && holder.name().contains("/")
-        ? Stream.of(new GeneralName(GeneralName.uniformResourceIdentifier, HostNames.URI_PREFIX + holder.name()))
+        ? Stream.of(
+            new GeneralName(
+                GeneralName.uniformResourceIdentifier, HostNames.URI_PREFIX + holder.name()))
         : Stream.empty();
   }
 

@@ -1,11 +1,10 @@
 package io.tenure.cli.certs;
 
-import io.tenure.host.tls.HostNames;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.host.HostSpec;
-import io.tenure.host.tls.CertificateWatch;
+import io.tenure.host.tls.HostNames;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
@@ -151,7 +150,8 @@ public final class CertsCommand implements Subcommand {
     var all = Stream.concat(given, Stream.of("localhost", "127.0.0.1")).distinct().toList();
     make(Kind.HOST, all, order, output);
     if (!order.name.contains("/")) {
-      output.progress("Name it CLUSTER/HOST, such as eu/h1, and its key can speak as no other host");
+      output.progress(
+          "Name it CLUSTER/HOST, such as eu/h1, and its key can speak as no other host");
     }
   }
 
@@ -241,10 +241,11 @@ public final class CertsCommand implements Subcommand {
               names.addresses(),
               read.authorities().stream().map(a -> a.getSubjectX500Principal().getName()).toList(),
               switch (read.identity().kind()) {
- case LIMITED -> read.identity().rights().toString();
- case HOST -> "speak as " + names.host().map(host -> host + " alone").orElse("any host");
- case OPERATOR, GAME_SERVER, READER -> null;
-},
+                case LIMITED -> read.identity().rights().toString();
+                case HOST ->
+                    "speak as " + names.host().map(host -> host + " alone").orElse("any host");
+                case OPERATOR, GAME_SERVER, READER -> null;
+              },
               read.revocations().size(),
               browser);
       output.print(shown, shown::text);

@@ -1,7 +1,6 @@
 package io.tenure.cli.certs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -129,7 +128,8 @@ class HandshakesTest {
   private boolean echoes(String from, int bytes) throws IOException {
     Socket plain = dial(from);
     // Under another port each time, so that no session is resumed.
-    try (var socket = context.getSocketFactory().createSocket(plain, from, plain.getLocalPort(), true)) {
+    try (var socket =
+        context.getSocketFactory().createSocket(plain, from, plain.getLocalPort(), true)) {
       socket.getOutputStream().write(new byte[bytes]);
       return socket.getInputStream().readNBytes(bytes).length == bytes;
     }

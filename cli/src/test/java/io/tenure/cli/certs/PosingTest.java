@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.tenure.core.rpc.Async;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
@@ -12,6 +11,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.core.wire.PathProbe;
@@ -80,7 +80,8 @@ class PosingTest {
 
   @ParameterizedTest
   @CsvSource({"eu, h2,", "us, h3,", "eu, h3, 127.0.0.2:7400"})
-  void aHostCannotSpeakUnderAnothersNameOrAddress(String cluster, String name, Address address) throws Exception {
+  void aHostCannotSpeakUnderAnothersNameOrAddress(String cluster, String name, Address address)
+      throws Exception {
     new End("eu/h3", cluster, name, address).send(h1, 0, says("hello"));
 
     assertThat(events.take()).isEqualTo("cut off");
@@ -120,7 +121,8 @@ class PosingTest {
     var trusted = new End("all", "eu", "h4", null);
     h2.call(h1.self.address(), h3.self.address(), PROBE).join();
     h3.call(h1.self.address(), h2.self.address(), PROBE).join();
-    assertThat(h2.call(h1.self.address(), h3.self.address(), says("true")).join()).isEqualTo(says("true"));
+    assertThat(h2.call(h1.self.address(), h3.self.address(), says("true")).join())
+        .isEqualTo(says("true"));
     assertThat(events.take()).isEqualTo("eu/h2: true");
     RelayedPacket forged = envelope(h2, h1, "forged");
     RelayedPacket genuine = h2.guard.seal(envelope(h2, h1, "genuine"));
@@ -168,18 +170,21 @@ class PosingTest {
 
     End(String holder, String cluster, String name, Address advertised) throws IOException {
       var identity = new Identity(Identity.Kind.HOST, holder);
-      Pem pem = Authority.open(folder).issue(identity, List.of("127.0.0.1"), Instant.now().plus(LIFE));
+      Pem pem =
+          Authority.open(folder).issue(identity, List.of("127.0.0.1"), Instant.now().plus(LIFE));
       Path file = Files.writeString(folder.resolve(++started + ".pem"), pem.text());
       var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
       self = new Peer(cluster, name, started, advertised == null ? listener.address() : advertised);
       guard = new TlsGuard(CertificateFile.open(file), _ -> {});
       network = new TcpNetwork(loop, Side.CONTROL, self, guard, _ -> {});
-      messenger = CompletableFuture.supplyAsync(() -> serve(listener), loop::execute).join();
+      messenger = CompletableFuture.supplyAsync(() -> serve(listener), loop).join();
     }
 
     private Messenger serve(Listener listener) {
       var random = new SplittableRandom(SEED);
-      var made = new Messenger(new Ports(self, Release.CURRENT, loop, network, null, 0, random, _ -> {}, null));
+      var made =
+          new Messenger(
+              new Ports(self, Release.CURRENT, loop, network, null, 0, random, _ -> {}, null));
       made.serve(PathProbe.class, Messenger.Scope.GROUP, (_, probe) -> Async.of(probe));
       made.serve(
           LinkHello.class,
@@ -189,7 +194,8 @@ class PosingTest {
             return said.equals(says("hold")) ? new Async<>() : Async.of(said);
           });
       var deaf = new Entrance(loop, loop, (_, _, _) -> {}, new Memory(_ -> {}, 1L << 30));
-      ProtocolDetector.serve(listener, loop, guard, _ -> network, new ClientListener(loop, Guard.NONE, deaf, deaf));
+      ProtocolDetector.serve(
+          listener, loop, guard, _ -> network, new ClientListener(loop, Guard.NONE, deaf, deaf));
       return made;
     }
 

@@ -4,22 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Network;
-import io.tenure.core.port.Packet;
-import io.tenure.core.port.Peer;
-import io.tenure.core.port.Side;
-import io.tenure.core.wire.HostBeat;
-import io.tenure.core.work.Memory;
-import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
-import io.tenure.host.net.Entrance;
-import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
-import io.tenure.host.net.ProtocolDetector;
-import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.TlsGuard;
 import io.tenure.protocol.tls.CertificateFile;
@@ -36,7 +24,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host trusts two authorities, as in the middle of replacing one. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -136,7 +122,8 @@ class TrustTest {
   void norIsOneForAnotherHost() throws Exception {
     CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
     var other = new Identity(Identity.Kind.HOST, "us/h1");
-    Pem misnamed = Authority.open(folder).issue(other, List.of("127.0.0.1"), Instant.now().plus(LIFE));
+    Pem misnamed =
+        Authority.open(folder).issue(other, List.of("127.0.0.1"), Instant.now().plus(LIFE));
     Files.writeString(path, misnamed.text());
 
     assertThatThrownBy(file::reload).hasMessageContaining("tenure certs host eu/h1");

@@ -38,7 +38,8 @@ final class TlsFront implements AutoCloseable {
   }
 
   private static void copy(Socket from, Socket to) {
-    try (from; to) {
+    try (from;
+        to) {
       from.getInputStream().transferTo(to.getOutputStream());
     } catch (IOException hungUp) {
       // Both are closed, which tells the other end.

@@ -1,6 +1,5 @@
 package io.tenure.cli.guard;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.cli.guard.LocalGroup.tenure;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -49,7 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group with TLS, set up and used through the commands and the client. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -273,9 +272,11 @@ class TlsTest {
     Path ann = file("operator-ann");
     String name = "inventory/" + id;
 
-    assertThat(tenure("object", "show", name, "--host", url(), "--tls", ann).output()).contains("add --verbatim");
+    assertThat(tenure("object", "show", name, "--host", url(), "--tls", ann).output())
+        .contains("add --verbatim");
     for (String verb : List.of("show", "delete")) {
-      assertThat(tenure("object", verb, name, "--verbatim", "--host", url(), "--tls", ann).status()).isZero();
+      assertThat(tenure("object", verb, name, "--verbatim", "--host", url(), "--tls", ann).status())
+          .isZero();
     }
   }
 

@@ -1,10 +1,10 @@
 package io.tenure.client.net;
 
-import io.tenure.protocol.tls.ReloadingContext;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
 import io.tenure.protocol.LookUps;
 import io.tenure.protocol.SleepWatch;
+import io.tenure.protocol.tls.ReloadingContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,19 +1,19 @@
 package io.tenure.client.net;
 
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import org.jspecify.annotations.Nullable;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.ReloadingContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /** TLS over a socket. The host's certificate must name the address that was dialled. */
 final class TlsWire implements Wire {

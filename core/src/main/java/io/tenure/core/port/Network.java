@@ -24,7 +24,9 @@ public interface Network {
 
   void listen(Receiver receiver);
 
-  /** Whether packets for an address that is not the peer's own, such as a seed, may have reached it. */
+  /**
+   * Whether packets for an address that is not the peer's own, such as a seed, may have reached it.
+   */
   default boolean mayBeAt(Peer peer, Address alias) {
     return true;
   }

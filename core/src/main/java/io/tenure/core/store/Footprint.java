@@ -14,7 +14,8 @@ record Footprint(Segments segments, long firstSegment, long end, long heapBytes)
   void requireRoom(int replicas, long address) {
     long kept = bytes(segments, replicas) + replicas * Memory.MAPPED_SHARD_BYTES;
     if (kept > Memory.startableBytes(heapBytes)) {
-throw new Refusal(ErrorCode.INVALID, Memory.tooSmall(heapBytes, (long) (kept / shareBefore(address))));
+      throw new Refusal(
+          ErrorCode.INVALID, Memory.tooSmall(heapBytes, (long) (kept / shareBefore(address))));
     }
   }
 

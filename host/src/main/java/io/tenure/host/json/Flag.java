@@ -6,7 +6,9 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.deser.std.StdScalarDeserializer;
 
-/** Jackson takes any number for a boolean. Only 0 and 1 can mean one, as some languages write it. */
+/**
+ * Jackson takes any number for a boolean. Only 0 and 1 can mean one, as some languages write it.
+ */
 final class Flag extends StdScalarDeserializer<Boolean> {
   Flag(Class<Boolean> type) {
     super(type);

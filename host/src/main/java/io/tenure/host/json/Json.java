@@ -58,7 +58,11 @@ public final class Json {
   public static <M extends ObjectMapper, B extends MapperBuilder<M, B>> B strict(B builder) {
     return builder
         .annotationIntrospector(new RequiredComponents())
-        .addModule(new SimpleModule().addDeserializer(String.class, new WholeText()).addDeserializer(boolean.class, new Flag(boolean.class)).addDeserializer(Boolean.class, new Flag(Boolean.class)))
+        .addModule(
+            new SimpleModule()
+                .addDeserializer(String.class, new WholeText())
+                .addDeserializer(boolean.class, new Flag(boolean.class))
+                .addDeserializer(Boolean.class, new Flag(Boolean.class)))
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)

@@ -1,6 +1,5 @@
 package io.tenure.host.lab;
 
-import io.tenure.core.port.Peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.gateway.Gateway;
@@ -8,6 +7,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
+import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;

@@ -1,10 +1,10 @@
 package io.tenure.host.net;
 
-import io.tenure.core.wire.RelayedPacket;
-import io.tenure.core.port.Peer;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
+import io.tenure.core.wire.RelayedPacket;
 import io.tenure.protocol.tls.Identity;
 import java.time.Instant;
 import java.util.Optional;

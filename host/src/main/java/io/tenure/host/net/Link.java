@@ -1,7 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.core.wire.RelayedPacket;
-import java.util.Objects;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Internal;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,8 +15,10 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.LinkHello;
+import io.tenure.core.wire.RelayedPacket;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One connection between two hosts, in the format of link.proto. Both send on it. */

@@ -1,7 +1,5 @@
 package io.tenure.host.net;
 
-import io.tenure.core.wire.RelayedPacket;
-import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -20,6 +18,7 @@ import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Side;
+import io.tenure.core.wire.RelayedPacket;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -122,7 +122,8 @@ public final class TcpNetwork implements Network {
     if (packet.body() instanceof RelayedPacket envelope && !envelope.getPassedOn()) {
       RelayedPacket body = guard.seal(envelope);
       if (body.getSerializedSize() <= MAX_BODY_BYTES) {
-        return new Packet(packet.group(), packet.clusterId(), packet.version(), packet.call(), body);
+        return new Packet(
+            packet.group(), packet.clusterId(), packet.version(), packet.call(), body);
       }
     }
     return packet;

@@ -1,6 +1,5 @@
 package io.tenure.host.tls;
 
-import io.netty.util.NetUtil;
 import io.tenure.core.port.Address;
 import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
@@ -8,13 +7,8 @@ import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.cert.CertificateParsingException;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -39,9 +33,11 @@ public final class CertificateWatch {
    * Opens a host's file.
    *
    * @param host as {@code cluster/name}
-   * @throws IOException unless other hosts, and clients that are sent to {@code advertised}, would accept it
+   * @throws IOException unless other hosts, and clients that are sent to {@code advertised}, would
+   *     accept it
    */
-  public static CertificateFile open(Path path, String host, Address advertised) throws IOException {
+  public static CertificateFile open(Path path, String host, Address advertised)
+      throws IOException {
     return CertificateFile.open(path, reading -> requireFit(path, reading, host, advertised));
   }
 
@@ -90,7 +86,8 @@ public final class CertificateWatch {
     String bound = names.host().orElse(host);
     if (!bound.equals(host)) {
       throw new IOException(
-          "%s is for the host %s alone; make one with `tenure certs host %s`".formatted(path, bound, host));
+          "%s is for the host %s alone; make one with `tenure certs host %s`"
+              .formatted(path, bound, host));
     }
     if (!names.covers(advertised)) {
       String wanted = Endpoints.parse(advertised).getHostString();

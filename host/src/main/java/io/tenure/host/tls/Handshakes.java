@@ -1,7 +1,5 @@
 package io.tenure.host.tls;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +8,8 @@ import io.tenure.core.port.Probe;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -155,7 +155,9 @@ final class Handshakes {
     if (waiting.contains(self)) {
       return self;
     }
-    return creditNanos <= 0 || waiting.isEmpty() ? null : Collections.min(waiting, Comparator.comparingLong(source -> source.debtNanos));
+    return creditNanos <= 0 || waiting.isEmpty()
+        ? null
+        : Collections.min(waiting, Comparator.comparingLong(source -> source.debtNanos));
   }
 
   private void refill() {
@@ -165,7 +167,9 @@ final class Handshakes {
     if (now - halvedAt > DEBT_HALF_LIFE_NANOS) {
       halvedAt = now;
       sources.values().forEach(source -> source.debtNanos /= 2);
-      sources.values().removeIf(source -> source.connections == 0 && source.debtNanos < LEAST_DEBT_NANOS);
+      sources
+          .values()
+          .removeIf(source -> source.connections == 0 && source.debtNanos < LEAST_DEBT_NANOS);
     }
   }
 }

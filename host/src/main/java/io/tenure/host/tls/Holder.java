@@ -7,10 +7,18 @@ import java.time.Instant;
 
 /** The other end, with the reading of the file that vouched for it, and until when. */
 record Holder(
-    Identity identity, HostNames names, X509Certificate certificate, Credentials voucher, Instant until) {
+    Identity identity,
+    HostNames names,
+    X509Certificate certificate,
+    Credentials voucher,
+    Instant until) {
   static Holder of(X509Certificate certificate, Credentials voucher) {
     return new Holder(
-        Identity.of(certificate), HostNames.of(certificate), certificate, voucher, voucher.expiryOf(certificate));
+        Identity.of(certificate),
+        HostNames.of(certificate),
+        certificate,
+        voucher,
+        voucher.expiryOf(certificate));
   }
 
   boolean isStillTrusted(Credentials current) {

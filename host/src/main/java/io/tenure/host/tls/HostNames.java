@@ -56,6 +56,7 @@ public record HostNames(Optional<String> host, List<String> addresses) {
     byte[] ip = NetUtil.createByteArrayFromIpAddressString(machine);
     return ip != null
         ? Arrays.equals(ip, NetUtil.createByteArrayFromIpAddressString(name))
-        : name.equalsIgnoreCase(machine) || name.equalsIgnoreCase(machine.replaceFirst("^[^.]+", "*"));
+        : name.equalsIgnoreCase(machine)
+            || name.equalsIgnoreCase(machine.replaceFirst("^[^.]+", "*"));
   }
 }

@@ -21,7 +21,8 @@ final class PausingSslHandler extends SslHandler {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws SSLException {
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws SSLException {
     if (!paused && in.readableBytes() > MOST_EARLY_BYTES && !handshakeFuture().isDone()) {
       pause(context, true);
       handshakeFuture().addListener(_ -> pause(context, false));

@@ -31,8 +31,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves who wrote a packet that a third host passes on. A signature on each would take too long, so
- * the two ends agree on a key, by the probe and its answer with which every bypass begins. Any
+ * Proves who wrote a packet that a third host passes on. A signature on each would take too long,
+ * so the two ends agree on a key, by the probe and its answer with which every bypass begins. Any
  * thread may call this.
  */
 final class Seals {
@@ -112,7 +112,8 @@ final class Seals {
     }
     var certificate =
         (X509Certificate)
-            CertificateFactory.getInstance("X.509").generateCertificate(shown.getCertificate().newInput());
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(shown.getCertificate().newInput());
     reading.vouchFor(certificate);
     Holder holder = Holder.of(certificate, reading);
     byte[] signed = signedPart(envelope.getFrom(), shown.getPublicKey());
@@ -131,7 +132,8 @@ final class Seals {
     var agreement = KeyAgreement.getInstance(AGREEMENT);
     agreement.init(pair.getPrivate());
     agreement.doPhase(KeyFactory.getInstance(AGREEMENT).generatePublic(encoded), true);
-    return new SecretKeySpec(MessageDigest.getInstance("SHA-256").digest(agreement.generateSecret()), MAC);
+    return new SecretKeySpec(
+        MessageDigest.getInstance("SHA-256").digest(agreement.generateSecret()), MAC);
   }
 
   private static byte[] signedPart(LinkHello sender, ByteString publicKey) {

@@ -1,10 +1,5 @@
 package io.tenure.host.tls;
 
-import java.net.InetSocketAddress;
-import javax.net.ssl.SSLParameters;
-import io.tenure.core.rpc.Relays;
-import io.tenure.core.wire.RelayedPacket;
-import io.tenure.core.port.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,13 +8,15 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Peer;
 import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.rpc.Relays;
+import io.tenure.core.wire.RelayedPacket;
 import io.tenure.host.net.Complaints;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
@@ -28,8 +25,7 @@ import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.TlsFailures;
 import io.tenure.protocol.wire.ErrorCode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -37,11 +33,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -56,7 +51,10 @@ public final class TlsGuard implements Guard {
     "TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"
   };
 
-  /** Without the finite-field ones, of which a caller could choose one that costs a hundred times more. */
+  /**
+   * Without the finite-field ones, of which a caller could choose one that costs a hundred times
+   * more.
+   */
   private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "secp521r1", "x448"};
 
   private static final AttributeKey<Holder> HOLDER = AttributeKey.valueOf("holder");
@@ -227,7 +225,9 @@ public final class TlsGuard implements Guard {
     engine.setSSLParameters(parameters);
     SocketAddress other = connection.remoteAddress();
     Handshakes.Handshake steps =
-        !dialling && other instanceof InetSocketAddress caller ? handshakes.acceptedFrom(caller.getAddress()) : handshakes.dialled();
+        !dialling && other instanceof InetSocketAddress caller
+            ? handshakes.acceptedFrom(caller.getAddress())
+            : handshakes.dialled();
     connection.closeFuture().addListener(_ -> steps.closed());
     var handler = new PausingSslHandler(engine, steps);
     // Closing must not wait for a peer that has stopped reading. Zero would mean for ever.
@@ -246,7 +246,8 @@ public final class TlsGuard implements Guard {
     return handler;
   }
 
-  private void identify(Channel connection, SSLEngine engine, Credentials voucher, Handshakes.Handshake steps) {
+  private void identify(
+      Channel connection, SSLEngine engine, Credentials voucher, Handshakes.Handshake steps) {
     try {
       var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
       // The file may have changed during the handshake, and a resumed session was checked long ago.

@@ -15,7 +15,9 @@ class FlagTest {
   @ParameterizedTest
   @CsvSource({"acceptLoss, 2", "force, -1", "acceptLoss, 0.5", "force, \"yes\""})
   void otherValuesAreRefused(String key, String value) {
-    var refusal = catchThrowableOfType(JacksonException.class, () -> read("{'%s': %s}".formatted(key, value)));
+    var refusal =
+        catchThrowableOfType(
+            JacksonException.class, () -> read("{'%s': %s}".formatted(key, value)));
 
     assertThat(refusal).extracting(Json::explain).isEqualTo(key + ": expected true or false");
   }

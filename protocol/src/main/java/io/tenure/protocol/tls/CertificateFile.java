@@ -41,7 +41,10 @@ public final class CertificateFile {
     return new CertificateFile(path, demand);
   }
 
-  /** For a client. It looks at the file again for each new connection, and the Java client has it do so every second. */
+  /**
+   * For a client. It looks at the file again for each new connection, and the Java client has it do
+   * so every second.
+   */
   public SSLContext context() {
     return new ReloadingContext(this);
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.PKIXBuilderParameters;
@@ -65,7 +64,8 @@ public record Credentials(
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
     var credentials =
-        new Credentials(Identity.of(own), own, authorities, revocations, trust, context, new Signer(key));
+        new Credentials(
+            Identity.of(own), own, authorities, revocations, trust, context, new Signer(key));
     credentials.vouchFor(own);
     return credentials;
   }

@@ -26,7 +26,8 @@ public record Pem(String text) {
   private static final String REVOCATIONS = "X509 CRL";
   private static final String KEY = "PRIVATE KEY";
   private static final Pattern MARKER = Pattern.compile("-----(BEGIN|END)");
-  private static final Pattern WHOLE_BLOCK = Pattern.compile("-----BEGIN ([^-]*)-----[^-]*-----END \\1-----");
+  private static final Pattern WHOLE_BLOCK =
+      Pattern.compile("-----BEGIN ([^-]*)-----[^-]*-----END \\1-----");
 
   public static Pem read(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
@@ -59,7 +60,8 @@ public record Pem(String text) {
     var factory = CertificateFactory.getInstance("X.509");
     // Any piece that is left over may be of a revocation, which would pass for being in force.
     if (MARKER.matcher(WHOLE_BLOCK.matcher(text).replaceAll("")).find()) {
-      throw new GeneralSecurityException("a revocation or certificate in it is cut short; remove that piece, and append it again");
+      throw new GeneralSecurityException(
+          "a revocation or certificate in it is cut short; remove that piece, and append it again");
     }
     var lists = new ArrayList<X509CRL>();
     for (byte[] bytes : blocks(REVOCATIONS)) {

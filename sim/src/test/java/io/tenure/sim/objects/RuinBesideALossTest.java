@@ -159,8 +159,9 @@ class RuinBesideALossTest {
   @Test
   void butTheOtherStandbysOlderStateIsNeverGranted() {
     save();
-    stage.drop(ClusterRequest.KindCase.COPY, (from, to) -> from.equals("a") && to.equals(staying));
-    stage.put("a", "escrow", ID, "later");
+    var behind = stage.group.hosts(staying).stream().map(host -> host.get().ports().self().address()).toList();
+    stage.world.network().drop(flight -> behind.contains(flight.to()) && flight.body().toByteString().toStringUtf8().contains("a later state"));
+    stage.put("a", "escrow", ID, "a later state");
     ruin(leaving, Key.Kind.COPY, ID);
     stage.darken("a");
     stage.retire(staying, "a", staying);

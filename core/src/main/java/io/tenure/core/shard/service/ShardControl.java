@@ -1,10 +1,9 @@
 package io.tenure.core.shard.service;
 
 import io.tenure.core.config.change.Classes;
-import io.tenure.core.controller.UnfitHost;
-import io.tenure.core.work.Memory;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.controller.UnfitHost;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -27,6 +26,7 @@ import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,8 @@ public final class ShardControl {
     long kept = replayedBytes + map.states().size() * Memory.MAPPED_SHARD_BYTES;
     if (kept > Memory.startableBytes(ports.heapBytes())) {
       long most = (Classes.MAX_CLASSES + 1L) * controller.shardCount();
-      throw new UnfitHost(Memory.tooSmall(ports.heapBytes(), replayedBytes + most * Memory.MAPPED_SHARD_BYTES));
+      throw new UnfitHost(
+          Memory.tooSmall(ports.heapBytes(), replayedBytes + most * Memory.MAPPED_SHARD_BYTES));
     }
   }
 
