@@ -101,7 +101,8 @@ std::shared_ptr<asio::ssl::context> CertificateFile::context() {
 }
 
 void CertificateFile::watch() {
-  if (found_.valid() && found_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  if (found_.valid() && found_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return;
   try {
     if (found_.valid() && found_.get() != contents_) load();
     found_ = std::async(std::launch::async, read_file, std::filesystem::u8path(path_));
@@ -111,7 +112,8 @@ void CertificateFile::watch() {
 }
 
 bool CertificateFile::vouches_for(SSL* connection) const {
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
   auto* shown = SSL_get_peer_cert_chain(connection);
   X509_STORE* store = SSL_CTX_get_cert_store(context_->native_handle());
   if (!check || X509_STORE_CTX_init(check.get(), store, sk_X509_value(shown, 0), shown) != 1)

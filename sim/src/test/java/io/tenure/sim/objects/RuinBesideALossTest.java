@@ -159,8 +159,13 @@ class RuinBesideALossTest {
   @Test
   void butTheOtherStandbysOlderStateIsNeverGranted() {
     save();
-    var behind = stage.group.hosts(staying).stream().map(host -> host.get().ports().self().address()).toList();
-    stage.world.network().drop(flight -> behind.contains(flight.to()) && flight.body().toByteString().toStringUtf8().contains("a later state"));
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.to().cluster().equals(staying)
+                    && flight.body().toString().contains("a later state"));
     stage.put("a", "escrow", ID, "a later state");
     ruin(leaving, Key.Kind.COPY, ID);
     stage.darken("a");
