@@ -219,7 +219,7 @@ public final class Host implements AutoCloseable {
     Address advertised = Objects.requireNonNullElse(spec.advertise(), spec.listen());
     CertificateFile file =
         CertificateWatch.open(certificate, spec.cluster() + "/" + spec.name(), advertised);
-    var tls = new TlsGuard(file, counters);
+    var tls = new TlsGuard(file, counters, Runtime.getRuntime().availableProcessors());
     new CertificateWatch(file, tls).start(chores);
     return tls;
   }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A guarded port on loopback, which echoes. */
+/** A guarded port on loopback, which echoes, as on a host with one processor. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("FutureReturnValueIgnored")
 class HandshakesTest {
@@ -58,7 +58,8 @@ class HandshakesTest {
     Pem pem = Authority.create(folder, Duration.ofDays(1)).issue(holder, List.of(), Instant.MAX);
     var file = CertificateFile.open(Files.writeString(folder.resolve("own.pem"), pem.text()));
     Set<Thread> before = Thread.getAllStackTraces().keySet();
-    var guard = new TlsGuard(file, event -> delayed.addAndGet(event.endsWith("delayed") ? 1 : 0));
+    var guard =
+        new TlsGuard(file, event -> delayed.addAndGet(event.endsWith("delayed") ? 1 : 0), 1);
     var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
     loop.execute(
         () ->
@@ -88,16 +89,16 @@ class HandshakesTest {
   }
 
   @Test
-  void strangersGetAFifthOfAProcessorAndKeepNobodyOut() throws Exception {
+  void strangersGetAQuarterOfTheProcessorsAndKeepNobodyOut() throws Exception {
     long began = System.nanoTime();
-    for (int i = 0; i < 200; i++) {
+    for (int i = 0; i < 20; i++) {
       strangers.submit(this::sayHelloForEver);
     }
-    while (spentNanos() < 8 * SECOND / 5) {
+    while (spentNanos() < 5 * SECOND / 2) {
       Thread.sleep(50);
     }
 
-    assertThat(spentNanos()).isLessThan(11 * SECOND / 10 + (System.nanoTime() - began) / 5);
+    assertThat(spentNanos()).isLessThan(5 * SECOND / 4 + (System.nanoTime() - began) / 4);
     assertThat(echoes("127.0.0.2", 1)).isTrue();
     assertThat(echoes("127.0.0.1", 1 << 20)).as("from the strangers' own address").isTrue();
   }

@@ -82,7 +82,9 @@ class PosingTest {
   @CsvSource({"eu, h2,", "us, h3,", "eu, h3, 127.0.0.2:7400"})
   void aHostCannotSpeakUnderAnothersNameOrAddress(String cluster, String name, Address address)
       throws Exception {
-    new End("eu/h3", cluster, name, address).send(h1, 0, says("hello"));
+    var thief = new End("eu/h3", cluster, name, address);
+    loop.execute(() -> thief.messenger.onDisconnect(_ -> events.add("cut off")));
+    thief.send(h1, 0, says("hello"));
 
     assertThat(events.take()).isEqualTo("cut off");
   }
@@ -175,7 +177,7 @@ class PosingTest {
       Path file = Files.writeString(folder.resolve(++started + ".pem"), pem.text());
       var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
       self = new Peer(cluster, name, started, advertised == null ? listener.address() : advertised);
-      guard = new TlsGuard(CertificateFile.open(file), _ -> {});
+      guard = new TlsGuard(CertificateFile.open(file), _ -> {}, 4);
       network = new TcpNetwork(loop, Side.CONTROL, self, guard, _ -> {});
       messenger = CompletableFuture.supplyAsync(() -> serve(listener), loop).join();
     }

@@ -67,7 +67,7 @@ class TrustTest {
   void aHandshakeThatEndsAfterItsAuthorityWasRemovedIsCutOff() throws Exception {
     CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
     var listener = new Listener(loop, new Address("127.0.0.1:0"), _ -> {});
-    loop.execute(() -> listener.accept(new TlsGuard(file, _ -> {})::accepted));
+    loop.execute(() -> listener.accept(new TlsGuard(file, _ -> {}, 4)::accepted));
     Socket plain =
         new Socket() {
           private boolean hostHasAnswered;

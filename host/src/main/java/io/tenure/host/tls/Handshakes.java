@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Handshakes {
   private static final int THREADS = 2;
 
-  /** The bucket fills at a fifth of one processor. */
-  private static final int SHARE = 5;
-
   private static final long BURST_NANOS = SECONDS.toNanos(1);
   private static final long DEBT_HALF_LIFE_NANOS = SECONDS.toNanos(10);
   private static final long LEAST_DEBT_NANOS = 100_000;
@@ -47,6 +44,10 @@ final class Handshakes {
   private record Step(Handshake handshake, Runnable work) {}
 
   private final Probe probe;
+
+  /** In processors: how fast the bucket fills. */
+  private final double share;
+
   private final Map<InetAddress, Source> sources = new HashMap<>();
   private final Source self = new Source();
   private final Set<Source> waiting = new LinkedHashSet<>();
@@ -54,7 +55,8 @@ final class Handshakes {
   private long filledAt = System.nanoTime();
   private long halvedAt = filledAt;
 
-  Handshakes(Probe probe) {
+  Handshakes(Probe probe, int processors) {
+    share = Math.min(1, processors / 4.0);
     this.probe = probe;
     var threads = new DefaultThreadFactory("handshake", true);
     for (int i = 0; i < THREADS; i++) {
@@ -143,7 +145,8 @@ final class Handshakes {
   private synchronized Step take() throws InterruptedException {
     Source source;
     while ((source = next()) == null) {
-      NANOSECONDS.timedWait(this, waiting.isEmpty() ? Long.MAX_VALUE : SHARE * (1 - creditNanos));
+      NANOSECONDS.timedWait(
+          this, waiting.isEmpty() ? Long.MAX_VALUE : (long) ((1 - creditNanos) / share));
     }
     var step = (source.later.isEmpty() ? source.first : source.later).pollFirstEntry();
     return new Step(step.getKey(), step.getValue());
@@ -162,7 +165,7 @@ final class Handshakes {
 
   private void refill() {
     long now = System.nanoTime();
-    creditNanos = Math.min(BURST_NANOS, creditNanos + (now - filledAt) / SHARE);
+    creditNanos = Math.min(BURST_NANOS, creditNanos + (long) ((now - filledAt) * share));
     filledAt = now;
     if (now - halvedAt > DEBT_HALF_LIFE_NANOS) {
       halvedAt = now;

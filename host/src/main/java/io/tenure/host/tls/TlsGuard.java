@@ -67,11 +67,11 @@ public final class TlsGuard implements Guard {
   private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Handshakes handshakes;
 
-  public TlsGuard(CertificateFile file, Probe probe) {
+  public TlsGuard(CertificateFile file, Probe probe, int processors) {
     this.file = file;
     this.probe = probe;
     seals = new Seals(file);
-    handshakes = new Handshakes(probe);
+    handshakes = new Handshakes(probe, processors);
   }
 
   @Override

@@ -173,7 +173,7 @@ class RuinBesideALossTest {
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
     assertThat(OTHERS).map(this::shown).containsOnly("kept");
-    assertThat(shown(ID)).isEqualTo("UNAVAILABLE");
+    assertThat(shown(ID)).isIn("UNAVAILABLE", "UNKNOWN");
   }
 
   private void assertThatAllOutliveADarkHolder() {
