@@ -13,3 +13,5 @@ A record with no key may be a copy of anything, so it holds the sweep up even if
 The way out is `config give-up`, which the refusal names.
 
 **Tests.** `RuinBesideALossTest.aStandbysDamagedStateHoldsUpNoHandover`. `norDoesItsDamagedKey` is expected to fail.
+`butTheOtherStandbysOlderStateIsNeverGranted` is its twin, in which only the damaged copy had the latest acknowledged save. So the review's fix, to finish with the other standby's copy, would lose that save.
+There the shard's other objects are granted meanwhile.

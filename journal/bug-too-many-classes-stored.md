@@ -9,7 +9,10 @@
 replicas on its disk. Dropping those would cost copies.
 
 **Fix.** `Footprint` counts replicas and records during the replay. At 80% of the heap the host stops, and names a heap
-for the whole log, estimated from the part that it has read. Each replica stands for one shard of the map, so a host that
-has few of a huge map's shards is not covered.
+for the whole log, estimated from the part that it has read.
 
-**Test.** `ManyClassesTest.classesThatAreOpenAlreadyDoNotOverfillAHeap`.
+A host may hold few of a huge map's shards, so `ShardControl` also counts the map as it is loaded, beside what the store took.
+The heap that it names has room for 64 classes, since the map may be loaded only in part. A heap that cannot even parse the
+controller's snapshot still ends in an `OutOfMemoryError`.
+
+**Test.** `ManyClassesTest.classesThatAreOpenAlreadyDoNotOverfillAHeap` and `norDoThoseThatTheHostHoldsNoShardOf`.
