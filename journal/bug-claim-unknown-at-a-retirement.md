@@ -1,15 +1,26 @@
-# The upgrade's test fails on one `UNKNOWN`
+# A claim ended `UNKNOWN` at a retirement, though it had been granted nothing
 
-**Open.** `bin/test-upgrade` from 0.3.1 failed in two of its last three runs, the last on `f2eca5d3`. Each time every promise held in 301,000 calls, and one activation ended `UNKNOWN`, which the script does not excuse. Both failures were on a machine with a load near 190.
+**Found by** `bin/test-upgrade`, which failed on one such call in two runs of three from 0.3.1. Both claims were for an object in another cluster. Each began under 0.2 s before its own cluster
+learnt that it was retired, and within 30 ms of that cluster placing shards anew after a restart.
 
-Both claims were for an object in another cluster. Each began under 0.2 s before its own cluster learnt that it was retired, and within 30 ms of that cluster placing shards anew after a restart. Another cluster got the object six seconds later, intact.
+**Cause.** There are two, and it takes both. Attempts are not logged, so they are shown in the simulator only.
 
-**The likely cause,** since attempts are not logged: a change of primary left the first attempt unknown, and the repeat was refused as `NOT_JOINED`. A client must then say `UNKNOWN`, so the answer is right.
+1. A planned move left attempts unanswered. The old primary kept a claim until the other cluster replied, while the routes named its successor at once. The client then gave the attempt up as unknown.
+2. Nothing could settle that attempt at a retired cluster, which refused the repeat and the withdrawal alike. So the object of an unknown mint was never deleted either.
 
-`ClaimAtARetirementTest` scripts an unanswered claim at a retirement. Its first attempt creates the object, so `NOT_JOINED` would be wrong there.
-The script passed unchanged in its one run from 0.4.0, with 301,758 calls. That does not show the case to be gone. Its load uses the last release's client, so no change to this release's client can prevent it.
+**Fix.**
+
+1. A primary that steps down refuses the claims that are waiting for another cluster. The routes name no primary until its successor's term is open, so that those refusals arrive first. This helps clients of every release.
+2. A retired cluster serves withdrawals. If one finds no grant, and the lease has revoked none, each client reports `NOT_JOINED`.
 
 | Option | Why not |
 |---|---|
-| Let a retired cluster settle the repeat | It would have to read its shard to say that the first attempt granted nothing. Not built |
-| Excuse `UNKNOWN` around a retirement | That weakens the test, so it stays as it is |
+| Report `NOT_JOINED` without asking | The first attempt may have created the object |
+| A flag on the refusal that says "no attempt was granted" | The host would have to read its shard for every refused claim, or be told which are repeats |
+| Excuse `UNKNOWN` in the script | That weakens the test |
+
+**Cost.** Calls that are sent during a planned move of their shard may take one more hop, and each such move is two changes of the routes. After an unknown attempt, the answer waits for the withdrawal, up to the call's timeout.
+
+**What remains** is a true `UNKNOWN`: the attempt was granted, or its class has standbys and the handover has ended. A client of 0.4.0 also says so after any unanswered attempt.
+
+**Tests.** `ClaimAtARetirementTest`, and `saysThatItsClusterIsRetired…` in the conformance suite.

@@ -99,6 +99,7 @@ class Slot:
     unattended: bool = False  # The game has made no call since a write ended UNKNOWN.
     saving_until: float = 0  # The game was told that it is wanted, and may save until then.
     unclaimed: bool = False  # A mint whose id the game has not learned, and so cannot delete.
+    ungranted: bool = False  # Its withdrawal has found no grant.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
     settled: asyncio.Event = field(default_factory=asyncio.Event)  # Given to the game, or vacated.
@@ -204,10 +205,18 @@ class Session:
             slot.letting_go = True
             self._start(self._free(name, slot, undo))
 
+    async def was_never_granted(self, slot: Slot, seconds: float) -> bool:
+        """Waits so long at most for the withdrawal of its activation."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await slot.vacated.wait()
+        return slot.ungranted and not slot.revoked_epoch and self.valid()
+
     async def _free(self, name: Name, slot: Slot, undo: wire.Activate | None) -> None:
         if undo:
             found = await self._try(wire.Request(activate=undo), name)
-            slot.grant = found.grant if found else None
+            slot.grant = found.grant if found.HasField("grant") else None
+            slot.ungranted = found.failure.code == wire.STALE_EPOCH
         if slot.grant:
             hold = self.hold(name, slot.grant.epoch)
             end = wire.Request(delete=hold) if slot.unclaimed else wire.Request(release=hold)
@@ -216,13 +225,13 @@ class Session:
         slot.vacated.set()
         slot.settled.set()
 
-    async def _try(self, request: wire.Request, name: Name | None) -> wire.Response | None:
+    async def _try(self, request: wire.Request, name: Name | None) -> wire.Response:
         """If it fails, the next `wanted` or the end of the lease frees the object."""
         try:
             return await repeat(self.hosts, request, name, self.timeout)
         except TenureError as error:
             self._heed(error.last)
-            return None
+            return wire.Response(failure=error.last)
 
     def _start(self, chore: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(chore)

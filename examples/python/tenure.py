@@ -280,6 +280,12 @@ class Tenure:
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
             undo.withdraw = True
             session.let_go(name, slot, None if refused else undo)
+            if (
+                isinstance(error, TenureError)
+                and error.last.code == wire.NOT_JOINED
+                and await session.was_never_granted(slot, error.seconds_left)
+            ):
+                raise TenureError(wire.NOT_JOINED, error.last.message) from None
             raise
         if not session.owns(name, slot):
             session.let_go(name, slot)

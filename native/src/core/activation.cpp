@@ -128,6 +128,11 @@ void Activation::finish(Response verdict) {
 
 void Activation::finish_without_grant(const Failure& why) {
   const bool unknown = why.code() == UNKNOWN;
+  if (unknown && last_failure().code() == NOT_JOINED && revoked_epoch_ == 0 && session().valid()) {
+    claimant_->fail_once_withdrawn(last_failure());
+    withdraw();
+    return;
+  }
   if (unknown) claimant_->note_unknown();
   if (!session().valid()) {
     // Now, so that the slot cannot go on taking this call for one that is under way.

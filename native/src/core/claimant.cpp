@@ -63,8 +63,17 @@ void Claimant::cancel() {
 
 bool Claimant::renumber() { return renumberings_++ < kMaxRenumberings; }
 
+void Claimant::fail_once_withdrawn(Failure refusal) {
+  withdrawing_ = true;
+  untold_refusal_ = std::move(refusal);
+  context_.ports.after(deadline() - context_.now(), [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->withdrawn(false);
+  });
+}
+
 void Claimant::withdrawn(bool never_granted) {
   if (std::exchange(withdrawing_, false) && !never_granted) note_possible_grant();
+  if (auto refusal = std::exchange(untold_refusal_, std::nullopt)) fail(std::move(*refusal));
 }
 
 void Claimant::note_possible_grant() {

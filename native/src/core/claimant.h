@@ -55,6 +55,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void note_unknown() { unsure_ = true; }
   /// Its call is being withdrawn, to be made again. Until then it may have had an effect.
   void note_withdrawing() { withdrawing_ = true; }
+  /// For a refusal that no repeat gets past. It is told as unknown if the withdrawal comes late.
+  void fail_once_withdrawn(Failure refusal);
   void withdrawn(bool never_granted);
   void creation_was_told() { may_have_created_ = false; }
   /// Goes on in the next session, which knows nothing of what this one did. `unknown` says that the
@@ -76,6 +78,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Time timed_from_;
   const Time wait_end_;
   std::weak_ptr<Slot> slot_;
+  std::optional<Failure> untold_refusal_;
   int renumberings_ = 0;
   bool unsure_ = false;
   bool may_have_created_ = false;

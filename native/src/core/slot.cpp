@@ -62,9 +62,12 @@ void Slot::let_go(uint64_t epoch, bool erase) {
 }
 
 void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant) {
+  withdrawer_ = claimant;
   tidy(std::move(withdrawal), claimant->mints(),
-       [self = shared_from_this(), claimant](const Response& verdict, const Failure&) {
-         claimant->withdrawn(failed_with(verdict, STALE_EPOCH));
+       [self = shared_from_this(), claimant](const Response& verdict, const Failure& last) {
+         self->withdrawer_.reset();
+         // A session that has lapsed may have missed a revocation.
+         claimant->withdrawn(last.code() == STALE_EPOCH && self->session_->valid());
          if (!verdict.has_grant()) {
            self->vacate();
            return;
@@ -117,6 +120,9 @@ void Slot::revoked(uint64_t epoch) {
     activation_->note_revoked(epoch);
   } else if (holding_ && holding_->ownership().epoch <= epoch) {
     holding_->lose(Loss::kTaken);
+  } else if (const ClaimantPtr claimant = withdrawer_.lock()) {
+    // The host will find no grant, though there was one.
+    claimant->withdrawn(false);
   } else {
     release_if_stray(epoch);
   }

@@ -91,6 +91,8 @@ class Slot : public std::enable_shared_from_this<Slot> {
   std::shared_ptr<Activation> activation_;
   std::shared_ptr<Holding> holding_;
   bool leaving_ = false;
+  /// Whose activation is being withdrawn.
+  std::weak_ptr<Claimant> withdrawer_;
   /// The notice of a letter has overtaken a grant.
   bool mail_came_ = false;
   /// Takers stand first, in the order in which they came.

@@ -152,6 +152,14 @@ final class Activation extends Call {
       return;
     }
     boolean unknown = Failures.is(verdict, ErrorCode.UNKNOWN);
+    if (unknown
+        && lastFailure().getCode() == ErrorCode.NOT_JOINED
+        && revokedEpoch == 0
+        && session.valid()) {
+      claimant.failOnceWithdrawn(lastFailure());
+      withdraw();
+      return;
+    }
     if (unknown) {
       claimant.noteUnknown();
     }

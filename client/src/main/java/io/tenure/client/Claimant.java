@@ -27,6 +27,7 @@ final class Claimant implements Callback<Session> {
   private boolean withdrawing;
   private boolean cancelled;
   private @Nullable Slot slot;
+  private @Nullable Failure untoldRefusal;
   private int renumberings;
 
   /** With no id, one is minted, and may be given a first state. */
@@ -111,12 +112,24 @@ final class Claimant implements Callback<Session> {
     withdrawing = true;
   }
 
+  /** For a refusal that no repeat gets past. It is told as unknown if the withdrawal comes late. */
+  void failOnceWithdrawn(Failure refusal) {
+    withdrawing = true;
+    untoldRefusal = refusal;
+    context.ports().after(Math.max(0, deadline() - context.now()), () -> withdrawn(false));
+  }
+
   void withdrawn(boolean neverGranted) {
     if (withdrawing && !neverGranted) {
       unsure = true;
       mayHaveCreated |= claim.create() || claim.acceptLoss();
     }
     withdrawing = false;
+    Failure refusal = untoldRefusal;
+    untoldRefusal = null;
+    if (refusal != null) {
+      failed(refusal);
+    }
   }
 
   void creationWasTold() {

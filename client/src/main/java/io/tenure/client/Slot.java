@@ -197,6 +197,8 @@ final class Slot {
       activation.noteRevoked(epoch);
     } else if (holding != null && holding.epoch() <= epoch) {
       holding.lose(Loss.TAKEN);
+    } else if (leaving instanceof Tidying.Undo withdrawal) {
+      withdrawal.noteRevoked();
     } else {
       releaseIfStray(epoch);
     }

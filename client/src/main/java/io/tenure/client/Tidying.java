@@ -58,6 +58,11 @@ abstract class Tidying extends Call {
       this.claimant = claimant;
     }
 
+    /** The host will find no grant, though there was one. */
+    void noteRevoked() {
+      claimant.withdrawn(false);
+    }
+
     @Override
     Request.Builder request() {
       return Request.newBuilder().setActivate(activate);
@@ -65,7 +70,8 @@ abstract class Tidying extends Call {
 
     @Override
     void finish(Response verdict) {
-      claimant.withdrawn(Failures.is(verdict, ErrorCode.STALE_EPOCH));
+      // A session that has lapsed may have missed a revocation.
+      claimant.withdrawn(lastFailure().getCode() == ErrorCode.STALE_EPOCH && slot.session().valid());
       if (verdict.hasGrant()) {
         slot.noteWithdrawn(verdict.getGrant(), claimant);
         // Nobody learned a minted id, so nobody else could ever delete its object.

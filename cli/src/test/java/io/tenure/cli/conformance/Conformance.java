@@ -412,6 +412,30 @@ abstract class Conformance {
   }
 
   @Test
+  void saysThatItsClusterIsRetiredIfAnUnknownAttemptWasGrantedNothing() {
+    retireAfterAnUnknownAttempt();
+    assertThat(activate("fail")).isEqualTo("error NOT_JOINED");
+  }
+
+  @Test
+  void butNotIfItWasGranted() {
+    retireAfterAnUnknownAttempt();
+    rival.activate("inventory", id, Claim.FAIL.orCreate()).release();
+    assertThat(activate("fail")).isEqualTo("error UNKNOWN");
+  }
+
+  private void retireAfterAnUnknownAttempt() {
+    var attempts = new AtomicInteger();
+    tap.filter(
+        call ->
+            call.request().hasActivate() && !call.request().getActivate().getWithdraw()
+                ? refuse(
+                    call,
+                    attempts.incrementAndGet() == 1 ? ErrorCode.UNKNOWN : ErrorCode.NOT_JOINED)
+                : call.response());
+  }
+
+  @Test
   void aClaimThatIsMadeAfreshHasOnlyWhatIsLeftOfItsTimeout() {
     var claims = new CopyOnWriteArrayList<Tap.Exchange>();
     tap.filter(

@@ -56,6 +56,10 @@ record ObjectCalls(
 
   /** The result is of a kind that {@link ObjectCall} can answer with. */
   Async<?> perform(Request request, Target target, ServedShard served) {
+    if (request.getActivate().getWithdraw()
+        && olderSessions.isRetiredWithItsGrants(target.session(), served.table())) {
+      return grants.withdrawAtRetiredSeat(served, request.getActivate());
+    }
     if (Target.isClaim(request) && olderSessions.includes(target.session())) {
       return olderSessions.refuseClaim(target.session());
     }

@@ -19,10 +19,20 @@ record OlderSessions(ConfigView configView) {
     return own != null && Ids.seatOf(session) < own.getId();
   }
 
+  /**
+   * Whether the session's cluster was retired, and still has each of its grants in the class that
+   * is not revoked. Only with standbys can a handover end while there is one.
+   */
+  boolean isRetiredWithItsGrants(long session, int table) {
+    Seat seat = configView.seat(Ids.seatOf(session));
+    return isRetired(seat)
+        && (mayStillOwn(seat) || !configView.objectClass(table).getSurvivesCluster());
+  }
+
   /** Unless it has its minute to save, the session is ended, so that its client opens another. */
   <T> Async<T> refuseClaim(long session) {
     Seat seat = configView.seat(Ids.seatOf(session));
-    boolean retired = !configView.isOurs(seat.getHeir());
+    boolean retired = isRetired(seat);
     if (retired && mayStillOwn(seat)) {
       throw new Refusal(
           ErrorCode.NOT_JOINED,
@@ -41,6 +51,10 @@ record OlderSessions(ConfigView configView) {
                           + " open a new session",
                       500);
             });
+  }
+
+  private boolean isRetired(Seat seat) {
+    return seat.getHeir() != 0 && !configView.isOurs(seat.getHeir());
   }
 
   private boolean mayStillOwn(Seat seat) {

@@ -1,5 +1,8 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.shard.Terms;
+import org.jspecify.annotations.Nullable;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.shard.ShardId;
@@ -82,10 +85,19 @@ final class RouteTable {
       return shard.table() != ShardId.DIRECTORY;
     }
     int number = told.getPrimaries(shard.index());
-    Address primary = shards.primaryAddress(shard);
+    Address primary = primaryOf(shard);
     return primary == null
         ? number >= 0
         : number < 0 || !primary.text().equals(routes.getHosts(number));
+  }
+
+  /**
+   * None while a primary is handing over to another member. A client gives up its open calls once a
+   * successor is named, and these are about to be answered.
+   */
+  private @Nullable Address primaryOf(ShardId shard) {
+    ShardState state = views.current().shard(shard.packed());
+    return state != null && Terms.isHandingOver(state) ? null : shards.primaryAddress(shard);
   }
 
   private Routes build(ClusterView view) {
@@ -103,7 +115,7 @@ final class RouteTable {
     for (ObjectClass objectClass : view.group().configuration().getClassesList()) {
       var primaries = table.addClassesBuilder().setClassName(objectClass.getName());
       for (int index = 0; index < view.shardCount(); index++) {
-        Address primary = shards.primaryAddress(new ShardId(objectClass.getTable(), index));
+        Address primary = primaryOf(new ShardId(objectClass.getTable(), index));
         primaries.addPrimaries(primary == null ? -1 : numbers.getOrDefault(primary, -1));
       }
       built.put(objectClass.getTable(), primaries.build());

@@ -25,7 +25,7 @@ record Router(ConfigView configView, ServedShards servedShards, Origins origins,
 
   ShardId shardOf(Request request, Target target) {
     origins.requireOwn(target.session());
-    if (Target.isClaim(request)) {
+    if (Target.isClaim(request) && !request.getActivate().getWithdraw()) {
       configView.requireJoined();
     }
     int table = configView.objectClass(target.className()).getTable();

@@ -210,7 +210,7 @@ final class Search {
   /** One answer serves for the whole way, but not for after a wait. */
   private Async<Done> room() {
     if (room == null) {
-      room = parts.records().askForRoom(served, seat, claim.getId());
+      room = served.whileServing(parts.records().askForRoom(served, seat, claim.getId()));
     }
     return room;
   }
@@ -281,7 +281,7 @@ final class Search {
           unreachable -> {});
     }
     call.always(() -> way.complete(() -> call.handle(next, fallback)));
-    return way.then(Supplier::get);
+    return served.whileServing(way).then(Supplier::get);
   }
 
   private Async<Grant.Builder> receive(int from, ClusterAnswer answer) {

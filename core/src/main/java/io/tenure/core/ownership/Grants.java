@@ -104,11 +104,20 @@ public final class Grants {
 
   /** Ends an activation that its client has given up. Shows the grant, if it already has one. */
   public Async<Grant.Builder> withdraw(ServedShard served, Activate claim) {
-    int seat = admit(claim.getSession());
+    return withdraw(served, admit(claim.getSession()), Access.CURRENT, claim);
+  }
+
+  /** The same, where nothing is granted any more but owners may still let go. */
+  public Async<Grant.Builder> withdrawAtRetiredSeat(ServedShard served, Activate claim) {
+    return withdraw(served, Ids.seatOf(claim.getSession()), Access.Owner.RELEASE, claim);
+  }
+
+  private Async<Grant.Builder> withdraw(
+      ServedShard served, int seat, Access access, Activate claim) {
     // First, so that it holds even if the record cannot be read.
     endedActivations.add(served, claim.getId(), Claimant.of(claim));
     return records.enter(
-        served, seat, claim.getId(), Access.CURRENT, record -> repeat(record, claim));
+        served, seat, claim.getId(), access, record -> repeat(record, claim));
   }
 
   /** Grants a held object, unless it has an owner. */

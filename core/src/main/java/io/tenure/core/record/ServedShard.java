@@ -1,5 +1,7 @@
 package io.tenure.core.record;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -41,6 +43,7 @@ public final class ServedShard {
   private final Map<Integer, ShardMark> seatMarks = new HashMap<>();
 
   private final Confirmations confirmations = new Confirmations();
+  private final Set<Async<?>> waits = new LinkedHashSet<>();
   private final int table;
   private final long leastVersion;
   private final long sincePosition;
@@ -85,14 +88,31 @@ public final class ServedShard {
   /** Refuses once the handle is over, so that work which was waiting does not go on. */
   public PrimaryHandle primary() {
     if (!primary.serving()) {
-      throw new Refusal(
-          ErrorCode.UNAVAILABLE, "shard " + primary.shard() + " is changing its primary");
+      throw changingPrimary();
     }
     return primary;
   }
 
   public boolean serving() {
     return primary.serving();
+  }
+
+  /**
+   * Has a wait refused as soon as the handle ends, since nothing could come of it. Its caller would
+   * otherwise turn to the next primary unanswered, and so unsure.
+   */
+  public <T> Async<T> whileServing(Async<T> wait) {
+    waits.add(wait);
+    wait.always(() -> waits.remove(wait));
+    return wait;
+  }
+
+  void refuseWaits() {
+    List.copyOf(waits).forEach(wait -> wait.refuse(changingPrimary()));
+  }
+
+  private Refusal changingPrimary() {
+    return Refusals.unavailable("shard " + primary.shard() + " is changing its primary");
   }
 
   public int table() {

@@ -87,6 +87,7 @@ public final class ServedShards {
       openListener.accept(opened);
       servedShards.put(shard.packed(), opened);
       primary.onEnd(() -> servedShards.remove(shard.packed(), opened));
+      primary.onEnd(opened::refuseWaits);
       served = opened;
     }
     if (configView.view().leftBehind()) {

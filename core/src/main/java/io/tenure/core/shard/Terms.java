@@ -31,6 +31,16 @@ public final class Terms {
     return term.getMembersCount() == 0 ? null : term.getMembers(0);
   }
 
+  /** Whether the open term's primary is to be a backup in the next. */
+  public static boolean isHandingOver(ShardState state) {
+    if (!state.hasNext() || state.getOpen().getMembersCount() == 0) {
+      return false;
+    }
+    ShardMember last = state.getOpen().getMembers(0);
+    return has(state.getNext(), last)
+        && !state.getNext().getMembers(0).getHost().equals(last.getHost());
+  }
+
   public static List<String> hosts(ShardTerm term) {
     return term.getMembersList().stream().map(ShardMember::getHost).toList();
   }

@@ -1,5 +1,10 @@
 package io.tenure.sim.objects;
 
+import io.tenure.client.Holding;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.Node;
+import java.util.stream.IntStream;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -34,9 +39,6 @@ class ClaimAtARetirementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "claim-unknown-at-a-retirement: a retired cluster does not settle the repeat",
-      withExceptions = AssertionError.class)
   void butItIsIfItsPrimaryDiedHavingGrantedNothing() {
     stage.put("b", "inventory", "p", "sword");
     var askers = new ArrayList<Machine<?>>();
@@ -57,5 +59,59 @@ class ClaimAtARetirementTest {
     slow.heal();
 
     assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.NOT_JOINED);
+  }
+
+  @Test
+  void theObjectOfAMintIsDeleted() {
+    Holding other = stage.hold("a", "inventory", "other");
+    Holding earlier = stage.await(stage.client("a").mint("inventory"));
+    var deaf =
+        stage
+            .world
+            .network()
+            .cutOneWay(stage.group.hosts("a"), List.of(stage.client("a").machine()));
+    var mint = stage.client("a").mint("inventory");
+    stage.run(1);
+    String next = earlier.id().replaceFirst("2$", "3");
+    stage.await(stage.client("b").look("inventory", next));
+    stage.retire("b", "a", "b");
+    stage.run(1);
+    stage.world.network().resetConnections(stage.client("a").machine());
+    deaf.heal();
+    assertThat(stage.refusal(mint)).isEqualTo(ErrorCode.UNKNOWN);
+    stage.run(1);
+    assertThat(stage.refusal(stage.client("b").look("inventory", next)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(other.isOwned()).isTrue();
+  }
+
+  /** A client of 0.4.0 reports UNKNOWN after any such attempt. */
+  @Test
+  void aPlannedMoveLeavesNoAttemptUnanswered() {
+    List<String> ids = IntStream.range(0, 16).mapToObj(number -> "p" + number).toList();
+    ids.forEach(id -> stage.hold("b", "inventory", id));
+    stage.world.network().roundTrip("a", "b", Duration.ofMillis(200));
+    Machine<Node> host =
+        stage.group.at(stage.group.node("a").loop().shards().primaryAddress(new ShardId(1, 0)));
+    host.restart();
+    stage.run(1);
+    var answers = new ArrayList<ErrorCode>();
+    ids.forEach(id -> keepClaiming(id, answers));
+    assertThat(host.get().loop().shards().primary(new ShardId(1, 0))).isNull();
+    stage.world.runUntil(() -> host.get().loop().shards().primary(new ShardId(1, 0)) != null);
+    stage.run(1);
+    assertThat(answers).containsOnly(ErrorCode.OWNED);
+  }
+
+  private void keepClaiming(String id, List<ErrorCode> answers) {
+    stage
+        .client("a")
+        .activate("inventory", id, Claim.FAIL)
+        .whenDone(
+            _ -> {},
+            refusal -> {
+              answers.add(refusal.code());
+              keepClaiming(id, answers);
+            });
   }
 }
