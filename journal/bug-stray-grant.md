@@ -32,16 +32,19 @@ On three hosts, 415,243 activations in 70 s filled 13 generations, and no claim 
 
 **Cost.** One more round trip inside the cluster for a claim that crosses a failover, 8 bytes on each claim, and one entry in the controller's log for 32,768 activations.
 
-**What remains.** A caller that sends no position is as it was, and so is everyone until the cluster's last host is upgraded: over HTTP a host of 0.3.1 would refuse the key.
+**With no position,** as is usual over HTTP, a withdrawal is stored before it is answered. It goes into the mark that each session already has in each shard for its mints, which keeps the last 256 and is removed when the session has ended.
+An undated claim that is listed there is `STALE_EPOCH`. That costs a commit for each undated withdrawal, and a look-up for each undated claim. A primary of 0.4.0 keeps the list, and ignores it.
 
-**Tried for callers with no position.** `LateClaimTest.norAreCopiesWithNoPosition` is expected to fail.
+**What remains.** An undated copy of a claim that was granted and released is granted again, if another activation and a change of primary have both come between. So is one whose withdrawal has dropped off the list.
+
+`LateClaimTest.norIsOneWithNoPositionThatWasGrantedAndReleased` is expected to fail.
 
 | Way | Outcome |
 |---|---|
 | If the session is older than the host's memory, refuse a claim's first arrival as `UNAVAILABLE` and serve its repeat | Built, and not kept. The test's first copy was refused, but its second passed for the repeat and was granted. A caller that gives up has usually sent several. And after one failover, each claim of such a session in that shard is refused once |
 | Date the claim with its session's opening | Not built. That never rises, so the session could never claim in that shard again |
 | Date it at the host that receives it | Not built. A copy that was delayed before that host gets a fresh date |
-
-Without a date, only a stored ending tells the two apart. That needs a record for each session and shard, which is a new format.
+| Store undated grants in the mark too | Not built. Every HTTP session would soon have a record in every shard: 5,000 sessions and 4,096 shards make 20 million, and each activation would rewrite one |
+| Refuse every number below those on the list | Not built. A party's claims overtake each other, so sound repeats would be refused after a failover |
 
 **Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.

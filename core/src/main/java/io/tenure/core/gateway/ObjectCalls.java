@@ -99,7 +99,10 @@ record ObjectCalls(
   private Async<Grant.Builder> claim(ServedShard served, Request request, Target target) {
     Activate call = request.getActivate();
     if (call.getWithdraw()) {
-      return grants.withdraw(served, call);
+      Async<Grant.Builder> answer = grants.withdraw(served, call);
+      return request.getPosition() != 0
+          ? answer
+          : Refusals.harmless(endedActivations.storeWithdrawal(served, call.getId(), Claimant.of(call))).then(_ -> answer);
     }
     long number = request.hasMint() ? request.getMint().getRequest() : call.getRequest();
     return endedActivations.ifRecent(

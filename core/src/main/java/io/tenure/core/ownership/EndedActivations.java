@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import java.util.LinkedHashSet;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShard;
@@ -23,10 +24,15 @@ import java.util.function.Supplier;
  * room. So a claim is dated, with a position of the controller's log that its client had heard of
  * when it sent it. All copies of a claim are sent before it ends. Hence one that is dated after
  * both gaps cannot have ended in either, and any other is sent back for a new date.
+ *
+ * <p>A caller that gives no dates has its withdrawals stored in the shard instead.
  */
 public final class EndedActivations {
   /** Two generations make at least four minutes of a host's planned load, in a megabyte. */
   private static final int GENERATION = 32_768;
+
+  /** For each session in each shard. */
+  private static final int STORED_WITHDRAWALS = 256;
 
   private final Probe probe;
   private final ConfigView configView;
@@ -67,6 +73,10 @@ public final class EndedActivations {
               .build());
     }
     long fingerprint = fingerprint(served, id, claimant);
+    if (position == 0
+        && served.mark(ServedShard.sessionMark(claimant.session())).getWithdrawnList().contains(fingerprint)) {
+      throw Grants.ended();
+    }
     underWay.addTo(fingerprint, 1);
     Async<T> outcome = Async.attempt(claim);
     outcome.always(
@@ -76,6 +86,21 @@ public final class EndedActivations {
           }
         });
     return outcome;
+  }
+
+  /** Completes once every later primary will know of the withdrawal. */
+  public Async<Done> storeWithdrawal(ServedShard served, String id, Claimant claimant) {
+    long fingerprint = fingerprint(served, id, claimant);
+    return served.raise(
+        ServedShard.sessionMark(claimant.session()),
+        mark -> {
+          var stored = new LinkedHashSet<>(mark.getWithdrawnList());
+          stored.add(fingerprint);
+          if (stored.size() > STORED_WITHDRAWALS) {
+            stored.removeFirst();
+          }
+          return mark.clearWithdrawn().addAllWithdrawn(stored);
+        });
   }
 
   void add(ServedShard served, String id, Claimant claimant) {

@@ -240,7 +240,7 @@ public final class Grants {
     return Long.compareUnsigned(claim.getRequest(), head.getRequest()) > 0;
   }
 
-  private static Refusal ended() {
+  static Refusal ended() {
     return new Refusal(
         ErrorCode.STALE_EPOCH,
         "the activation with this request number has ended; use a new number to activate again");

@@ -55,16 +55,40 @@ class LateClaimTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stray-grant: with no position, a late copy looks like a live claimant's repeat",
-      withExceptions = AssertionError.class)
   void norAreCopiesWithNoPosition() {
+    sendUndated(claim.toBuilder().setWithdraw(true));
     restartEveryHost();
 
     for (int copy = 1; copy <= 2; copy++) {
       Response answer = stage.raw("use", Request.newBuilder().setActivate(claim));
       assertThat(answer.hasGrant()).as("copy %d", copy).isFalse();
     }
+  }
+
+  @Test
+  void norDoThoseCreateOrMintThoughOtherClaimsGoOn() {
+    Activate.Builder creation = claim.toBuilder().setId("q").setCreate(true);
+    sendUndated(creation.clone().setWithdraw(true));
+    sendUndated(claim.toBuilder().setId(Ids.mint(lease.getMintPrefix(), 2_000)).setWithdraw(true));
+    restartEveryHost();
+
+    var mint = Mint.newBuilder().setClassName("inventory").setSession(lease.getSession());
+    Response minted = stage.raw("use", Request.newBuilder().setMint(mint.setRequest(2_000)));
+    assertThat(minted.getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(sendUndated(creation).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(sendUndated(creation.setRequest(1_999)).getGrant().getCreated()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stray-grant: with no position, only a withdrawal outlasts the primary",
+      withExceptions = AssertionError.class)
+  void norIsOneWithNoPositionThatWasGrantedAndReleased() {
+    Activate.Builder ended = claim.toBuilder().setRequest(2_001);
+    releaseAndPassOn(sendUndated(ended));
+    restartEveryHost();
+
+    assertThat(sendUndated(ended).hasGrant()).isFalse();
   }
 
   @Test
@@ -108,11 +132,7 @@ class LateClaimTest {
   @Test
   void norIsOneThatWasGrantedAndReleased() {
     Activate.Builder ended = claim.toBuilder().setRequest(2_001);
-    long epoch = send(ended).getGrant().getEpoch();
-    var hold = Hold.newBuilder().setClassName("inventory").setId("p").setEpoch(epoch);
-    stage.raw("use", Request.newBuilder().setRelease(hold.setSession(claim.getSession())));
-    SimClient next = stage.group.client("use");
-    stage.await(next.release(stage.await(next.activate("inventory", "p", Claim.FAIL))));
+    releaseAndPassOn(send(ended));
     restartEveryHost();
 
     assertTooOld(send(ended));
@@ -211,6 +231,14 @@ class LateClaimTest {
     return stage.group.at(stage.group.node("use").loop().shards().primaryAddress(shardOf("p")));
   }
 
+  private void releaseAndPassOn(Response granted) {
+    long epoch = granted.getGrant().getEpoch();
+    var hold = Hold.newBuilder().setClassName("inventory").setId("p").setEpoch(epoch);
+    stage.raw("use", Request.newBuilder().setRelease(hold.setSession(claim.getSession())));
+    SimClient next = stage.group.client("use");
+    stage.await(next.release(stage.await(next.activate("inventory", "p", Claim.FAIL))));
+  }
+
   private void restartEveryHost() {
     for (var host : stage.group.hosts("use")) {
       host.restart();
@@ -233,6 +261,10 @@ class LateClaimTest {
 
   private Response send(Activate.Builder activate) {
     return stage.raw("use", dated().setActivate(activate));
+  }
+
+  private Response sendUndated(Activate.Builder activate) {
+    return stage.raw("use", Request.newBuilder().setActivate(activate));
   }
 
   private Async<Response> sendToPrimary(Request.Builder request) {
