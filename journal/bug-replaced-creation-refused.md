@@ -1,17 +1,21 @@
-# With a replica missing, a claim that replaces its own creation is refused
+# With a replica missing, a claim that replaced its own creation was refused
 
-**Open** as `replaced-creation-refused`. **Found by** a fixer, a model: it is what [refused-claim-is-granted](bug-refused-claim-is-granted.md) left. Release 0.3.0 granted it.
+**Found by** a review: it is what [refused-claim-is-granted](bug-refused-claim-is-granted.md) left. Release 0.3.0 granted it.
 
-**How it shows.** A session creates an object and does not learn of it. A replica is then lost, with no host to take its place. The session's next `create` claim is `RULES_UNMET` until the shard can save again,
-as is any new creation and any write there. The refusal grants nothing, and the same claim without `create` is granted.
+**How it showed.** A session created an object and did not learn of it. A replica was then lost, with no host to take its place. The session's next `create` claim was `RULES_UNMET` until the shard could save again, and so was a repeat of the first.
 
-**Cause.** That grant says `created`, which acknowledges the creation. So the record must be on the full number of replicas, within the strict rules. A primary that lacks a member can only show that by committing it again.
+**Cause.** That grant says `created`, which acknowledges the creation. So the record must have been on the full number of replicas, and a primary that lacked one tried to show that by committing it again.
 
-**The attempt.** Asking only whether the record is listed as [committed short-handed](bug-unknown-write-shown-short.md), with `Custody.secureIfShort`, passed the test. It was not kept.
-By reading, that list leaves out a creation that committed on three hosts against a strict rule, and is not kept at all while a host is older than 0.3.1. Both would then be acknowledged, and a refusal is the lesser fault.
-Granting without `created` is no way out either: nobody would ever be told to set the object up.
+**Fix.** A shard lists the records that it [committed short-handed](bug-unknown-write-shown-short.md), so any other was on all replicas. That is now enough if a replica is missing and no strict rule objects to the rest (`Custody.secureCreation`).
 
-**Weighed for 0.4.1, and not built.** A note that the creation was saved in full can be written only after it, so every creation would take a second commit.
-The claim would then be granted, but its first write is refused in that shard all the same.
+**Tried before.** Asking only that list passed the test, and was not kept, for two reasons. Hosts before 0.3.1 keep no list, but those no longer run beside this release. And a creation that committed against a strict rule is not listed.
+It is still refused while any member breaks the rule. Once the member that broke it is gone, its copies are just those that a sound creation has after the same loss.
 
-**Test.** `ReplacedCreationTest.andItIsNotRefused` is expected to fail.
+| Not taken | Why |
+|---|---|
+| Grant without `created` | Nobody would ever be told to set the object up |
+| Note on disk that the creation was saved | Every creation would take a second commit, and a primary can die between the two |
+
+**Cost.** None.
+
+**Test.** `ReplacedCreationTest`.

@@ -142,7 +142,7 @@ public final class Grants {
     if (!inheritsCreation(record.head(), claim)) {
       return grantFree(record, claim);
     }
-    return Custody.secure(record)
+    return Custody.secureCreation(record)
         .then(
             secure -> {
               admit(claim.getSession());
@@ -225,7 +225,7 @@ public final class Grants {
 
   /** A creation whose outcome was unknown may have reached too few replicas to be told of. */
   static Async<Grant.Builder> secured(SeatRecord record, Grant.Builder grant) {
-    return grant.getCreated() ? Custody.secure(record).map(_ -> grant) : Async.of(grant);
+    return grant.getCreated() ? Custody.secureCreation(record).map(_ -> grant) : Async.of(grant);
   }
 
   private static boolean isRepeat(Head head, Activate claim) {

@@ -49,6 +49,17 @@ public final class Custody {
             });
   }
 
+  /**
+   * Comes before a creation is told of whose first answer went unheard. One that committed on all
+   * replicas stays as safe as any other save when one of them is lost.
+   */
+  public static Async<Done> secureCreation(SeatRecord record) {
+    ServedShard served = record.served();
+    return served.primary().lacksOnlyAReplica() && !served.primary().isShort(record.keyBytes())
+        ? served.confirm()
+        : secure(record);
+  }
+
   /** Completes once the record is on the full number of replicas. The turn must wait for it. */
   public static Async<Done> secure(SeatRecord record) {
     ServedShard served = record.served();

@@ -74,6 +74,9 @@ public interface PrimaryHandle {
    */
   void requireRules();
 
+  /** Whether a replica is missing, though no strict rule objects to those that are left. */
+  boolean lacksOnlyAReplica();
+
   /** Whether no member is short of memory or disk. */
   boolean hasRoomToSpare();
 

@@ -1,5 +1,10 @@
 package io.tenure.sim.objects;
 
+import io.tenure.sim.world.Machine;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.Ids;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.Activate;
@@ -37,9 +42,6 @@ class ReplacedCreationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "replaced-creation-refused: the primary cannot show that the creation was saved",
-      withExceptions = AssertionError.class)
   void andItIsNotRefused() {
     stage.group.hosts("use").getLast().kill();
     stage.run(5);
@@ -47,13 +49,39 @@ class ReplacedCreationTest {
     assertThat(claimAgain().getGrant().getCreated()).isTrue();
   }
 
+  @Test
+  void norIsARepeat() {
+    stage.group.hosts("use").getLast().kill();
+    stage.run(5);
+
+    assertThat(claim("p", 1_000).getGrant().getCreated()).isTrue();
+  }
+
+  @Test
+  void butBothAreIfTheCreationMissedThatReplica() {
+    Machine<Node> primary =
+        stage.group.at(stage.group.node("use").loop().shards().primaryAddress(new ShardId(1, Ids.shard(Ids.hash("q"), 2))));
+    stage.group.hosts("use").reversed().stream().filter(host -> !host.equals(primary)).findFirst().orElseThrow().kill();
+    Response first = claim("q", 3_000);
+    assertThat(first.hasFailure()).isTrue();
+    assertThat(first.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+    stage.run(5);
+
+    assertThat(claim("q", 3_000).hasGrant()).isFalse();
+    assertThat(claim("q", 3_001).hasGrant()).isFalse();
+  }
+
   private Response claimAgain() {
+    return claim("p", 2_000);
+  }
+
+  private Response claim(String id, long request) {
     var claim =
         Activate.newBuilder()
             .setClassName("inventory")
-            .setId("p")
+            .setId(id)
             .setSession(stray.getSession())
-            .setRequest(2_000)
+            .setRequest(request)
             .setCreate(true)
             .setReplaceOwn(true);
     return stage.raw("use", Request.newBuilder().setActivate(claim));

@@ -125,6 +125,12 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public boolean lacksOnlyAReplica() {
+    Members members = primary.members();
+    return members.areShortHanded() && members.whyMisplaced() == null && members.whyOneObjects() == null;
+  }
+
+  @Override
   public boolean hasRoomToSpare() {
     Members members = primary.members();
     return members.whyCannotGrow(MemoryState.MEMORY_TIGHT) == null
