@@ -9,15 +9,16 @@ sends nothing until that ends, so it has no place in the host's line. Release 0.
 
 **Fix.** Takes queue behind takes.
 
-**Open** as `own-claimant-is-passed`: the second part. The claimant joins the line once the owner has let go, so it is late and not starved.
+For the second part, known as `own-claimant-is-passed`, a claim says how long it queued in its client, and the host's line puts it where it would have stood.
+The call that lets the object go names that claimant, and the host keeps its place for 1.5 s, as it does for one from another cluster. Nothing is granted before the claim itself comes. The native client had the same fault.
 
-**The attempt.** The first claimant behind a hold sent its claim at once, without `replace_own` or `create`, and ignored the answer. In its turn it repeated that request number, and so got the grant or the place.
+**An earlier attempt.** The first claimant behind a hold sent its claim at once, without `replace_own` or `create`, and ignored the answer. In its turn it repeated that request number, and so got the grant or the place.
 The early claim was withdrawn if its claimant left or was passed by a take, and notices of its grant were kept for it. That passed `isNotPassedByALaterOne` and 40 seeds, but was not kept:
 
 - It failed `norIsTheSecondOfTwo`. Places for all would let one client fill the host's line of 256. And a take that passes them would leave lower numbers to be held after higher ones, so that a late copy with `replace_own` could replace a live hold.
 - By reading, the object is granted again as the last save commits. If that answer is lost, its repeat is `STALE_EPOCH` and the save `UNKNOWN`, where today a second login on the same server leaves it certain.
 - It took one more call for each turn, and five tests of the client's queue, which script its calls, failed. They were not looked into further.
 
-**Cost.** None.
+**Cost.** Two optional fields, which a host of 0.4.0 ignores. If the named claimant is cancelled just then, or its client dies, a free object is kept from waiters for 1.5 s.
 
-**Tests.** `TurnsTest.takesAreServedInOrderAndBeforeAnyWait`, which failed before. Both cases of `OwnClaimantsTest` are expected to fail.
+**Tests.** `TurnsTest.takesAreServedInOrderAndBeforeAnyWait`, which failed before. `OwnClaimantsTest`, and the native `Claims.OneThatQueuedKeepsItsPlaceInTheHostsLine`.

@@ -30,6 +30,7 @@ Activation::Activation(std::shared_ptr<Slot> slot, std::shared_ptr<Claimant> cla
       slot_(std::move(slot)),
       claimant_(std::move(claimant)),
       number_(number),
+      queued_ms_(claimant_->queued_ms()),
       behind_(slot_->queued()) {
   if (claimant_->mints()) context().saves.begin();
 }
@@ -89,6 +90,7 @@ std::shared_ptr<Request> Activation::request() {
   activate.set_create(claim.create);
   activate.set_if_owned(claim.if_owned);
   activate.set_wait_ms(claimant_->wait_left_ms());
+  activate.set_queued_ms(queued_ms_);
   activate.set_accept_loss(claim.accept_loss);
   return request;
 }

@@ -42,6 +42,7 @@ class Activation final : public Call {
   const std::shared_ptr<Slot> slot_;
   const std::shared_ptr<Claimant> claimant_;
   const uint64_t number_;
+  const uint32_t queued_ms_;
   /// Those that queued before this was sent, so that its answer is from within their calls too.
   const std::vector<std::shared_ptr<Claimant>> behind_;
   /// Those in the queue for whom an inquiry has been made.

@@ -95,6 +95,7 @@ void Call::attempt() {
   next->set_unsure(urgency() == Urgency::kUnsureWrite);
   next->set_routes_position(router.position());
   if (urgency() == Urgency::kClaim) next->set_position(session_->position());
+  if (lets_go(*next)) session_->name_successor(name_, *next);
   // Every third try goes round by another host, in case only the path to the primary is broken.
   Link& link = ++attempts_ % 3 == 0 ? router.another() : router.primary(name_);
   auto attempt = std::make_shared<Attempt>(shared_from_this(), link);

@@ -18,12 +18,17 @@ Claimant::Claimant(Context& context, SessionKeeper& keeper, Claim claim, ClaimRe
       keeper_(keeper),
       claim_(std::move(claim)),
       reply_(std::move(reply)),
-      timed_from_(context.now()),
+      began_(context.now()),
+      timed_from_(began_),
       wait_end_(timed_from_ + (waits() ? claim_.patience : 0ns)) {}
 
 uint32_t Claimant::wait_left_ms() const {
   if (!waits()) return 0;
   return static_cast<uint32_t>(std::max<int64_t>(1, (wait_end_ - context_.now()) / 1ms));
+}
+
+uint32_t Claimant::queued_ms() const {
+  return queued_ && waits() ? static_cast<uint32_t>((context_.now() - began_) / 1ms) : 0;
 }
 
 void Claimant::waited_until(Time time) {

@@ -39,6 +39,9 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   bool out_of_patience() const { return context_.now() >= wait_end_; }
   /// Never zero for one that waits, since on the wire that means the longest wait.
   uint32_t wait_left_ms() const;
+  void note_queued() { queued_ = true; }
+  /// How long it has waited, if any of that was behind others of its session.
+  uint32_t queued_ms() const;
   /// The last time at which an owner is known to have been in its way, or else its start.
   Time timed_from() const { return timed_from_; }
   /// The claim's patience is for an owner alone, and adds nothing while hosts fail.
@@ -75,11 +78,13 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   SessionKeeper& keeper_;
   const Claim claim_;
   ClaimReply reply_;
+  const Time began_;
   Time timed_from_;
   const Time wait_end_;
   std::weak_ptr<Slot> slot_;
   std::optional<Failure> untold_refusal_;
   int renumberings_ = 0;
+  bool queued_ = false;
   bool unsure_ = false;
   bool may_have_created_ = false;
   bool withdrawing_ = false;

@@ -20,6 +20,10 @@ inline const Write& write_of(const Request& request) {
   return request.has_transact() ? request.transact().parts(0).write() : request.write();
 }
 
+inline bool lets_go(const Request& request) {
+  return request.has_release() || request.has_delete_() || write_of(request).release();
+}
+
 inline Write& write_in(Request& save) {
   return *(save.has_transact() ? save.mutable_transact()->mutable_parts(0)->mutable_write()
                                : save.mutable_write());

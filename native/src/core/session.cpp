@@ -22,6 +22,16 @@ std::shared_ptr<Slot> Session::slot(const ObjectName& name) {
   return slot;
 }
 
+void Session::name_successor(const ObjectName& name, Request& request) const {
+  request.clear_successor();
+  const auto found = slots_.find(name);
+  if (found == slots_.end() || !found->second->has_queue()) return;
+  const auto next = found->second->queued().front();
+  if (!next->waits()) return;
+  request.mutable_successor()->set_if_owned(next->claim().if_owned);
+  request.mutable_successor()->set_queued_ms(next->queued_ms());
+}
+
 void Session::renewed(const Lease& lease, LeaseTime sent_at) {
   // Revocations first: no thread may see the longer lease and still own what it revokes.
   notice_lapse();

@@ -33,6 +33,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   std::shared_ptr<Slot> slot(const ObjectName& name);
   void forget(const ObjectName& name) { slots_.erase(name); }
+  /// For a call that lets the object go: tells of the claimant that waits to have it next, if any.
+  void name_successor(const ObjectName& name, Request& request) const;
 
   /// How long the last lease was for, and so how long a renewal's answer is worth waiting for.
   Duration ttl() const { return ttl_; }

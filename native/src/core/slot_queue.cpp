@@ -58,6 +58,7 @@ void Slot::enqueue(const ClaimantPtr& claimant, bool ahead_of_waiters) {
     return !ahead_of_waiters || each->takes();
   };
   queue_.insert(std::find_if_not(queue_.begin(), queue_.end(), stays_ahead), claimant);
+  claimant->note_queued();
   watch_expiry(claimant);
 }
 

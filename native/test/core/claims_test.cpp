@@ -115,6 +115,19 @@ TEST(Claims, ACancelledWaitIsWithdrawn) {
   EXPECT_TRUE(last_claim(rig).withdraw());
 }
 
+TEST(Claims, OneThatQueuedKeepsItsPlaceInTheHostsLine) {
+  Rig rig;
+  const Result& owner = rig.activate("ada");
+  rig.activate("ada", WAIT);
+  rig.run(990ms);
+  owner.holding->release([](const Response&) {});
+  rig.run();
+  const Activate successor = rig.sent(Request::kRelease).at(0).request.successor();
+  EXPECT_EQ(successor.if_owned(), WAIT);
+  EXPECT_EQ(successor.queued_ms(), 1000);
+  EXPECT_GE(last_claim(rig).queued_ms(), 1000);
+}
+
 TEST(Claims, OnOneClientTakeTurnsWithTakersFirst) {
   Rig rig;
   const Result& owner = rig.activate("ada");

@@ -18,6 +18,7 @@ final class Activation extends Call {
   private final Session session;
   private final Claimant claimant;
   private final long number;
+  private final int queuedMs;
   private final Set<Claimant> askers = new HashSet<>();
 
   /** Those that queued before this was sent, so that its answer is from within their calls too. */
@@ -39,6 +40,7 @@ final class Activation extends Call {
     this.session = slot.session();
     this.claimant = claimant;
     this.number = number;
+    queuedMs = claimant.queuedMs();
     behind = slot.queued();
   }
 
@@ -97,6 +99,7 @@ final class Activation extends Call {
                 .setCreate(claim.create())
                 .setIfOwned(claim.ifOwned())
                 .setWaitMs(claimant.waitLeftMs())
+                .setQueuedMs(queuedMs)
                 .setAcceptLoss(claim.acceptLoss()));
   }
 

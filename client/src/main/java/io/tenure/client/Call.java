@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
@@ -111,6 +112,8 @@ abstract class Call {
     request.setRoutesPosition(context.router().position());
     if (urgency() == Urgency.CLAIM) {
       request.setPosition(session.position());
+    } else if (Requests.letsGo(request)) {
+      session.successor(name).ifPresentOrElse(request::setSuccessor, request::clearSuccessor);
     }
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);

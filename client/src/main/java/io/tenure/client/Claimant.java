@@ -19,6 +19,7 @@ final class Claimant implements Callback<Session> {
   private final @Nullable ByteString firstState;
   private final Claim claim;
   private final Callback<Holding> callback;
+  private final long began;
   private final long waitEnd;
   private long timedFrom;
   private boolean unsure;
@@ -46,7 +47,8 @@ final class Claimant implements Callback<Session> {
     this.firstState = firstState;
     this.claim = claim;
     this.callback = callback;
-    timedFrom = context.now();
+    began = context.now();
+    timedFrom = began;
     waitEnd = timedFrom + (waits() ? claim.patience().toNanos() : 0);
   }
 
@@ -142,6 +144,10 @@ final class Claimant implements Callback<Session> {
 
   boolean wasQueued() {
     return queued;
+  }
+
+  int queuedMs() {
+    return queued && waits() ? (int) TimeUnit.NANOSECONDS.toMillis(context.now() - began) : 0;
   }
 
   void noteUnknown() {

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.Activate;
+import java.util.Optional;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
@@ -103,6 +105,11 @@ final class Session {
 
   Slot slot(ObjectName name) {
     return slots.computeIfAbsent(name, unused -> new Slot(this, name));
+  }
+
+  /** The claim that this session will make once it has let the object go, if that one waits. */
+  Optional<Activate> successor(ObjectName name) {
+    return Optional.ofNullable(slots.get(name)).map(Slot::successor);
   }
 
   boolean undoesMint() {

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -92,6 +93,14 @@ final class Slot {
 
   List<Claimant> queued() {
     return List.copyOf(queue);
+  }
+
+  @Nullable Activate successor() {
+    if (queue.isEmpty() || !queue.get(0).waits()) {
+      return null;
+    }
+    Claimant next = queue.get(0);
+    return Activate.newBuilder().setIfOwned(next.claim().ifOwned()).setQueuedMs(next.queuedMs()).build();
   }
 
   boolean isBehind(Claimant claimant, Activation underWay) {

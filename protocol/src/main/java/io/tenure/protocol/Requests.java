@@ -29,6 +29,15 @@ public final class Requests {
     return request.hasLook() || request.hasRead() || request.hasInbox();
   }
 
+  /** Whether the call releases or deletes its object. */
+  public static boolean letsGo(RequestOrBuilder request) {
+    return switch (request.getCallCase()) {
+      case RELEASE, DELETE -> true;
+      case TRANSACT -> request.getTransact().getPartsList().stream().anyMatch(part -> part.getWrite().getRelease());
+      default -> request.getWrite().getRelease();
+    };
+  }
+
   public static ObjectRef nameOf(Part part) {
     Hold hold = part.getWrite().getHold();
     return name(hold.getClassName(), hold.getId());

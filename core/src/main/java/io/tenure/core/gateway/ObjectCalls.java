@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.protocol.Requests;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -62,6 +63,10 @@ record ObjectCalls(
     }
     if (Target.isClaim(request) && olderSessions.includes(target.session())) {
       return olderSessions.refuseClaim(target.session());
+    }
+    if (request.hasSuccessor() && Requests.letsGo(request)) {
+      activations.waiters().keepPlaceForSuccessor(
+          served, request.getSuccessor().toBuilder().setId(target.id()).setSession(target.session()).build());
     }
     return switch (request.getCallCase()) {
       case ACTIVATE, MINT -> claim(served, request, target);

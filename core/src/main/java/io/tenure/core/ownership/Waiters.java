@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import io.tenure.protocol.Ids;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * after a short stint, or once the object is free, and its place is kept while it asks again. That
  * is only for one that has met an owner: claims that are withdrawn one after another would
  * otherwise each wait behind the place of the last, and keep a free object from everyone.
+ *
+ * <p>A session's claimants take turns within their client. Each says how long it queued there, and
+ * stands where it would had it come then. The owner before it has that place kept as it lets go.
  *
  * <p>The line moves with its object. Were those who follow to queue again, the farthest would
  * always come last, or after the object had left once more.
@@ -161,9 +165,10 @@ public final class Waiters {
     }
     List<Activate> others =
         line.waiters.stream()
+            .filter(each -> !each.forSuccessor)
             .filter(each -> !each.is(leaving) && !Announcements.isPrefetch(each.claim))
-            .map(each -> Claimant.of(each.claim).toWire(each.claim.getIfOwned()))
-            .distinct()
+            .filter(each -> each.equals(line.placeOf(each.claim)))
+            .map(Waiter::toWire)
             .toList();
     // Each must now learn where it went, and no kept place may hold that up.
     line.dropKeptPlaces();
@@ -183,6 +188,21 @@ public final class Waiters {
         line.waiters.add(at++, keptPlace(line, claimant));
         waiting++;
       }
+    }
+  }
+
+  /** For whatever claim the session makes next, unless one of its own stands in line already. */
+  public void keepPlaceForSuccessor(ServedShard served, Activate successor) {
+    var name = new Name(served.table(), Ids.seatOf(successor.getSession()), successor.getId());
+    if (!hasRoom(name, successor)) {
+      return;
+    }
+    Line line = lines.computeIfAbsent(name, Line::new);
+    if (line.waiters.stream().noneMatch(each -> each.claim.getSession() == successor.getSession())) {
+      Waiter<Done> place = keptPlace(line, successor);
+      place.forSuccessor = true;
+      line.insert(place);
+      waiting++;
     }
   }
 
@@ -246,12 +266,14 @@ public final class Waiters {
     waiter.ending = ending;
     waiter.metOwner = !owned.equals(behind) || (earlier != null && earlier.metOwner);
     waiting++;
-    if (earlier != null) {
-      line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
-      earlier.displace();
+    if (earlier == null || earlier.forSuccessor) {
+      line.insert(waiter);
     } else {
-      line.waiters.add(
-          claim.getIfOwned() == IfOwned.TAKE ? line.front() : line.claimants(), waiter);
+      waiter.sinceNanos = earlier.sinceNanos;
+      line.waiters.add(line.waiters.indexOf(earlier) + 1, waiter);
+    }
+    if (earlier != null) {
+      earlier.displace();
     }
     // The owner may have let go between the refusal and now.
     line.advance();
@@ -271,6 +293,16 @@ public final class Waiters {
 
     int claimants() {
       return (int) waiters.stream().filter(each -> !Announcements.isPrefetch(each.claim)).count();
+    }
+
+    /** Puts it behind those of its kind that began to wait no later. */
+    void insert(Waiter<?> waiter) {
+      boolean takes = waiter.claim.getIfOwned() == IfOwned.TAKE;
+      int at = takes ? front() : claimants();
+      while (at > 0 && waiter.precedes(waiters.get(at - 1))) {
+        at--;
+      }
+      waiters.add(at, waiter);
     }
 
     /** Where a new take stands. */
@@ -330,6 +362,8 @@ public final class Waiters {
     Scheduler.Timer nudge = () -> {};
     @Nullable Async<T> trying;
     Ending ending = () -> null;
+    long sinceNanos;
+    boolean forSuccessor;
     boolean outOfTime;
     boolean displaced;
     boolean metOwner;
@@ -342,6 +376,7 @@ public final class Waiters {
       this.claim = claim;
       this.attempt = attempt;
       this.askAgain = askAgain;
+      sinceNanos = scheduler.nowNanos() - TimeUnit.MILLISECONDS.toNanos(Math.clamp(claim.getQueuedMs(), 0, Limits.WAIT_MS));
       long waitNanos = TimeUnit.MILLISECONDS.toNanos(claim.getWaitMs());
       // A prefetch disturbs nobody by staying.
       deadline =
@@ -369,7 +404,17 @@ public final class Waiters {
     }
 
     boolean is(Activate other) {
-      return claim.getSession() == other.getSession() && claim.getRequest() == other.getRequest();
+      return claim.getSession() == other.getSession() && (forSuccessor || claim.getRequest() == other.getRequest());
+    }
+
+    boolean precedes(Waiter<?> other) {
+      return claim.getIfOwned() == other.claim.getIfOwned() && sinceNanos - other.sinceNanos < 0;
+    }
+
+    Activate toWire() {
+      return Claimant.of(claim).toWire(claim.getIfOwned()).toBuilder()
+          .setQueuedMs((int) TimeUnit.NANOSECONDS.toMillis(scheduler.nowNanos() - sinceNanos))
+          .build();
     }
 
     Async<T> tryNow() {
