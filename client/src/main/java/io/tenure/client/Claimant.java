@@ -104,7 +104,9 @@ final class Claimant implements Callback<Session> {
   /** The application has given up, so no owner is to be troubled any longer. */
   void cancel() {
     cancelled = true;
-    if (slot != null) {
+    if (keeper.stopWaiting(this)) {
+      failed(Failures.CANCELLED);
+    } else if (slot != null) {
       slot.cancel(this);
     }
   }
@@ -201,7 +203,8 @@ final class Claimant implements Callback<Session> {
       slot.admit(this);
     } else {
       long request = session.nextRequest();
-      session.slot(session.mintedName(className, request)).begin(this, request);
+      slot = session.slot(session.mintedName(className, request));
+      slot.begin(this, request);
     }
   }
 

@@ -64,18 +64,18 @@ public final class ClientCore {
     return () -> {};
   }
 
-  /** Creates and activates an object under an id that Tenure chooses. */
-  public void mint(String className, Callback<Holding> callback) {
-    claim(className, null, null, Claim.FAIL, callback);
+  /** Creates and activates an object under an id that Tenure chooses. Returns what withdraws it. */
+  public Runnable mint(String className, Callback<Holding> callback) {
+    return claim(className, null, null, Claim.FAIL, callback);
   }
 
   /** The same, with a state that is saved as version 1. */
-  public void mint(String className, ByteString state, Callback<Holding> callback) {
+  public Runnable mint(String className, ByteString state, Callback<Holding> callback) {
     if (state.size() > Limits.STATE_BYTES) {
       callback.failed(Failures.tooLarge(state));
-    } else {
-      claim(className, null, state, Claim.FAIL, callback);
+      return () -> {};
     }
+    return claim(className, null, state, Claim.FAIL, callback);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.function.Function;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,11 +21,12 @@ final class Mints {
     this.bridge = bridge;
   }
 
-  CompletableFuture<Owned> start(Consumer<Callback<Holding>> mint) {
+  CompletableFuture<Owned> start(Function<Callback<Holding>, Runnable> mint) {
+    var withdraw = new CompletableFuture<Runnable>();
     var told = new CompletableFuture<Owned>();
     CompletableFuture<?> work =
         bridge
-            .call(mint, holding -> new Owned(bridge, holding))
+            .<Holding, Owned>call(done -> withdraw.complete(mint.apply(done)), holding -> new Owned(bridge, holding))
             .whenComplete(
                 (owned, failure) -> {
                   if (failure != null) {
@@ -39,6 +41,13 @@ final class Mints {
     var started = new Mint(told, work);
     open.add(started);
     var unused = work.whenComplete((done, failure) -> open.remove(started));
+    var unusedToo =
+        told.whenComplete(
+            (owned, failure) -> {
+              if (owned == null) {
+                bridge.tryRun(() -> withdraw.getNow(() -> {}).run());
+              }
+            });
     return told;
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -29,7 +31,7 @@ final class SessionKeeper {
   private record Waiter(long deadline, Callback<Session> callback) {}
 
   private final Context context;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Map<Callback<Session>, Waiter> waiters = new LinkedHashMap<>();
   private @Nullable Session session;
 
   /** Rises with each step, so that the answers and timers of earlier ones are ignored. */
@@ -63,8 +65,13 @@ final class SessionKeeper {
     } else if (session != null) {
       callback.done(session);
     } else {
-      waiters.add(new Waiter(deadline, callback));
+      waiters.put(callback, new Waiter(deadline, callback));
     }
+  }
+
+  /** False unless the callback was waiting for a session. */
+  boolean stopWaiting(Callback<Session> callback) {
+    return waiters.remove(callback) != null;
   }
 
   void open() {
@@ -203,7 +210,7 @@ final class SessionKeeper {
             : cause;
     for (Waiter waiter : takeWaiters()) {
       if (passing && waiter.deadline() - context.now() > 0) {
-        waiters.add(waiter);
+        waiters.put(waiter.callback(), waiter);
       } else {
         waiter.callback().failed(failure);
       }
@@ -211,7 +218,7 @@ final class SessionKeeper {
   }
 
   private List<Waiter> takeWaiters() {
-    var taken = List.copyOf(waiters);
+    var taken = List.copyOf(waiters.values());
     waiters.clear();
     return taken;
   }

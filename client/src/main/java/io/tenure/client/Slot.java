@@ -80,7 +80,7 @@ final class Slot {
   void cancel(Claimant claimant) {
     if (queue.remove(claimant)) {
       claimant.failed(Failures.CANCELLED);
-    } else if (activation != null && activation.claimant().equals(claimant) && claimant.waits()) {
+    } else if (activation != null && activation.claimant().equals(claimant) && (claimant.waits() || claimant.mints())) {
       waitedUntil(session.context().now());
       activation.abandon("the claim was cancelled");
     }
