@@ -27,6 +27,8 @@ final class Posts {
   /** As long as a client repeats a call. */
   private static final long FRESH_MS = Duration.ofSeconds(15).toMillis();
 
+  private static final int RETRY_MS = 1_000;
+
   private Posts() {}
 
   static Posted take(Draft draft, Post post, long id, long nowMs) {
@@ -74,15 +76,15 @@ final class Posts {
   private static void requireRoomForKey(Envelope.Builder envelope, Post post, long nowMs) {
     if (post.getIssuedAtMs() > nowMs && issuedAfter(envelope, nowMs) >= MOST_KEYS_KEPT) {
       throw new Refusal(
-          ErrorCode.FULL,
+          ErrorCode.OVERLOADED,
           "the receiver has %d keys that are dated ahead of its clock; try again once issuedAt has passed"
-              .formatted(MOST_KEYS_KEPT));
+              .formatted(MOST_KEYS_KEPT), RETRY_MS);
     }
     if (issuedAfter(envelope, nowMs - FRESH_MS) >= 2 * MOST_KEYS_KEPT) {
       throw new Refusal(
-          ErrorCode.FULL,
+          ErrorCode.OVERLOADED,
           "a receiver takes %d posts that were issued in the last %d s; try again in a second"
-              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000));
+              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000), RETRY_MS);
     }
   }
 

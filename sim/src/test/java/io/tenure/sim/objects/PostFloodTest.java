@@ -1,5 +1,9 @@
 package io.tenure.sim.objects;
 
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.Limits;
 import static io.tenure.sim.objects.Exchanges.RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +33,7 @@ class PostFloodTest {
 
     assertThat(post("honest", stage.world.wallMillis() - 100)).isEqualTo("new");
     assertThat(post("first", earlier)).isEqualTo("repeat");
-    assertThat(answers).containsOnly("new", "FULL").filteredOn("new"::equals).hasSize(2048);
+    assertThat(answers).containsOnly("new", "UNKNOWN").filteredOn("new"::equals).hasSize(2048);
   }
 
   @Test
@@ -39,10 +43,31 @@ class PostFloodTest {
     assertThat(post("honest", ordered)).isEqualTo("new");
 
     answers.addAll(flood(2048, ordered + 1));
-    assertThat(answers).containsOnly("new", "FULL").filteredOn("new"::equals).hasSize(4095);
+    assertThat(answers).containsOnly("new", "UNKNOWN").filteredOn("new"::equals).hasSize(4095);
     stage.run(15);
     assertThat(post("later", stage.world.wallMillis())).isEqualTo("new");
     assertThat(post("honest", ordered)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  void aPostPastTheBoundOnlyWaits() {
+    flood(4096, stage.world.wallMillis());
+    assertThat(stage.await(send(stage.world.wallMillis()))).isNotEqualTo("new");
+
+    assertThat(post("honest", stage.world.wallMillis())).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "limits-have-other-codes: programs of 0.4.0 rely on FULL",
+      withExceptions = AssertionError.class)
+  void oneLetterTooManyIsOverloaded() {
+    long now = stage.world.wallMillis();
+    for (int sent = 0; sent < Limits.INBOX_LETTERS; sent += 256) {
+      sendMany(now);
+    }
+
+    assertThat(stage.await(send(now))).isEqualTo("OVERLOADED");
   }
 
   @Test
@@ -64,17 +89,22 @@ class PostFloodTest {
   private List<String> flood(int count, long issuedAtMs) {
     var answers = new ArrayList<String>();
     while (answers.size() < count) {
-      answers.addAll(
-          stage.await(Async.all(Stream.generate(() -> send(issuedAtMs)).limit(256).toList())));
+      answers.addAll(sendMany(issuedAtMs));
       story.consumeAll("a", bob, "");
     }
     return answers;
   }
 
+  private List<String> sendMany(long issuedAtMs) {
+    return stage.await(Async.all(Stream.generate(() -> send(issuedAtMs)).limit(256).toList()));
+  }
+
+  /** One attempt. */
   private Async<String> send(long issuedAtMs) {
+    var post = Post.newBuilder().setTo(Requests.name(RACK, "bob")).setKey("k" + keys++).setIssuedAtMs(issuedAtMs);
     return stage
         .client("a")
-        .post(RACK, "bob", "k" + keys++, issuedAtMs, ByteString.EMPTY)
-        .handle(_ -> Async.of("new"), refusal -> Async.of(refusal.code().name()));
+        .raw(stage.group.hosts("a").getFirst(), Request.newBuilder().setPost(post))
+        .map(answer -> answer.hasPosted() ? "new" : answer.getFailure().getCode().name());
   }
 }
