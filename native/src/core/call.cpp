@@ -99,6 +99,13 @@ void Call::attempt() {
   // Every third try goes round by another host, in case only the path to the primary is broken.
   Link& link = ++attempts_ % 3 == 0 ? router.another() : router.primary(name_);
   auto attempt = std::make_shared<Attempt>(shared_from_this(), link);
+  if (session_->api_level() < kTransfersLevel && needs_transfers_level(kind_)) {
+    // An older host would not know the call. A later lease may say that none is left.
+    attempt->answered(failed(UNAVAILABLE,
+                             "letters, posts, looks and atomic writes begin once every host of the "
+                             "group runs release 0.4.0; `tenure status` shows which do not"));
+    return;
+  }
   const Duration timeout =
       std::min(link.health().attempt_timeout(attempt->sent_at), deadline() - attempt->sent_at);
   link.send({std::move(next), timeout, std::move(attempt)});

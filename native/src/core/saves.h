@@ -15,6 +15,14 @@ inline bool only_reads(Request::CallCase kind) {
   return kind == Request::kRead || kind == Request::kInbox || kind == Request::kLook;
 }
 
+/// A lease states this once the calls below are served.
+constexpr uint32_t kTransfersLevel = 3;
+
+inline bool needs_transfers_level(Request::CallCase kind) {
+  return kind == Request::kTransact || kind == Request::kInbox || kind == Request::kPost ||
+         kind == Request::kLook;
+}
+
 /// An empty one if the request is no save.
 inline const Write& write_of(const Request& request) {
   return request.has_transact() ? request.transact().parts(0).write() : request.write();

@@ -13,6 +13,7 @@ Session::Session(Context& context, const Lease& lease, LeaseTime sent_at, Task o
       on_end_(std::move(on_end)),
       terms_(context.ports.clock(), lease, sent_at),
       position_(lease.position()),
+      api_level_(lease.api_level()),
       ttl_(lease.ttl_ms() * 1ms),
       extended_from_(sent_at) {}
 
@@ -45,6 +46,7 @@ void Session::renewed(const Lease& lease, LeaseTime sent_at) {
   ttl_ = lease.ttl_ms() * 1ms;
   extended_from_ = sent_at;
   note_position(lease.position());
+  api_level_ = std::max(api_level_, lease.api_level());
   watch_for_lapse();
   notice_lapse();
   for (const Tenancy& grant : lease.wanted()) wanted(grant);

@@ -25,6 +25,8 @@ class Session : public std::enable_shared_from_this<Session> {
   const LeaseTerms& terms() const { return terms_; }
   bool valid() const { return terms_.cover() != Cover::kNone; }
 
+  /// The highest that a lease has stated.
+  uint32_t api_level() const { return api_level_; }
   uint64_t next_request() { return ++last_request_; }
   std::string minted_id(uint64_t request) const { return mint_prefix_ + std::to_string(request); }
   /// The latest position of the cluster's log that the session has heard of. It dates claims.
@@ -60,6 +62,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unordered_map<ObjectName, std::shared_ptr<Slot>, ObjectName::Hash> slots_;
   uint64_t last_request_ = 0;
   uint64_t position_;
+  uint32_t api_level_;
   uint64_t last_watch_ = 0;
   Duration ttl_;
   LeaseTime extended_from_;

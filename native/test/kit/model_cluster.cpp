@@ -12,6 +12,7 @@ static Response expired() { return failed(SESSION_EXPIRED, "no such session"); }
 ModelCluster::ModelCluster() {
   lease.set_ttl_ms(10'000);
   lease.set_standing_ms(10'000);
+  lease.set_api_level(3);
 }
 
 Response ModelCluster::answer(const Request& request) {

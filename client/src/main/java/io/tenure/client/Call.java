@@ -118,6 +118,11 @@ abstract class Call {
     // Every third try goes round by another host, in case only the path to the primary is broken.
     Link link = ++attempts % 3 == 0 ? context.router().another() : context.router().primary(name);
     var attempt = new Attempt(link);
+    if (!session.hasTransfers() && Requests.needsTransfersLevel(request)) {
+      // An older host would not know the call. A later lease may say that none is left.
+      attempt.accept(Failures.response(Failures.NO_TRANSFERS_YET));
+      return;
+    }
     link.send(request, Math.min(link.attemptNanos(), deadline() - attempt.sentAt), attempt);
   }
 

@@ -10,6 +10,12 @@ final class Failures {
   static final Failure CLOSED = of(ErrorCode.INVALID, "the client is closed");
   static final Failure CANCELLED = of(ErrorCode.INVALID, "the claim was cancelled");
 
+  static final Failure NO_TRANSFERS_YET =
+      of(
+          ErrorCode.UNAVAILABLE,
+          "letters, posts, looks and atomic writes begin once every host of the group runs release"
+              + " 0.4.0; `tenure status` shows which do not");
+
   private Failures() {}
 
   static Failure of(ErrorCode code, String message) {

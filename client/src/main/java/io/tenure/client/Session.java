@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import java.util.Optional;
 import io.tenure.protocol.Ids;
@@ -25,6 +26,7 @@ final class Session {
 
   private long lastRequest;
   private long position;
+  private int apiLevel;
   private long extendedFrom;
   private volatile long leaseEnd;
   private volatile long standingEnd;
@@ -64,6 +66,10 @@ final class Session {
 
   void notePosition(long heard) {
     position = Math.max(position, heard);
+  }
+
+  boolean hasTransfers() {
+    return apiLevel >= Requests.TRANSFERS_LEVEL;
   }
 
   long nextRequest() {
@@ -192,6 +198,7 @@ final class Session {
     }
     standingClasses = List.copyOf(lease.getStandingClassesList());
     notePosition(lease.getPosition());
+    apiLevel = Math.max(apiLevel, lease.getApiLevel());
     leaseEnd = newLeaseEnd;
     extendedFrom = sentAt;
     long now = context.leaseNow();

@@ -29,6 +29,13 @@ public final class Requests {
     return request.hasLook() || request.hasRead() || request.hasInbox();
   }
 
+  public static boolean needsTransfersLevel(RequestOrBuilder request) {
+    return switch (request.getCallCase()) {
+      case TRANSACT, INBOX, POST, LOOK -> true;
+      default -> false;
+    };
+  }
+
   /** Whether the call releases or deletes its object. */
   public static boolean letsGo(RequestOrBuilder request) {
     return switch (request.getCallCase()) {

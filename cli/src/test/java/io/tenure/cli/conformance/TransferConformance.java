@@ -1,5 +1,9 @@
 package io.tenure.cli.conformance;
 
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.Requests;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.io.IOException;
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,23 +84,27 @@ abstract class TransferConformance extends Conformance {
   }
 
   @Case
-  void keepsItsObjectsAtHostsOfLevelTwoAndBelievesNoTransferThere() {
-    create();
+  void sendsNothingNewToAClusterWithOlderHosts() throws IOException {
+    var sent = new CopyOnWriteArrayList<Request>();
+    client.close();
     tap.filter(
         call -> {
+          sent.add(call.request());
           var answer = call.response().toBuilder();
           if (answer.hasLease()) {
             answer.getLeaseBuilder().setApiLevel(2);
           }
-          // To such a host, a call of level 3 looks like a ping.
-          return call.request().hasInbox() || call.request().hasPost()
-              ? answer.setDone(Empty.getDefaultInstance()).build()
-              : answer.build();
+          return answer.build();
         });
+    client = new Candidate(command, tap.addresses());
+    create();
+    assertThat(client.ask("look inventory", id)).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("send", id, "rest inventory", id, "sword")).isEqualTo("error UNAVAILABLE");
     assertThat(client.ask("inbox", id)).isEqualTo("error UNAVAILABLE");
     assertThat(client.ask("post inventory", id, "order " + System.currentTimeMillis(), "coins"))
         .isEqualTo("error UNKNOWN");
     assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    assertThat(sent).noneMatch(Requests::needsTransfersLevel);
   }
 
   @Case

@@ -62,7 +62,7 @@ final class ObjectCall extends Job implements Runnable {
 
   void admit() {
     try {
-      if (Target.needsEnvelopes(request)) {
+      if (Requests.needsTransfersLevel(request)) {
         Refusals.requireEnvelopes(calls.configView());
       }
       router.intake().open(request, bytes());

@@ -68,13 +68,6 @@ record Target(String className, String id, long session) {
     };
   }
 
-  static boolean needsEnvelopes(Request request) {
-    return switch (request.getCallCase()) {
-      case TRANSACT, INBOX, POST, LOOK -> true;
-      default -> false;
-    };
-  }
-
   /** How long the call may wait for an owner. */
   static int waitMs(Activate call) {
     if (call.getIfOwned() == IfOwned.FAIL) {
