@@ -175,6 +175,49 @@ class RepeatTest {
   }
 
   @Test
+  void aRetirementIsNotReportedIfTheGrantWasRevokedBeforeItsWithdrawal() {
+    var claim = rig.activate("p", Claim.FAIL.orCreate());
+    rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_JOINED);
+    rig.lease.addRevoked(rig.tenancy("p", 1));
+    rig.pass(2_600);
+    rig.next(ACTIVATE).refuse(ErrorCode.STALE_EPOCH);
+
+    assertThat(claim.code).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @Test
+  void norIfTheWithdrawalOutlastsTheCall() {
+    var claim = rig.activate("p", Claim.FAIL);
+    rig.next(ACTIVATE).refuse(ErrorCode.UNKNOWN);
+    rig.next(ACTIVATE).refuse(ErrorCode.NOT_JOINED);
+    rig.pass(15_000);
+
+    assertThat(claim.code).isEqualTo(ErrorCode.UNKNOWN);
+  }
+
+  @Test
+  void aCancelledMintIsWithdrawnAndNotRepeated() {
+    var mint = new Rig.Result<Holding>();
+    Runnable cancel = rig.client.mint("c", mint);
+    rig.next(CallCase.MINT).refuse(ErrorCode.UNAVAILABLE);
+    cancel.run();
+
+    assertThat(rig.next(ACTIVATE).request().getActivate().getWithdraw()).isTrue();
+    rig.pass(1_000);
+    assertThat(rig.unanswered).isEmpty();
+  }
+
+  @Test
+  void norDoesItWaitForASession() {
+    var cutOff = new Rig(Options.of(List.of("a:1")), each -> each.silent.add("a:1"));
+    var mint = new Rig.Result<Holding>();
+    cutOff.client.mint("c", mint).run();
+
+    assertThat(mint.code).isEqualTo(ErrorCode.INVALID);
+  }
+
+  @Test
   void aCloseWaitsUntilAnUnknownMintIsUndone() {
     var mint = new Rig.Result<Holding>();
     rig.client.mint("c", mint);

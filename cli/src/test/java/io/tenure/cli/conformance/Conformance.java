@@ -62,7 +62,7 @@ abstract class Conformance {
         inventory: {survive: rack}
       """;
 
-  private List<String> command;
+  List<String> command;
   private Lab lab;
   private AutoCloseable cluster;
   Tenure rival;
