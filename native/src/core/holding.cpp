@@ -13,10 +13,6 @@ constexpr size_t kMaxQueuedCalls = 1024;
 /// How long a game has to answer an unknown write with another call, while someone waits.
 constexpr Duration kTimeToAttend = 1s;
 
-bool lets_go(const Request& request) {
-  return request.has_release() || request.has_delete_() || write_of(request).release();
-}
-
 Response no_longer_owned(const Ownership& ownership) {
   const auto as = [&](ErrorCode code, const char* cause) {
     return failed(

@@ -1,8 +1,8 @@
 package io.tenure.client;
 
-import io.tenure.protocol.Requests;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Repeats;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;

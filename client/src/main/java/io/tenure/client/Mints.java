@@ -1,10 +1,9 @@
 package io.tenure.client;
 
-import java.util.function.Function;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The mints under way. If the application gives one up, nobody learns the id, so only this client
@@ -26,7 +25,8 @@ final class Mints {
     var told = new CompletableFuture<Owned>();
     CompletableFuture<?> work =
         bridge
-            .<Holding, Owned>call(done -> withdraw.complete(mint.apply(done)), holding -> new Owned(bridge, holding))
+            .<Holding, Owned>call(
+                done -> withdraw.complete(mint.apply(done)), holding -> new Owned(bridge, holding))
             .whenComplete(
                 (owned, failure) -> {
                   if (failure != null) {

@@ -1,9 +1,8 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
-import java.util.Optional;
-import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,7 +1,5 @@
 package io.tenure.client;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -10,8 +8,9 @@ import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

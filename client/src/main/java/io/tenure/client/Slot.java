@@ -1,7 +1,7 @@
 package io.tenure.client;
 
-import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
@@ -80,7 +80,9 @@ final class Slot {
   void cancel(Claimant claimant) {
     if (queue.remove(claimant)) {
       claimant.failed(Failures.CANCELLED);
-    } else if (activation != null && activation.claimant().equals(claimant) && (claimant.waits() || claimant.mints())) {
+    } else if (activation != null
+        && activation.claimant().equals(claimant)
+        && (claimant.waits() || claimant.mints())) {
       waitedUntil(session.context().now());
       activation.abandon("the claim was cancelled");
     }
@@ -100,7 +102,10 @@ final class Slot {
       return null;
     }
     Claimant next = queue.get(0);
-    return Activate.newBuilder().setIfOwned(next.claim().ifOwned()).setQueuedMs(next.queuedMs()).build();
+    return Activate.newBuilder()
+        .setIfOwned(next.claim().ifOwned())
+        .setQueuedMs(next.queuedMs())
+        .build();
   }
 
   boolean isBehind(Claimant claimant, Activation underWay) {

@@ -71,7 +71,8 @@ abstract class Tidying extends Call {
     @Override
     void finish(Response verdict) {
       // A session that has lapsed may have missed a revocation.
-      claimant.withdrawn(lastFailure().getCode() == ErrorCode.STALE_EPOCH && slot.session().valid());
+      claimant.withdrawn(
+          lastFailure().getCode() == ErrorCode.STALE_EPOCH && slot.session().valid());
       if (verdict.hasGrant()) {
         slot.noteWithdrawn(verdict.getGrant(), claimant);
         // Nobody learned a minted id, so nobody else could ever delete its object.

@@ -93,7 +93,11 @@ final class Rig implements ClientPorts {
   final Set<String> called = new HashSet<>();
 
   final Lease.Builder lease =
-      Lease.newBuilder().setTtlMs(10_000).setStandingMs(20_000).setApiLevel(3).setMintPrefix("~prod-1-");
+      Lease.newBuilder()
+          .setTtlMs(10_000)
+          .setStandingMs(20_000)
+          .setApiLevel(3)
+          .setMintPrefix("~prod-1-");
   final Routes.Builder routes = Routes.newBuilder().addHosts("a:1").addHosts("b:1");
   final ClientCore client;
   boolean renewing = true;

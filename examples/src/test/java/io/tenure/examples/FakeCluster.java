@@ -277,7 +277,8 @@ final class FakeCluster implements AutoCloseable {
             Lease.newBuilder()
                 .setSession(session)
                 .setMintPrefix(mintPrefix(session))
-                .setApiLevel(3).setTtlMs(600_000));
+                .setApiLevel(3)
+                .setTtlMs(600_000));
   }
 
   private static String mintPrefix(long session) {

@@ -40,7 +40,9 @@ public final class Requests {
   public static boolean letsGo(RequestOrBuilder request) {
     return switch (request.getCallCase()) {
       case RELEASE, DELETE -> true;
-      case TRANSACT -> request.getTransact().getPartsList().stream().anyMatch(part -> part.getWrite().getRelease());
+      case TRANSACT ->
+          request.getTransact().getPartsList().stream()
+              .anyMatch(part -> part.getWrite().getRelease());
       default -> request.getWrite().getRelease();
     };
   }

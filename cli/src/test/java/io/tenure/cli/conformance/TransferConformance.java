@@ -1,24 +1,23 @@
 package io.tenure.cli.conformance;
 
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.Requests;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.IOException;
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
-import io.tenure.protocol.wire.Empty;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import java.io.IOException;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -99,7 +98,8 @@ abstract class TransferConformance extends Conformance {
     client = new Candidate(command, tap.addresses());
     create();
     assertThat(client.ask("look inventory", id)).isEqualTo("error UNAVAILABLE");
-    assertThat(client.ask("send", id, "rest inventory", id, "sword")).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("send", id, "rest inventory", id, "sword"))
+        .isEqualTo("error UNAVAILABLE");
     assertThat(client.ask("inbox", id)).isEqualTo("error UNAVAILABLE");
     assertThat(client.ask("post inventory", id, "order " + System.currentTimeMillis(), "coins"))
         .isEqualTo("error UNKNOWN");

@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.protocol.Requests;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -18,6 +17,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
@@ -65,8 +65,14 @@ record ObjectCalls(
       return olderSessions.refuseClaim(target.session());
     }
     if (request.hasSuccessor() && Requests.letsGo(request)) {
-      activations.waiters().keepPlaceForSuccessor(
-          served, request.getSuccessor().toBuilder().setId(target.id()).setSession(target.session()).build());
+      activations
+          .waiters()
+          .keepPlaceForSuccessor(
+              served,
+              request.getSuccessor().toBuilder()
+                  .setId(target.id())
+                  .setSession(target.session())
+                  .build());
     }
     return switch (request.getCallCase()) {
       case ACTIVATE, MINT -> claim(served, request, target);
@@ -107,7 +113,9 @@ record ObjectCalls(
       Async<Grant.Builder> answer = grants.withdraw(served, call);
       return request.getPosition() != 0
           ? answer
-          : Refusals.harmless(endedActivations.storeWithdrawal(served, call.getId(), Claimant.of(call))).then(_ -> answer);
+          : Refusals.harmless(
+                  endedActivations.storeWithdrawal(served, call.getId(), Claimant.of(call)))
+              .then(_ -> answer);
     }
     long number = request.hasMint() ? request.getMint().getRequest() : call.getRequest();
     return endedActivations.ifRecent(

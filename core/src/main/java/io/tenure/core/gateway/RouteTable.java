@@ -1,18 +1,18 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.wire.ShardState;
-import io.tenure.core.shard.Terms;
-import org.jspecify.annotations.Nullable;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.view.ClusterView;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.Routes;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells clients where each shard's primary is, so that they can skip the forwarding hop. */
 final class RouteTable {

@@ -1,6 +1,5 @@
 package io.tenure.core.ownership;
 
-import java.util.LinkedHashSet;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShard;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -74,7 +74,10 @@ public final class EndedActivations {
     }
     long fingerprint = fingerprint(served, id, claimant);
     if (position == 0
-        && served.mark(ServedShard.sessionMark(claimant.session())).getWithdrawnList().contains(fingerprint)) {
+        && served
+            .mark(ServedShard.sessionMark(claimant.session()))
+            .getWithdrawnList()
+            .contains(fingerprint)) {
       throw Grants.ended();
     }
     underWay.addTo(fingerprint, 1);

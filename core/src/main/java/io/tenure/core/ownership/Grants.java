@@ -116,8 +116,7 @@ public final class Grants {
       ServedShard served, int seat, Access access, Activate claim) {
     // First, so that it holds even if the record cannot be read.
     endedActivations.add(served, claim.getId(), Claimant.of(claim));
-    return records.enter(
-        served, seat, claim.getId(), access, record -> repeat(record, claim));
+    return records.enter(served, seat, claim.getId(), access, record -> repeat(record, claim));
   }
 
   /** Grants a held object, unless it has an owner. */

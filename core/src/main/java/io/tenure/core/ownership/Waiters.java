@@ -1,12 +1,12 @@
 package io.tenure.core.ownership;
 
-import io.tenure.protocol.Ids;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Timings;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -198,7 +198,8 @@ public final class Waiters {
       return;
     }
     Line line = lines.computeIfAbsent(name, Line::new);
-    if (line.waiters.stream().noneMatch(each -> each.claim.getSession() == successor.getSession())) {
+    if (line.waiters.stream()
+        .noneMatch(each -> each.claim.getSession() == successor.getSession())) {
       Waiter<Done> place = keptPlace(line, successor);
       place.forSuccessor = true;
       line.insert(place);
@@ -376,7 +377,9 @@ public final class Waiters {
       this.claim = claim;
       this.attempt = attempt;
       this.askAgain = askAgain;
-      sinceNanos = scheduler.nowNanos() - TimeUnit.MILLISECONDS.toNanos(Math.clamp(claim.getQueuedMs(), 0, Limits.WAIT_MS));
+      sinceNanos =
+          scheduler.nowNanos()
+              - TimeUnit.MILLISECONDS.toNanos(Math.clamp(claim.getQueuedMs(), 0, Limits.WAIT_MS));
       long waitNanos = TimeUnit.MILLISECONDS.toNanos(claim.getWaitMs());
       // A prefetch disturbs nobody by staying.
       deadline =
@@ -404,7 +407,8 @@ public final class Waiters {
     }
 
     boolean is(Activate other) {
-      return claim.getSession() == other.getSession() && (forSuccessor || claim.getRequest() == other.getRequest());
+      return claim.getSession() == other.getSession()
+          && (forSuccessor || claim.getRequest() == other.getRequest());
     }
 
     boolean precedes(Waiter<?> other) {

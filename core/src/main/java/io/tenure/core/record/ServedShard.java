@@ -1,7 +1,5 @@
 package io.tenure.core.record;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -17,8 +15,10 @@ import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -78,13 +78,15 @@ final class Posts {
       throw new Refusal(
           ErrorCode.OVERLOADED,
           "the receiver has %d keys that are dated ahead of its clock; try again once issuedAt has passed"
-              .formatted(MOST_KEYS_KEPT), RETRY_MS);
+              .formatted(MOST_KEYS_KEPT),
+          RETRY_MS);
     }
     if (issuedAfter(envelope, nowMs - FRESH_MS) >= 2 * MOST_KEYS_KEPT) {
       throw new Refusal(
           ErrorCode.OVERLOADED,
           "a receiver takes %d posts that were issued in the last %d s; try again in a second"
-              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000), RETRY_MS);
+              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000),
+          RETRY_MS);
     }
   }
 

@@ -1,23 +1,22 @@
 package io.tenure.sim.objects;
 
-import io.tenure.client.Holding;
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.Node;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.shard.ShardId;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A claim's attempt goes unanswered, and its cluster is retired before the repeat. */
 class ClaimAtARetirementTest {
-  private final Stage stage = Stage.of("a", "b", "c");
+  private Stage stage = Stage.of("a", "b", "c");
 
   @Test
   void itIsNotRefusedSinceItMayHaveCreatedItsObject() {
@@ -88,17 +87,17 @@ class ClaimAtARetirementTest {
   /** A client of 0.4.0 reports UNKNOWN after any such attempt. */
   @Test
   void aPlannedMoveLeavesNoAttemptUnanswered() {
+    stage = new Stage(4, List.of("a", "b", "c"));
     List<String> ids = IntStream.range(0, 16).mapToObj(number -> "p" + number).toList();
     ids.forEach(id -> stage.hold("b", "inventory", id));
     stage.world.network().roundTrip("a", "b", Duration.ofMillis(200));
     Machine<Node> host =
         stage.group.at(stage.group.node("a").loop().shards().primaryAddress(new ShardId(1, 0)));
-    host.restart();
-    stage.run(1);
     var answers = new ArrayList<ErrorCode>();
     ids.forEach(id -> keepClaiming(id, answers));
-    assertThat(host.get().loop().shards().primary(new ShardId(1, 0))).isNull();
-    stage.world.runUntil(() -> host.get().loop().shards().primary(new ShardId(1, 0)) != null);
+    stage.run(1);
+    stage.await(stage.group.persist(() -> host.get().layout().drain(host.name())));
+    stage.world.runUntil(() -> host.get().loop().shards().primary(new ShardId(1, 0)) == null);
     stage.run(1);
     assertThat(answers).containsOnly(ErrorCode.OWNED);
   }

@@ -1,19 +1,18 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.IfOwned;
-import io.tenure.protocol.wire.Activate;
-import io.tenure.protocol.wire.Hold;
-import io.tenure.sim.group.SimClient;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Request;
+import io.tenure.sim.group.SimClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A claimant on the owner's own client, beside those on others. */
 class OwnClaimantsTest {
@@ -67,18 +66,22 @@ class OwnClaimantsTest {
   @Test
   void allAreServedInTheOrderInWhichTheyCame() {
     Holding owner = stage.hold("a", "inventory", "p");
-    List<SimClient> clients = List.of(stage.group.client("a"), stage.client("a"), stage.group.client("a"));
+    List<SimClient> clients =
+        List.of(stage.group.client("a"), stage.client("a"), stage.group.client("a"));
     var came = new ArrayList<Integer>();
     var served = new ArrayList<Integer>();
     for (int which : new int[] {0, 1, 1, 0, 2, 1, 0}) {
       int place = came.size();
       came.add(place);
       SimClient client = clients.get(which);
-      client.activate("inventory", "p", Claim.WAIT).whenDone(
-          held -> {
-            served.add(place);
-            client.release(held);
-          }, _ -> {});
+      client
+          .activate("inventory", "p", Claim.WAIT)
+          .whenDone(
+              held -> {
+                served.add(place);
+                client.release(held);
+              },
+              _ -> {});
       stage.run(1);
     }
     stage.await(stage.client("a").release(owner));

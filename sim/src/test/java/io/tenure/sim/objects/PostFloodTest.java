@@ -1,15 +1,14 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.Post;
-import io.tenure.protocol.Requests;
-import io.tenure.protocol.Limits;
 import static io.tenure.sim.objects.Exchanges.RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +100,11 @@ class PostFloodTest {
 
   /** One attempt. */
   private Async<String> send(long issuedAtMs) {
-    var post = Post.newBuilder().setTo(Requests.name(RACK, "bob")).setKey("k" + keys++).setIssuedAtMs(issuedAtMs);
+    var post =
+        Post.newBuilder()
+            .setTo(Requests.name(RACK, "bob"))
+            .setKey("k" + keys++)
+            .setIssuedAtMs(issuedAtMs);
     return stage
         .client("a")
         .raw(stage.group.hosts("a").getFirst(), Request.newBuilder().setPost(post))

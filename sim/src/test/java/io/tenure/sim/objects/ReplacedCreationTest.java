@@ -1,18 +1,18 @@
 package io.tenure.sim.objects;
 
-import io.tenure.sim.world.Machine;
-import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.Ids;
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.Node;
+import io.tenure.core.shard.ShardId;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.sim.world.Machine;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session has created an object without learning of it, and claims it under a new number. */
 class ReplacedCreationTest {
@@ -59,9 +59,22 @@ class ReplacedCreationTest {
 
   @Test
   void butBothAreIfTheCreationMissedThatReplica() {
+    var prefetch = Prefetch.newBuilder().setClassName("inventory").setId("q").setCreate(true);
+    stage.raw("use", Request.newBuilder().setPrefetch(prefetch.setSession(stray.getSession())));
+    stage.run(1);
     Machine<Node> primary =
-        stage.group.at(stage.group.node("use").loop().shards().primaryAddress(new ShardId(1, Ids.shard(Ids.hash("q"), 2))));
-    stage.group.hosts("use").reversed().stream().filter(host -> !host.equals(primary)).findFirst().orElseThrow().kill();
+        stage.group.at(
+            stage
+                .group
+                .node("use")
+                .loop()
+                .shards()
+                .primaryAddress(new ShardId(1, Ids.shard(Ids.hash("q"), 2))));
+    stage.group.hosts("use").reversed().stream()
+        .filter(host -> !host.equals(primary))
+        .findFirst()
+        .orElseThrow()
+        .pause();
     Response first = claim("q", 3_000);
     assertThat(first.hasFailure()).isTrue();
     assertThat(first.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);

@@ -127,7 +127,9 @@ final class LiveHandle implements PrimaryHandle {
   @Override
   public boolean lacksOnlyAReplica() {
     Members members = primary.members();
-    return members.areShortHanded() && members.whyMisplaced() == null && members.whyOneObjects() == null;
+    return members.areShortHanded()
+        && members.whyMisplaced() == null
+        && members.whyOneObjects() == null;
   }
 
   @Override
