@@ -19,10 +19,10 @@ import java.util.List;
 
 /**
  * Hosts that are cut off with every copy of a shard may be declared lost, and the shard given up.
- * They hear nothing of it, and their clocks may have stood still. So an owner's call succeeds only
- * once a majority of the voters, asked after it came, has said that this host was not declared
- * lost. That needs no leader, and all calls that come together share one round. Where there are
- * {@link RelayGroups}, so do the calls of a whole group.
+ * They hear nothing of it, and their clocks may have stood still. So a claim or an owner's call
+ * succeeds only once a majority of the voters, asked after it came, has said that this host was not
+ * declared lost. That needs no leader, and all calls that come together share one round. Where
+ * there are {@link RelayGroups}, so do the calls of a whole group.
  */
 public final class Countersigns {
   /** A host that has no relay rests so long for each in its cluster, to spare the voters. */

@@ -141,13 +141,16 @@ public final class Departures {
         served,
         request,
         Access.CURRENT,
-        record ->
-            record.head().getKind() == Head.Kind.HELD
-                    && owners.of(record) == null
-                    && !waiters.hasClaimant(served, record.seat(), record.id())
-                    && record.bodyBytes() <= MAX_SCOUTED_BYTES
-                ? depart(record, request.getScout(), fence)
-                : Async.of(ClusterRpc.DONE));
+        record -> {
+          if (record.head().getKind() != Head.Kind.HELD
+              || owners.of(record) != null
+              || waiters.hasClaimant(served, record.seat(), record.id())
+              || record.bodyBytes() > MAX_SCOUTED_BYTES) {
+            return Async.of(ClusterRpc.DONE);
+          }
+          records.countersign(record, ErrorCode.UNAVAILABLE);
+          return depart(record, request.getScout(), fence);
+        });
   }
 
   private Async<ClusterAnswer> orAgain(
@@ -207,6 +210,9 @@ public final class Departures {
 
   private Async<ClusterAnswer> decide(
       SeatRecord record, Fetch fetch, EraFence fence, IfOwned ifOwned, boolean mayGo) {
+    if (!sharesLog(record, fetch)) {
+      records.countersign(record, ErrorCode.UNAVAILABLE);
+    }
     Head head = record.head();
     if (head.getGeneration() < fetch.getGeneration() || Salvage.mayBeLost(record)) {
       return record.confirm().map(confirmed -> ClusterRpc.DONE);

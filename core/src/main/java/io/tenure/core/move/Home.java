@@ -63,6 +63,9 @@ record Home(
                 claim.getId(),
                 Access.Current.of(ifOwned, ifLearned),
                 record -> {
+                  boolean mayGrant = transfer != null || !isElsewhere(record.head(), firstHome);
+                  // Before a search too, or a lost host would take the object with it.
+                  records.countersign(record, mayGrant ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE);
                   if (prefetch) {
                     return leaveFree(record, fence, firstHome, transfer);
                   }

@@ -265,6 +265,7 @@ public final class Survey {
             .setOwnerLabel(owner == null ? "" : owner.label())
             .setVersion(configView.version());
     if (peek.getState()) {
+      records.countersign(record, ErrorCode.UNAVAILABLE);
       answer.setBody(record.body(Memory.Use.READING));
     }
     Async<List<HostNote>> notes =

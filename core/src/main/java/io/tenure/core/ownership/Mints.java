@@ -77,6 +77,7 @@ public record Mints(SeatRecords records, Grants grants) {
         Access.CURRENT,
         record -> {
           grants.admit(call.getSession());
+          records.countersign(record, ErrorCode.UNKNOWN);
           return work.apply(record);
         });
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.Countersigns;
@@ -8,6 +9,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
   private final String id;
   private final Access access;
   private Doubt.Verdict verdict;
-  private Async<Done> signature = Async.DONE;
+  private Signature signature = Signature.NEEDLESS;
 
   // Each is set by its stage. Those that may hold a state are dropped again.
   private @Nullable Function<SeatRecord, Async<T>> work;
@@ -53,15 +55,18 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
 
   /** The voters are asked beside the work, or before it. */
   Async<T> begin(Countersigns countersigns) {
-    if (Access.ifUnsigned(access) == null) {
+    ErrorCode ifUnsigned = Access.ifUnsigned(access);
+    if (ifUnsigned == null) {
       return queue();
     }
     if (countersigns.asksFirst()) {
-      signature = countersigns.signature();
-      return signature.then(_ -> queue());
+      signature = new Signature(countersigns.signature(), ifUnsigned);
+      return signature.round().then(_ -> queue());
     }
     boolean patient = access == Access.Owner.SAVE && served.isCrowded();
-    signature = patient ? countersigns.patientSignature() : countersigns.signature();
+    signature =
+        new Signature(
+            patient ? countersigns.patientSignature() : countersigns.signature(), ifUnsigned);
     return queue();
   }
 
@@ -175,8 +180,10 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
 
   @Override
   public void run() {
-    if (!signature.isDone()) {
-      requireNonNull(record).countStateUntil(signature);
+    signature = requireNonNullElse(requireNonNull(record).signature(), signature);
+    Async<Done> round = signature.round();
+    if (!round.isDone()) {
+      requireNonNull(record).countStateUntil(round);
     }
     Async<Done> lastChange = requireNonNull(record).lastChange();
     if (lastChange.isDone()) {
@@ -184,23 +191,18 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
     } else {
       lastChange.always(this::end);
     }
-    if (signature.isDone() || !requireNonNull(outcome).succeeded()) {
+    if (round.isDone() || !Signature.isNeededFor(requireNonNull(outcome))) {
       answer();
     } else {
-      records.countersigns().hurry(signature);
-      signature.always(this::answer);
+      records.countersigns().hurry(round);
+      round.always(this::answer);
     }
   }
 
   private void answer() {
     Async<T> done = requireNonNull(outcome);
     outcome = null;
-    Refusal unsigned = signature.refusal();
-    if (unsigned != null && done.succeeded()) {
-      refuse(new Refusal(requireNonNull(Access.ifUnsigned(access)), unsigned.reason()));
-    } else {
-      done.forwardTo(this);
-    }
+    signature.applyTo(done).forwardTo(this);
   }
 
   private void end() {

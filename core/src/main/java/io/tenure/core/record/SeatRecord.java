@@ -40,6 +40,7 @@ public final class SeatRecord {
   private @Nullable ByteString heldBody;
   private @Nullable Copies copies;
   private @Nullable Doubt doubt;
+  private @Nullable Signature signature;
   private boolean carried;
   private boolean changed;
   private boolean confirmationUnsaved;
@@ -102,6 +103,15 @@ public final class SeatRecord {
   Done inherited(Optional<Doubt> open) {
     doubt = open.orElse(null);
     return Done.DONE;
+  }
+
+  /** What this turn's work has {@linkplain SeatRecords#countersign asked for}, if anything. */
+  @Nullable Signature signature() {
+    return signature;
+  }
+
+  void await(Signature asked) {
+    signature = asked;
   }
 
   /** The state, which is counted until the turn ends. Throws {@code OVERLOADED} if it cannot be. */

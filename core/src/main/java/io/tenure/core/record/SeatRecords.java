@@ -83,6 +83,16 @@ public final class SeatRecords {
   }
 
   /**
+   * The turn's answer waits until the voters, asked beside its work, have said that this host was
+   * not declared lost. Its lease cannot say so, as its clocks may have stood still.
+   *
+   * @param ifUnsigned what a success becomes if they do not
+   */
+  public void countersign(SeatRecord record, ErrorCode ifUnsigned) {
+    record.await(new Signature(countersigns.signature(), ifUnsigned));
+  }
+
+  /**
    * Refuses unless the seat could save an object that arrived now, as far as this host knows. A
    * move is never undone, so one that was sent all the same would be trapped.
    */

@@ -96,6 +96,10 @@ final class ClientSocket implements Connection, Caller {
     answer(Response.newBuilder().setRoutes(routes).build());
   }
 
+  Machine<Node> host() {
+    return host;
+  }
+
   boolean open() {
     return !closed && !broken;
   }

@@ -295,6 +295,11 @@ public final class SimGroup {
     return sockets.size();
   }
 
+  /** How many hosts those lead to. */
+  public long connectedHosts() {
+    return sockets.stream().filter(ClientSocket::open).map(ClientSocket::host).distinct().count();
+  }
+
   void dialled(ClientSocket socket) {
     if (sockets.size() % 256 == 255) {
       connections();

@@ -15,6 +15,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.Ids;
@@ -40,7 +41,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three of cluster a's nine hosts come back with empty disks, and had every copy of a shard. */
 class LostShardsTest {
@@ -288,30 +288,84 @@ class LostShardsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "frozen-clocks: a grant rests on the host's lease, and is not countersigned",
-      withExceptions = AssertionError.class)
   void andSoDoThoseWhoseClocksStoodStill() {
     assertCutOffHostsStopGranting(this::freeze);
+  }
+
+  /** It has committed, and the cut may yet heal. */
+  @Test
+  void aGrantThatTheVotersDoNotSignIsUnknown() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+    Request.Builder claim = claim(id);
+    Machine<Node> gateway = side(true).getFirst();
+    SimNetwork.Fault unsigned =
+        world.network().drop(flight -> flight.body() instanceof CountersignRequest);
+
+    Response first = world.await(client("a").raw(gateway, claim));
+    unsigned.heal();
+    Response repeat = world.await(client("a").raw(gateway, claim));
+
+    assertThat(first.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(first.getFailure().getMessage()).contains("voters");
+    assertThat(repeat.getGrant().getState().toStringUtf8()).isEqualTo("sword");
+  }
+
+  /** It may have been made again since. */
+  @Test
+  void frozenHostsDoNotSayThatANameIsStillDeleted() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    SimClient server = client("a");
+    world.await(server.activate("inventory", id, Claim.FAIL.orCreate()).then(server::delete));
+    Request.Builder claim = claim(id);
+
+    Response answer = world.await(server.raw(cutOffAndFreeze(), claim));
+
+    assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void norDoTheyShowAnOperatorAState() {
+    found(INVENTORY, "a");
+    String id = idIn(victim, "p");
+    put("a", "inventory", id, "sword");
+
+    Async<?> shown =
+        cutOffAndFreeze().get().objects().inspector().show("inventory", id, true, false);
+
+    assertThatThrownBy(() -> world.await(shown)).isInstanceOf(Refusal.class);
+  }
+
+  private Machine<Node> cutOffAndFreeze() {
+    List<Machine<Node>> cutOff = side(true);
+    world.network().cut(cutOff, side(false));
+    freeze(cutOff);
+    return cutOff.getFirst();
+  }
+
+  private Request.Builder claim(String id) {
+    return Request.newBuilder()
+        .setActivate(
+            Activate.newBuilder()
+                .setClassName("inventory")
+                .setId(id)
+                .setSession(world.await(client("a").session()))
+                .setRequest(1_000));
   }
 
   private void assertCutOffHostsStopGranting(Consumer<List<Machine<Node>>> meanwhile) {
     found(INVENTORY, "a");
     String id = idIn(victim, "p");
     put("a", "inventory", id, "sword");
-    var claim =
-        Activate.newBuilder()
-            .setClassName("inventory")
-            .setId(id)
-            .setSession(world.await(client("a").session()))
-            .setRequest(1_000);
+    Request.Builder claim = claim(id);
     List<Machine<Node>> cutOff = side(true);
     world.network().cut(cutOff, side(false));
 
     meanwhile.accept(cutOff);
 
-    Response answer =
-        world.await(client("a").raw(cutOff.getFirst(), Request.newBuilder().setActivate(claim)));
+    Response answer = world.await(client("a").raw(cutOff.getFirst(), claim));
     assertThat(answer.hasGrant()).isFalse();
   }
 
@@ -331,9 +385,23 @@ class LostShardsTest {
     assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
   }
 
+  @Test
+  void norOneThatSeemsToFrozenHostsToComeJustAfterItsGrant() {
+    found(INVENTORY, "a");
+    Hold proof = hold();
+
+    Response answer =
+        world.await(client("a").raw(cutOffAndFreeze(), Stage.write(proof, 1, "unseen")));
+
+    assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(answer.getFailure().getMessage()).contains("voters");
+  }
+
   private void assertCutOffHostsStopSaving(Consumer<List<Machine<Node>>> meanwhile) {
     found(INVENTORY, "a");
     Hold proof = hold();
+    // The grant's signature is then too old to spare the write from asking first.
+    world.runFor(Duration.ofSeconds(1));
     List<Machine<Node>> cutOff = side(true);
     world.network().cut(cutOff, side(false));
 

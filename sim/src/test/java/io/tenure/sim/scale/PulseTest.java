@@ -28,6 +28,9 @@ import org.junit.jupiter.api.Test;
 class PulseTest {
   private static final int OWNERS = 180;
 
+  /** A grant's signature may have to wait so long for a relay's next round. */
+  private static final long RELAYS_REST_NANOS = ofMillis(2).toNanos();
+
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private final SimClient game;
@@ -62,8 +65,8 @@ class PulseTest {
     // The others have joined the question that confirms an earlier save of their shard.
     assertThat(phases.stream().filter(phase -> phase == 0))
         .hasSizeGreaterThan(phases.size() * 3 / 4);
-    assertThat(slowestGrant()).isLessThan(alone[0] + Pulse.PERIOD_NANOS / 4);
-    assertThat(slowestTakeover()).isLessThan(alone[1] + Pulse.PERIOD_NANOS / 2);
+    assertThat(slowestGrant()).isLessThan(alone[0] + RELAYS_REST_NANOS + Pulse.PERIOD_NANOS / 4);
+    assertThat(slowestTakeover()).isLessThan(alone[1] + RELAYS_REST_NANOS + Pulse.PERIOD_NANOS / 2);
     group.check();
   }
 

@@ -43,7 +43,7 @@ class CrowdTest {
         Async.all(IntStream.range(0, 30_000).mapToObj(_ -> sessions.open("", "")).toList()));
     world.runFor(ofSeconds(3));
     saveAll.run();
-    assertThat(group.connections()).isEqualTo(3);
+    assertKeepsToThreeHosts();
 
     // The crowd has lapsed by the end of this, but may come back.
     for (Machine<Node> host : group.hosts()) {
@@ -51,10 +51,16 @@ class CrowdTest {
       saveAll.run();
       host.start();
       world.runFor(ofSeconds(5));
-      assertThat(group.connections()).isEqualTo(3);
+      assertKeepsToThreeHosts();
     }
     assertThat(held).allMatch(Holding::isOwned);
     group.check();
+  }
+
+  /** A renewal that happens to meet a save takes a second connection to its host. */
+  private void assertKeepsToThreeHosts() {
+    assertThat(group.connectedHosts()).isEqualTo(3);
+    assertThat(group.connections()).isLessThanOrEqualTo(2 * 3);
   }
 
   @Test

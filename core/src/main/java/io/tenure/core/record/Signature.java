@@ -1,0 +1,31 @@
+package io.tenure.core.record;
+
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
+
+/**
+ * The voters' word that a turn's answer waits for.
+ *
+ * @param ifUnsigned what a success becomes without it
+ */
+record Signature(Async<Done> round, ErrorCode ifUnsigned) {
+  static final Signature NEEDLESS = new Signature(Async.DONE, ErrorCode.UNAVAILABLE);
+
+  /** Whether the outcome says what the object is. Other refusals are as true from a lost host. */
+  static boolean isNeededFor(Async<?> outcome) {
+    Refusal refusal = outcome.refusal();
+    return refusal == null || refusal.code() == ErrorCode.NOT_FOUND;
+  }
+
+  /** The outcome as it may be told, once the round is over or is not needed. */
+  <T> Async<T> applyTo(Async<T> outcome) {
+    Refusal unsigned = round.refusal();
+    if (unsigned == null || !isNeededFor(outcome)) {
+      return outcome;
+    }
+    return Async.refused(
+        new Refusal(outcome.succeeded() ? ifUnsigned : ErrorCode.UNAVAILABLE, unsigned.reason()));
+  }
+}
