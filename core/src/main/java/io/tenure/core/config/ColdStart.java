@@ -99,9 +99,16 @@ public final class ColdStart {
     return over;
   }
 
+  /** A check has done its work once there is standing, and must not serve the next cold start. */
+  void tick() {
+    if (lease.vouchesForDisks()) {
+      check = null;
+    }
+  }
+
   /** See {@link Group#disksChecked}. Standing proves it, but a retired cluster has none. */
   Async<Done> disksChecked() {
-    if (lease.knowsOfStanding()) {
+    if (lease.vouchesForDisks()) {
       return Async.DONE;
     }
     if (check == null || (check.isDone() && !check.succeeded())) {

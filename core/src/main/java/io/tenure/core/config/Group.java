@@ -87,7 +87,7 @@ public interface Group {
   /** The classes whose owners need standing, for a lease to list. */
   List<ObjectClass> standingClasses();
 
-  /** Until the isolation limit past the end of this process's standing; 0 if it has had none. */
+  /** Until the isolation limit past the last standing; 0 unless that vouches for the disks. */
   long savingLeftNanos();
 
   /** Whether that has not run out, and some owner's lease may still rest on this host's. */

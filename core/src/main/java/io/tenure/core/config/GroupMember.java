@@ -371,11 +371,12 @@ public final class GroupMember implements Group {
   }
 
   private void tick() {
+    coldStart.tick();
     if (parts.controller().leading()) {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
-      rollbacks.tick(lease.knowsOfStanding() && !coldStart.needsBoth(configuration()));
+      rollbacks.tick(lease.vouchesForDisks());
       partings.tick();
       lapsed.review();
       witnesses.review();

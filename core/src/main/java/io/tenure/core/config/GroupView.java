@@ -111,8 +111,8 @@ public final class GroupView {
   }
 
   /** Whether standing has shown that this cluster's disks were not put back. */
-  public boolean knowsOfStanding() {
-    return leases.knowsOfStanding();
+  public boolean vouchesForDisks() {
+    return leases.vouchesForDisks();
   }
 
   /** Whether a retired seat's owners' extra time is known to be over, in its own cluster too. */

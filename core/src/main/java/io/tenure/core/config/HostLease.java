@@ -126,11 +126,6 @@ final class HostLease {
     return endNanos - parts.nowNanos() > 0;
   }
 
-  /** Whether this process has had standing, or has heard from one of its cluster that has. */
-  boolean knowsOfStanding() {
-    return ownersStanding.latest().seat() != 0;
-  }
-
   /** Whether what it knows of standing shows that the cluster's disks were not put back. */
   boolean vouchesForDisks() {
     return standingRuns() || continuity.isUnbroken();
@@ -185,6 +180,9 @@ final class HostLease {
   }
 
   long savingLeftNanos() {
+    if (!vouchesForDisks()) {
+      return 0;
+    }
     return ownersStanding
         .latest()
         .leftWithGraceNanos(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
@@ -206,7 +204,7 @@ final class HostLease {
         standing.seat(),
         now + standingLeftNanos(standing.seat()),
         now + Math.min(savingLeftNanos(), sessionsLeft),
-        knowsOfStanding(),
+        vouchesForDisks(),
         Set.copyOf(partedSeats));
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostNanos its lease from the controller
  * @param standingSeat the seat whose standing came with that; 0 if none has
  * @param savingNanos see {@link GroupView#maySave}
- * @param knowsOfStanding whether this process has had standing, or heard from one that has
+ * @param vouchesForDisks see {@link GroupView#vouchesForDisks}
  * @param partedSeats retired seats whose owners' extra time is known to be over
  */
 record LeaseDeadlines(
@@ -18,7 +18,7 @@ record LeaseDeadlines(
     int standingSeat,
     long standingNanos,
     long savingNanos,
-    boolean knowsOfStanding,
+    boolean vouchesForDisks,
     Set<Integer> partedSeats) {
 
   boolean isHeld(long nowNanos) {
@@ -33,7 +33,7 @@ record LeaseDeadlines(
   }
 
   boolean maySave(long nowNanos) {
-    return knowsOfStanding && savingNanos - nowNanos > 0;
+    return vouchesForDisks && savingNanos - nowNanos > 0;
   }
 
   String whyInactive(@Nullable Seat seat, long nowNanos) {

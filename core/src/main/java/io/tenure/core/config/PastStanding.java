@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import java.util.function.Predicate;
 import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
@@ -61,13 +62,15 @@ final class PastStanding {
 
   /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    boolean doubts = Seats.joined(parts.held().get()).size() == 2 && !continuity.isUnbroken();
-    if ((standing.latest().seat() == 0 || doubts) && parts.everJoined()) {
-      ask(PastStandingRequest.getDefaultInstance());
+    if (!continuity.isUnbroken() && parts.everJoined()) {
+      // Any host can say when the standing ended, but only a voter that it still counts.
+      ask(
+          PastStandingRequest.getDefaultInstance(),
+          name -> standing.latest().seat() == 0 || roster.voters().contains(name));
     }
     for (Seat seat : Parting.unfinished(parts.held().get())) {
       if (seat.getClusterId() == parts.clusterId() && mayHaveMissedParting(seat.getId())) {
-        ask(PastStandingRequest.newBuilder().setSeat(seat.getId()).build());
+        ask(PastStandingRequest.newBuilder().setSeat(seat.getId()).build(), _ -> true);
       }
     }
   }
@@ -76,10 +79,11 @@ final class PastStanding {
     return parting.leftNanos(seat, parts.nowNanos()) == 0 && !hasParted.test(seat);
   }
 
-  private void ask(PastStandingRequest request) {
+  private void ask(PastStandingRequest request, Predicate<String> mayKnow) {
     List<Roster.Host> others =
         roster.hosts().stream()
             .filter(host -> host.up() && !host.peer().equals(parts.ports().self()))
+            .filter(host -> mayKnow.test(host.peer().name()))
             .toList();
     for (int i = 0; i < Math.min(ASKED_AT_ONCE, others.size()); i++) {
       long sent = parts.nowNanos();
@@ -99,7 +103,7 @@ final class PastStanding {
     if (reply.getSeat() != 0 && !rollbacks.isBehind(reply.getEra(), reply.getPosition())) {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
-      if (reply.getVouches()) {
+      if (!reply.getUnsure()) {
         continuity.standingRuns();
       }
       learned.run();
@@ -111,7 +115,7 @@ final class PastStanding {
     long now = parts.nowNanos();
     return PastStandingReply.newBuilder()
         .setSeat(known.seat())
-        .setVouches(continuity.mayVouchToOthers())
+        .setUnsure(!continuity.mayVouchToOthers())
         .setEra(parts.controller().era())
         .setPosition(rollbacks.position())
         .setOverForNanos(known.overForNanos(now))

@@ -133,7 +133,8 @@ public final class ConfigView {
 
   /** See {@link Control#checkDisks}. */
   public Async<Done> disksChecked() {
-    if (group().knowsOfStanding()) {
+    if (group().vouchesForDisks()) {
+      diskCheck = null;
       return Async.DONE;
     }
     if (diskCheck == null || diskCheck.refusal() != null) {

@@ -1,5 +1,8 @@
 package io.tenure.sim.objects;
 
+import io.tenure.protocol.wire.SessionRef;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +31,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ColdStartTest {
   private Stage stage;
   private List<Machine<Node>> hosts;
+  private boolean byCopying;
 
   ColdStartTest() {
     begin(new Stage(List.of("a", "b"), "c"));
@@ -125,7 +129,27 @@ class ColdStartTest {
   }
 
   @Test
-  void butNotForVotersThatWerePutBackBehindIt() {
+  void onceItsStandingIsOverThatTakesAnOperatorsWord() {
+    stage.darken("b");
+    Machine<Node> ranOn = hosts.getLast();
+    stage
+        .world
+        .network()
+        .drop(flight -> flight.from().equals(ranOn) && asksForVotes(flight.body()));
+    restart(hosts.subList(0, hosts.size() - 1));
+    assertThat(ranOn.get().controller().leading()).isFalse();
+    assertThat(hosts).noneMatch(host -> group(host).active() || group(host).maySave());
+
+    stage.world.await(group(ranOn).coldStart().declareCurrent());
+    stage.run(2);
+
+    assertServes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotForVotersThatWerePutBackBehindIt(boolean copied) {
+    byCopying = copied;
     Machine<Node> ranOn = stage.group.addHost("a", Map.of("rack", "r1")).start();
     stage.run(10);
     List<String> names = ranOn.get().roster().voters();
@@ -142,8 +166,9 @@ class ColdStartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesOneThatWasOutOfTouchSinceTheSnapshot(boolean leads) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void norDoesOneThatWasOutOfTouchSinceTheSnapshot(boolean leads, boolean copied) {
+    byCopying = copied;
     begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b"), "c"));
     Machine<Node> ranOn =
         hosts.stream()
@@ -173,12 +198,13 @@ class ColdStartTest {
     assertThat(hosts).allMatch(host -> group(host).coldStart().question() != null);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "stale-host-vouches: a standing that is over still lets owners save",
-      withExceptions = AssertionError.class)
-  void norDoesItLetAnOwnerFromTheSnapshotSave() {
-    begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b"), "c"));
+  @ParameterizedTest
+  @CsvSource({"2,false", "2,true", "3,false"})
+  void norDoesItLetAnOwnerFromTheSnapshotSave(int joined, boolean copied) {
+    byCopying = copied;
+    List<String> all = List.of("a", "b", "c");
+    String[] spare = all.subList(joined, 3).toArray(String[]::new);
+    begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, all.subList(0, joined), spare));
     Machine<Node> ranOn = hosts.getLast();
     List<Machine<Node>> others = hosts.subList(0, 2);
     Hold old = stage.holdDeaf("a", "inventory", "p");
@@ -194,13 +220,16 @@ class ColdStartTest {
     // Its standing is over, but not yet the isolation limit, which would end the session.
     others.forEach(Machine::powerOff);
     stage.run(14);
-    others.forEach(host -> host.disk().restore(images.get(others.indexOf(host))));
+    restore(others, images);
     away.heal();
     others.forEach(Machine::start);
     stage.run(10);
 
     Response answer = stage.raw("a", Stage.write(old, 2, "kept"));
     assertThat(answer.hasFailure()).as("a refusal, but got %s", answer).isTrue();
+    assertThat(hosts).noneMatch(host -> group(host).disksChecked().succeeded());
+    var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(old.getSession()));
+    assertThat(stage.raw("a", renew).hasLease()).isFalse();
   }
 
   @Test
@@ -256,9 +285,14 @@ class ColdStartTest {
   private void putBack(List<Machine<Node>> some, List<SimDisk.Snapshot> images) {
     stage.group.skipComparingMaps();
     some.forEach(Machine::powerOff);
-    some.forEach(host -> host.disk().restore(images.get(some.indexOf(host))));
+    restore(some, images);
     some.forEach(Machine::start);
     stage.run(30);
+  }
+
+  private void restore(List<Machine<Node>> some, List<SimDisk.Snapshot> images) {
+    BiConsumer<SimDisk, SimDisk.Snapshot> way = byCopying ? SimDisk::copyBack : SimDisk::restore;
+    some.forEach(host -> way.accept(host.disk(), images.get(some.indexOf(host))));
   }
 
   private static boolean asksForVotes(Object message) {
