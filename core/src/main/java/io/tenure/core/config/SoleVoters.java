@@ -1,5 +1,10 @@
 package io.tenure.core.config;
 
+import io.tenure.protocol.wire.Empty;
+import io.tenure.core.wire.SoleVoterState;
+import io.tenure.core.wire.SoleVoter;
+import io.tenure.core.rpc.Async;
+import java.util.function.Function;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
@@ -13,29 +18,68 @@ import java.util.Map;
  * folder elects itself, and only the other clusters can see that there are two.
  */
 final class SoleVoters {
-  private record Asker(String cluster, long era) {}
+  private record Asker(String cluster, long era) {
+    Asker(SoleVoter voter) {
+      this(voter.getCluster(), voter.getEra());
+    }
+  }
 
   private record Holder(long lock, long askedNanos) {}
 
   private final Parts parts;
   private final Map<Asker, Holder> holders = new HashMap<>();
+  private final SoleVoterMachine logged = new SoleVoterMachine();
+  private final Function<SoleVoter, Async<Empty>> commit;
 
   SoleVoters(Parts parts) {
     this.parts = parts;
+    commit =
+        parts
+            .controller()
+            .register(
+                "sole-voters",
+                logged,
+                SoleVoter.getDefaultInstance(),
+                Empty.getDefaultInstance(),
+                SoleVoterState.getDefaultInstance());
+    parts.controller().onLeadership(this::takeOver);
   }
 
-  /** False while a process with another lock may still have standing from this host. */
-  boolean admits(StandingRequest request) {
-    if (request.getSoleLock() == 0) {
-      return true;
+  /** The last leader may have given each of them standing until now. */
+  private void takeOver() {
+    for (SoleVoter voter : logged.snapshot().getAdmittedList()) {
+      holders.put(new Asker(voter), new Holder(voter.getLock(), parts.nowNanos()));
     }
+  }
+
+  /** False while a process with another lock may still have standing from this cluster. */
+  Async<Boolean> admit(StandingRequest request) {
+    if (request.getSoleLock() == 0 || request.getCluster().equals(parts.ports().self().cluster())) {
+      return Async.of(true);
+    }
+    var voter =
+        SoleVoter.newBuilder()
+            .setCluster(request.getCluster())
+            .setEra(request.getEra())
+            .setLock(request.getSoleLock())
+            .build();
+    if (!renew(voter)) {
+      return Async.of(false);
+    }
+    return logged.snapshot().getAdmittedList().contains(voter)
+            || !parts.controller().clusterRuns(logged.since())
+        ? Async.of(true)
+        : commit.apply(voter).map(_ -> true);
+  }
+
+  private boolean renew(SoleVoter voter) {
     long now = parts.nowNanos();
     long outwait = Settings.outwaitNanos(parts.settings().standing());
     holders.values().removeIf(holder -> now - holder.askedNanos() > outwait);
-    var asking = new Holder(request.getSoleLock(), now);
+    var asking = new Holder(voter.getLock(), now);
     return holders
         .merge(
-            new Asker(request.getCluster(), request.getEra()),
+            new Asker(voter),
             asking,
             (first, _) -> first.lock() == asking.lock() ? asking : first)
         .equals(asking);

@@ -27,6 +27,8 @@ final class Standing {
   /** In place of a version, in a request that only reports a milestone. */
   private static final long NO_STANDING = 0;
 
+  private static final StandingReply HAS_TWIN = StandingReply.newBuilder().setHasTwin(true).build();
+
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final Finisher finisher;
@@ -63,10 +65,10 @@ final class Standing {
                 otherEras.heard(request.getCluster(), request.getEra());
               }
               StandingReply remembered = rollbacks.note(request);
-              if (!soleVoters.admits(request)) {
-                return Async.of(remembered.toBuilder().setHasTwin(true).build());
-              }
-              return answer(request).map(reply -> reply.toBuilder().mergeFrom(remembered).build());
+              return soleVoters
+                  .admit(request)
+                  .then(admitted -> admitted ? answer(request) : Async.of(HAS_TWIN))
+                  .map(reply -> reply.toBuilder().mergeFrom(remembered).build());
             });
     parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
     acceptor.onChange(

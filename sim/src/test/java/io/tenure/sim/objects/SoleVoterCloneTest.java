@@ -58,15 +58,37 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cloned-sole-voter: a new leader next door has forgotten which process it heard",
-      withExceptions = AssertionError.class)
   void theyDoNotBothServeAfterAnElectionInTheOtherCluster() {
-    assertThat(twinsAfterAnElection()).filteredOn(SoleVoterCloneTest::serves).hasSizeLessThan(2);
+    List<Machine<Node>> twins = twinsAfterAnElection();
+
+    assertThat(twins).filteredOn(SoleVoterCloneTest::serves).containsExactly(twins.getFirst());
   }
 
   @Test
-  void butOneStopsOnceTheyHaveDoneDifferentWork() {
+  void aHostThatRebootsWithTheOtherClusterServesAfterOneStanding() {
+    start(2);
+    group.hosts().forEach(Machine::powerOff);
+    group.hosts().forEach(Machine::start);
+
+    world.runUntil(ofSeconds(30), () -> group.hosts().stream().allMatch(SoleVoterCloneTest::serves));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cloned-sole-voter: an original that is cut off looks like one that has moved",
+      withExceptions = AssertionError.class)
+  void norDoesACopyServeBesideAnOriginalThatIsCutOff() {
+    Machine<Node> original = start(2);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original), List.of(copy, group.host("a/h1")));
+    copy.start();
+    world.runFor(ofSeconds(40));
+
+    assertThat(List.of(original, copy)).filteredOn(SoleVoterCloneTest::serves).hasSizeLessThan(2);
+  }
+
+  @Test
+  void norOnceTheyHaveDoneDifferentWork() {
     List<Machine<Node>> twins = twinsAfterAnElection();
 
     var _ = group.client("b").mint("inventory");
