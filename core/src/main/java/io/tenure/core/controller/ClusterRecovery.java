@@ -333,12 +333,12 @@ final class ClusterRecovery {
             && found.hosts().stream().noneMatch(HostReport::getCopied);
     ControlBatch.Builder batch =
         ControlBatch.newBuilder()
-            .addCommands(ReleaseFloor.command(keepsVote ? Release.V0_4_1 : Release.V0_4))
+            .addCommands(ReleaseFloor.command(keepsVote || request.getPutBack() ? Release.V0_4_1 : Release.V0_4))
             .addCommands(
                 RebuildMachine.begin(
                     era, request, diskless, forgetful(found), found.hosts(), keepsVote))
             .addCommands(lose(plan.getLostList()));
-    return request.getPutBack() ? batch.addCommands(RebuildMachine.distrust(era)) : batch;
+    return request.getPutBack() ? batch.addCommands(RebuildMachine.distrust(era, /* unnoticed= */ true)) : batch;
   }
 
   /**

@@ -53,10 +53,11 @@ public final class RebuildMachine
         .build();
   }
 
-  static ControlCommand distrust(long era) {
+  static ControlCommand distrust(long era, boolean unnoticed) {
+    var command = PendingRebuild.newBuilder().setEra(era).setRolledBack(true);
     return ControlCommand.newBuilder()
         .setMachine(NAME)
-        .setBody(PendingRebuild.newBuilder().setEra(era).setRolledBack(true).build().toByteString())
+        .setBody(command.setUnnoticed(unnoticed).build().toByteString())
         .build();
   }
 
@@ -92,9 +93,10 @@ public final class RebuildMachine
     if (command.getOver()) {
       state = command.getEra() == state.getEra() ? NONE : state;
     } else if (command.getRolledBack()) {
+      boolean unnoticed = state.getRolledBack() ? state.getUnnoticed() : command.getUnnoticed();
       state =
           command.getEra() == state.getEra()
-              ? state.toBuilder().setRolledBack(true).build()
+              ? state.toBuilder().setRolledBack(true).setUnnoticed(unnoticed).build()
               : state;
     } else if (command.getSinceSwitchedOff()) {
       state =

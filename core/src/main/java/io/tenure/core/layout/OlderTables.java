@@ -60,6 +60,9 @@ final class OlderTables {
             .sorted()
             .toList();
     Rebuild.Builder record = Rebuild.newBuilder().addAllOlderTables(doubted);
+    if (rebuild.getUnnoticed()) {
+      record.addAllSpreadTables(doubted);
+    }
     if (lost.isEmpty()) {
       return record;
     }

@@ -31,10 +31,6 @@ class PutBackUnnoticedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "gather-says-not-found: both copies of the directory are old, and each is made whole from the other",
-      withExceptions = AssertionError.class)
   void soIsEveryOtherWhicheverClusterIsAsked() {
     List<String> ids = IntStream.range(0, 8).mapToObj(n -> "new" + n).toList();
     Stage stage = putBackAndRecover(2, ids);

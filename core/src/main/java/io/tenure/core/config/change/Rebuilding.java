@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.wire.ListChain;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.wire.Configuration;
@@ -33,12 +34,36 @@ final class Rebuilding {
         next,
         new ConfigChange.GiveUp(
             change.cluster(), facts.getClusterId(), change.shardCount(), directory));
+    Rebuild.Builder recorded = facts.toBuilder().setVersion(next.getVersion());
+    if (facts.getSpreadTablesCount() > 0 && mayHaveStoodIn(next, facts.getClusterId())) {
+      doubtEveryEntry(next);
+    } else {
+      recorded.clearSpreadTables();
+    }
     GivingUp.replaceSeat(next, facts.getClusterId());
     // Doubts that a give-up has ended must not outlast an operator's word about this rebuild.
     rebuildsOf(next, facts.getClusterId())
         .forEach(earlier -> doubtOnly(earlier, change.stillDoubted()::contains));
-    next.addRebuilds(facts.toBuilder().setVersion(next.getVersion()));
+    next.addRebuilds(recorded);
     return "rebuild " + change.cluster();
+  }
+
+  /** Whether its copies may have made up for another's. Nothing says when it was put back. */
+  private static boolean mayHaveStoodIn(Configuration.Builder next, long cluster) {
+    return next.getLossesList().stream().anyMatch(loss -> loss.getClusterId() != cluster)
+        || next.getSeatsList().stream().anyMatch(seat -> seat.getAbandonedVersion() != 0);
+  }
+
+  /** The loss that was just recorded then counts as that of each slot's only copy. */
+  private static void doubtEveryEntry(Configuration.Builder next) {
+    next.getLossesBuilder(next.getLossesCount() - 1)
+        .getTablesBuilder(0)
+        .clearKeptAlone()
+        .addAllKeptAlone(
+            next.getChainsList().stream()
+                .filter(ChainId::isDirectory)
+                .map(ListChain::getSubject)
+                .toList());
   }
 
   static String unchanged(Configuration.Builder next, ConfigChange.Unchanged word) {
