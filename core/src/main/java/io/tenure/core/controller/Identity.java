@@ -1,5 +1,7 @@
 package io.tenure.core.controller;
 
+import java.util.Set;
+import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.controller.raft.Marks;
@@ -154,8 +156,13 @@ final class Identity {
     if (forgotBefore().equals(UNDATED)) {
       dated.setForgotBefore(admitted);
     }
-    if (floor.atLeast(Release.V0_4) && mayHaveLostReplicasUnnoted()) {
-      dated.setCopiedAtMs(ports.disk().copiedAtMillis()).setFormat(PAST_0_3_1);
+    if (floor.atLeast(Release.V0_4)) {
+      SortedSet<Long> copies = ports.disk().copiedAtMillis();
+      dated
+          .setCopiedAtMs(copies.getLast())
+          .clearCopiesMs()
+          .addAllCopiesMs(copies)
+          .setFormat(PAST_0_3_1);
     }
     if (!dated.build().equals(stored)) {
       save(dated);
@@ -169,7 +176,11 @@ final class Identity {
 
   /** Whether the folder may be an earlier copy, or release 0.3.1 may have been the last to run. */
   private boolean mayHaveLostReplicasUnnoted() {
-    return stored.getCopiedAtMs() < ports.disk().copiedAtMillis();
+    SortedSet<Long> copies = ports.disk().copiedAtMillis();
+    // Release 0.4.0 stored only the latest.
+    return stored.getCopiesMsCount() == 0
+        ? stored.getCopiedAtMs() < copies.getLast()
+        : !Set.copyOf(stored.getCopiesMsList()).containsAll(copies);
   }
 
   private Async<Done> save(HostIdentity.Builder changed) {

@@ -1,5 +1,6 @@
 package io.tenure.core.port;
 
+import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -42,11 +43,11 @@ public interface Disk {
   long lock();
 
   /**
-   * When the newest file that a copying program made here was made; or the folder itself, if that
-   * is later. So it rises when an earlier copy is put back, though not if the file system or the
-   * device is rolled back whole. Always positive.
+   * The wall times at which this folder, and the files that a copying program has left in it, were
+   * made. A new one appears when an earlier copy is put back, though not if the file system or the
+   * device is rolled back whole. Their order means nothing. Never empty, and all are positive.
    */
-  long copiedAtMillis();
+  SortedSet<Long> copiedAtMillis();
 
   /** Whether reads have lately had to wait for the device, so that they are worth fetching. */
   boolean readsAreCold();

@@ -1,5 +1,9 @@
 package io.tenure.host.disk;
 
+import java.nio.file.attribute.FileTime;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -85,9 +89,9 @@ final class Folder implements AutoCloseable {
   /**
    * No program can choose when a file was born. A copy of all the files makes or writes the canary,
    * which a host never does twice. One that replaces only what differs must keep the files' times
-   * to know that, so it leaves files that were last written before they were born.
+   * to know that, so it leaves files that are {@linkplain #isRedated redated}.
    */
-  long copiedAtMillis() throws IOException {
+  SortedSet<Long> copiedAtMillis() throws IOException {
     Path canary = files().resolve(CANARY);
     try {
       if (!Files.exists(canary)) {
@@ -101,14 +105,25 @@ final class Folder implements AutoCloseable {
       canary = root.resolve("FORMAT");
     }
     BasicFileAttributes made = attributes(canary);
-    long latest = Math.max(made.creationTime().toMillis(), made.lastModifiedTime().toMillis());
+    var times = new ArrayList<>(List.of(made.creationTime(), made.lastModifiedTime()));
     for (Path path : contents()) {
       BasicFileAttributes file = attributes(path);
-      if (file.creationTime().compareTo(file.lastModifiedTime()) > 0) {
-        latest = Math.max(latest, file.creationTime().toMillis());
+      var changed = (FileTime) Files.getAttribute(path, "unix:ctime");
+      if (isRedated(file.creationTime(), file.lastModifiedTime(), changed)) {
+        times.add(file.creationTime());
       }
     }
-    return Math.max(1, latest);
+    return times.stream()
+        .map(time -> Math.max(1, time.toMillis()))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Whether a program has dated the last write outside the file's life. A write under a clock that
+   * was set back gives its time to the inode's last change too, which no program can choose.
+   */
+  static boolean isRedated(FileTime born, FileTime written, FileTime changed) {
+    return Integer.signum(written.compareTo(born)) * Integer.signum(written.compareTo(changed)) > 0;
   }
 
   private static BasicFileAttributes attributes(Path file) throws IOException {

@@ -1,5 +1,6 @@
 package io.tenure.host.disk;
 
+import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.io.IOException;
@@ -37,7 +38,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Folder folder;
   private final FileStore fileSystem;
   private final long lock;
-  private final long copiedAtMillis;
+  private final SortedSet<Long> copiedAtMillis;
   private final long quotaBytes;
   private final Lanes lanes;
   private final ColdReads coldReads;
@@ -160,7 +161,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public long copiedAtMillis() {
+  public SortedSet<Long> copiedAtMillis() {
     return copiedAtMillis;
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.host.lab;
 
+import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
-  public long copiedAtMillis() {
+  public SortedSet<Long> copiedAtMillis() {
     return real.copiedAtMillis();
   }
 

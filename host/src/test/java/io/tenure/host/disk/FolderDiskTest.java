@@ -1,5 +1,8 @@
 package io.tenure.host.disk;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -132,7 +135,7 @@ class FolderDiskTest {
   @Test
   void aFileThatIsCopiedBackShowsThoughUseDoesNot(@TempDir Path elsewhere) throws Exception {
     Path vote = folder.resolve("files/vote");
-    long made;
+    SortedSet<Long> made;
     try (FolderDisk disk = open()) {
       made = disk.copiedAtMillis();
       await(done -> disk.save("vote", VOTE, done));
@@ -151,51 +154,49 @@ class FolderDiskTest {
     Files.copy(copy, vote, COPY_ATTRIBUTES, REPLACE_EXISTING);
 
     try (FolderDisk disk = open()) {
-      assertThat(disk.copiedAtMillis()).isGreaterThan(made);
+      assertThat(disk.copiedAtMillis()).anyMatch(time -> time > made.getLast());
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clock-back-looks-copied: such a write leaves the times that a copy does",
-      withExceptions = AssertionError.class)
-  void aWriteUnderAClockThatWasSetBackIsNoCopy() throws Exception {
-    assertThat(looksCopiedAfterAnEarlierWriteTo("vote")).isFalse();
+  void aWriteUnderAClockThatWasSetBackIsNoCopy() {
+    FileTime later = FileTime.fromMillis(7_200_000);
+    FileTime earlier = FileTime.fromMillis(3_600_000);
+
+    assertThat(Folder.isRedated(later, earlier, earlier)).isFalse();
+    assertThat(Folder.isRedated(later, earlier, later)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "clock-back-hides-copy: a copy shows only by a later time",
-      withExceptions = AssertionError.class)
-  void butACopyUnderItIs() throws Exception {
-    assertThat(looksCopiedAfterAnEarlierWriteTo("CANARY")).isTrue();
-  }
-
-  private boolean looksCopiedAfterAnEarlierWriteTo(String file) throws Exception {
-    long made;
+  /** A copy over the canary dates it by that clock, and one that keeps times dates files ahead. */
+  @ParameterizedTest
+  @CsvSource({"CANARY, -3600000", "vote, 3600000"})
+  void butACopyUnderItIs(String file, long shiftMs) throws Exception {
+    SortedSet<Long> made;
     try (FolderDisk disk = open()) {
       made = disk.copiedAtMillis();
       do {
         await(done -> disk.save("vote", VOTE, done));
       } while (((FileTime) Files.getAttribute(folder.resolve("files/vote"), "creationTime"))
               .toMillis()
-          <= made);
+          <= made.getLast());
     }
+
     Files.setLastModifiedTime(
-        folder.resolve("files").resolve(file), FileTime.fromMillis(made - 3_600_000));
+        folder.resolve("files").resolve(file), FileTime.fromMillis(made.getLast() + shiftMs));
+
     try (FolderDisk disk = open()) {
-      return disk.copiedAtMillis() != made;
+      assertThat(disk.copiedAtMillis()).anyMatch(time -> !made.contains(time));
     }
   }
 
   @Test
   void soDoesACopyOfAllFilesThatKeepsNoTimes(@TempDir Path elsewhere) throws Exception {
-    long made;
+    SortedSet<Long> made;
     try (FolderDisk disk = open()) {
       made = disk.copiedAtMillis();
       do {
         await(done -> disk.save("vote", VOTE, done));
-      } while (Files.getLastModifiedTime(folder.resolve("files/vote")).toMillis() <= made);
+      } while (Files.getLastModifiedTime(folder.resolve("files/vote")).toMillis() <= made.getLast());
     }
 
     try (var files = Files.list(folder.resolve("files"))) {
@@ -206,7 +207,7 @@ class FolderDiskTest {
     }
 
     try (FolderDisk disk = open()) {
-      assertThat(disk.copiedAtMillis()).isGreaterThan(made);
+      assertThat(disk.copiedAtMillis()).anyMatch(time -> time > made.getLast());
     }
   }
 

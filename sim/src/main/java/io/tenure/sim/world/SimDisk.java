@@ -1,5 +1,6 @@
 package io.tenure.sim.world;
 
+import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -493,8 +494,8 @@ public final class SimDisk {
     }
 
     @Override
-    public long copiedAtMillis() {
-      return copiedAtMillis;
+    public SortedSet<Long> copiedAtMillis() {
+      return new TreeSet<>(List.of(copiedAtMillis));
     }
 
     @Override
