@@ -1,6 +1,6 @@
 package io.tenure.core.config;
 
-import io.tenure.protocol.wire.Empty;
+import com.google.protobuf.Empty;
 import io.tenure.core.wire.SoleVoterState;
 import io.tenure.core.wire.SoleVoter;
 import io.tenure.core.rpc.Async;

@@ -338,7 +338,7 @@ final class ClusterRecovery {
                 RebuildMachine.begin(
                     era, request, diskless, forgetful(found), found.hosts(), keepsVote))
             .addCommands(lose(plan.getLostList()));
-    return request.getPutBack() ? batch.addCommands(RebuildMachine.distrust(era, /* unnoticed= */ true)) : batch;
+    return request.getPutBack() ? batch.addCommands(RebuildMachine.putBack(era)) : batch;
   }
 
   /**

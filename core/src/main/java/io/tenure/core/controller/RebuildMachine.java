@@ -53,11 +53,11 @@ public final class RebuildMachine
         .build();
   }
 
-  static ControlCommand distrust(long era, boolean unnoticed) {
-    var command = PendingRebuild.newBuilder().setEra(era).setRolledBack(true);
+  static ControlCommand putBack(long era) {
+    var command = PendingRebuild.newBuilder().setEra(era).setRolledBack(true).setUnnoticed(true);
     return ControlCommand.newBuilder()
         .setMachine(NAME)
-        .setBody(command.setUnnoticed(unnoticed).build().toByteString())
+        .setBody(command.build().toByteString())
         .build();
   }
 

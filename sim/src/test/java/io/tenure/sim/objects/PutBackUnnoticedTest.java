@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -23,45 +24,64 @@ class PutBackUnnoticedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aNameThatWasSavedSinceIsLostAndNotNew(int size) {
-    Stage stage = putBackAndRecover(size, List.of("q"));
+    Stage stage = putBackAndRecover(size, "inventory", List.of("q"));
 
     assertThat(stage.get("a", "inventory", "p")).isEqualTo("old");
     assertThat(stage.refusal(stage.client("a").activate("inventory", "q", Claim.FAIL)))
         .isEqualTo(ErrorCode.LOST);
   }
 
-  @Test
-  void soIsEveryOtherWhicheverClusterIsAsked() {
+  @ParameterizedTest
+  @CsvSource({"2, inventory", "3, inventory", "3, escrow"})
+  void soIsEveryOtherWhicheverClusterIsAsked(int size, String className) {
     List<String> ids = IntStream.range(0, 8).mapToObj(n -> "new" + n).toList();
-    Stage stage = putBackAndRecover(2, ids);
+    Stage stage = putBackAndRecover(size, className, ids);
 
     assertThat(
             Stream.of("b", "a")
-                .flatMap(asked -> ids.stream().map(id -> stage.shown(asked, "inventory", id))))
+                .flatMap(asked -> ids.stream().map(id -> stage.shown(asked, className, id))))
         .containsOnly("LOST");
+    assertThat(stage.get("b", className, "p")).isEqualTo("old");
   }
 
-  private static Stage putBackAndRecover(int size, List<String> savedSince) {
+  @Test
+  void theWordInOneClusterAloneLeavesNewNamesNew() {
+    Stage stage = Stage.of("a", "b");
+
+    recover(stage, "a");
+
+    assertThat(stage.shown("b", "inventory", "q")).isEqualTo("NOT_FOUND");
+  }
+
+  private static Stage putBackAndRecover(int size, String className, List<String> savedSince) {
     List<String> clusters = List.of("a", "b").subList(0, size);
     var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
-    stage.put("a", "inventory", "p", "old");
+    stage.put("a", className, "p", "old");
     stage.run(5);
     List<Machine<Node>> hosts = stage.group.hosts();
     List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
-    savedSince.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    savedSince.forEach(id -> stage.put("a", className, id, "sword"));
     hosts.forEach(Machine::powerOff);
     hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
     hosts.forEach(Machine::start);
     stage.run(15);
 
     for (String cluster : clusters) {
-      Node asked = stage.group.node(cluster);
-      stage.await(asked.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
-      stage.run(40);
-      stage.await(asked.aftermath().questions().keepOlder("test"));
-      stage.run(10);
+      recover(stage, cluster);
+      if (className.equals("escrow")) {
+        new Forgetting(stage).giveUpRuins(cluster);
+        stage.run(90);
+      }
     }
     stage.run(90);
     return stage;
+  }
+
+  private static void recover(Stage stage, String cluster) {
+    Node asked = stage.group.node(cluster);
+    stage.await(asked.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
+    stage.run(40);
+    stage.await(asked.aftermath().questions().keepOlder("test"));
+    stage.run(10);
   }
 }
