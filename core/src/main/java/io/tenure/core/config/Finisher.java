@@ -1,5 +1,10 @@
 package io.tenure.core.config;
 
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.ConfigVote;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Async;
+import java.util.concurrent.TimeUnit;
 import io.tenure.core.Settings;
 import io.tenure.core.gossip.Lineage;
 import io.tenure.core.wire.Configuration;
@@ -15,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Finisher {
   private static final Logger LOG = LoggerFactory.getLogger(Finisher.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Parts parts;
   private final VersionAcceptor acceptor;
@@ -47,11 +53,9 @@ final class Finisher {
       long wait = parts.renewalNanos() + parts.ports().random().nextLong(parts.renewalNanos());
       parts.scheduler().after(wait, () -> finish(open.getVersion()));
     }
-    Configuration consented = acceptor.configuration();
-    if (consented.getVersion() == 0 && consented.getGroup() != 0 && !lapsing) {
+    if (isConsent(acceptor.configuration()) && !lapsing) {
       lapsing = true;
-      long wait = Settings.outwaitNanos(parts.settings().standing());
-      parts.scheduler().after(wait, () -> lapse(consented.getGroup()));
+      parts.scheduler().after(Math.max(consentLeftNanos(), RETRY_NANOS), this::lapse);
     }
   }
 
@@ -80,17 +84,55 @@ final class Finisher {
   }
 
   /** A founding that came to nothing must not bar the cluster from every other. */
-  private void lapse(long group) {
-    // A consent that was given again counts from then, or it might lapse under its founding.
-    long left = Settings.outwaitNanos(parts.settings().standing()) - acceptor.sinceConsentNanos();
-    if (left > 0) {
-      parts.scheduler().after(left, () -> lapse(group));
-      return;
+  private void lapse() {
+    Configuration blank = acceptor.configuration();
+    Async<Boolean> over = isDue(blank) ? isCalledOff(blank) : Async.of(false);
+    over.then(
+            calledOff -> {
+              if (!calledOff || !isDue(blank)) {
+                return Async.DONE;
+              }
+              parts.count("founding_consent_lapsed");
+              var withdrawal = VoteCommand.newBuilder().setWithdraw(blank.getGroup());
+              return acceptor.commit(withdrawal).map(_ -> Done.DONE);
+            })
+        .always(
+            () -> {
+              lapsing = false;
+              review();
+            });
+  }
+
+  private boolean isDue(Configuration blank) {
+    return parts.controller().leading()
+        && isConsent(blank)
+        && blank.equals(acceptor.configuration())
+        && consentLeftNanos() <= 0;
+  }
+
+  private static boolean isConsent(Configuration configuration) {
+    return configuration.getVersion() == 0 && configuration.getGroup() != 0;
+  }
+
+  /** A consent that was given again counts from then, or it might lapse under its founding. */
+  private long consentLeftNanos() {
+    return Settings.outwaitNanos(parts.settings().standing()) - acceptor.sinceConsentNanos();
+  }
+
+  /**
+   * The cluster whose id the group has decides, and may have voted unheard. If so it never leaves
+   * the group. A vote for version 0 asks that of any release, and can change nothing.
+   */
+  private Async<Boolean> isCalledOff(Configuration blank) {
+    long decider = blank.getGroup();
+    if (decider == parts.clusterId()) {
+      return Async.of(true);
     }
-    lapsing = false;
-    if (parts.controller().leading() && acceptor.configuration().getVersion() == 0) {
-      parts.count("founding_consent_lapsed");
-      acceptor.commit(VoteCommand.newBuilder().setWithdraw(group)).always(this::review);
-    }
+    var probe =
+        VoteCommand.newBuilder().setTo(decider).setAccept(ConfigVote.newBuilder().setValue(blank));
+    return parts
+        .calls()
+        .call(decider, probe.build(), VoteAnswer.class)
+        .map(answer -> answer.getOutcome() == VoteAnswer.Outcome.OTHER_GROUP);
   }
 }

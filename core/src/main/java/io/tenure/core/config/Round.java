@@ -21,6 +21,10 @@ import java.util.function.Supplier;
 
 /** One ballot of Paxos for the version after a base. */
 final class Round {
+  static final String BOUND_ELSEWHERE =
+      "belongs to another group, or is founding one. If that founding failed, start the clusters"
+          + " that it listed; if they are gone, form this one again from empty folders";
+
   private final Parts parts;
   private final Configuration base;
   private final ConfigBallot ballot;
@@ -146,7 +150,7 @@ final class Round {
         Refusal objection = objection(seat, "is at version " + answer.getVersion());
         yield caughtUp.handle(done -> Async.refused(objection), late -> Async.refused(objection));
       }
-      case OTHER_GROUP -> throw objection(seat, "belongs to another group, or is founding one");
+      case OTHER_GROUP -> throw objection(seat, BOUND_ELSEWHERE);
       case ABSTAINS, UNRECOGNIZED ->
           throw objection(seat, "abstains, since its controller was recovered");
     };

@@ -94,9 +94,6 @@ class FoundingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "second-founding: a consent lapses though the deciding cluster has voted",
-      withExceptions = AssertionError.class)
   void aClusterThatIsCutOffAsItVotesLeavesNoRoomForASecondGroup() {
     var rig = new Rig(new World(1));
     Machine<Rig.Host> founder = stalledFounder(rig, VoteCommand::hasAccept);
