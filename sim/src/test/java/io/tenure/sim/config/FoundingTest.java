@@ -74,10 +74,13 @@ class FoundingTest {
       for (boolean cutFromTheStart : List.of(false, true)) {
         var rig = new Rig(new World(seed));
         Machine<Rig.Host> founder = stalledFounder(rig, step);
-        if (cutFromTheStart) {
-          rig.isolate("a");
-        }
+        SimNetwork.Fault cut = cutFromTheStart ? rig.isolate("a") : () -> {};
         rig.world.runFor(ofSeconds(30));
+        if (cutFromTheStart && !step.equals(consent)) {
+          rig.assertRefused("a", found("a"), ErrorCode.UNAVAILABLE, "is founding one");
+          cut.heal();
+          rig.world.runFor(ofSeconds(10));
+        }
         rig.isolate("a");
         rig.change("a", found("a"));
 
@@ -109,17 +112,17 @@ class FoundingTest {
         .contains(false);
   }
 
-  /** A restart makes b keep its own consent for longer than a does. */
+  /** A restart leaves b with no leader. Before release 0.4.1, a's consent would have lapsed. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void oneLapsedConsentIsEnoughToStopTheVote(long seed) {
+  void aSilentDeciderBindsTheOthersAndTakesNoLateVote(long seed) {
     var rig = new Rig(new World(seed));
     Machine<Rig.Host> founder = stalledFounder(rig, VoteCommand::hasAccept);
     rig.world.runFor(ofSeconds(12));
     rig.hosts("b").stream().filter(host -> !host.equals(founder)).forEach(Machine::restart);
     rig.world.runFor(ofSeconds(13));
     rig.isolate("a");
-    rig.change("a", found("a"));
+    rig.assertRefused("a", found("a"), ErrorCode.UNAVAILABLE, "from empty folders");
 
     founder.resumeUnaware(ofSeconds(25));
     unsent.heal();
