@@ -166,18 +166,20 @@ public final class MissingRecord {
     // The seat's mark stands for every id that was deleted and forgotten.
     Predicate<Ruin> isMark =
         ruin ->
-            !endedTheSeat(giveUp.change)
+            mayHaveEarlierHolder(giveUp)
                 && Store.isKeyOf(ruin, ServedShard.seatMark(chain.getSubject()).bytes());
     return allAreKnown && digests.stream().noneMatch(isItsRecord.or(isMark))
         ? Loss.NOTHING
         : Loss.RECORD;
   }
 
-  /** Until then the seat had one holder, so no other can bring back an id that this one forgot. */
-  private boolean endedTheSeat(ShardLoss change) {
+  /** Only such a one can bring back an id that this one forgot. A seat that ends had none. */
+  private boolean mayHaveEarlierHolder(GiveUp giveUp) {
     Seat seat = Seats.byId(configuration, chain.getSubject());
-    return seat.getClusterId() == change.getClusterId()
-        && seat.getRemovedVersion() == change.getVersion();
+    boolean endedTheSeat =
+        seat.getClusterId() == giveUp.change.getClusterId()
+            && seat.getRemovedVersion() == giveUp.change.getVersion();
+    return !endedTheSeat && !giveUp.shards.getHeldWholeList().contains(seat.getId());
   }
 
   private static Loss greatest(Stream<Loss> atStandbys) {

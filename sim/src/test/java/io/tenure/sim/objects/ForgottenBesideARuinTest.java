@@ -76,9 +76,6 @@ class ForgottenBesideARuinTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "needless-lost: an heir's mark stands for every id that it has forgotten",
-      withExceptions = AssertionError.class)
   void norThatOfOneThatWasInherited() {
     List<String> forgotten = mintAndForget();
     mintAndGiveUp();

@@ -121,8 +121,19 @@ final class GivingUp {
       if (chain.getTable() == table && keepsAlone(next, change.clusterId(), chain)) {
         lost.addKeptAlone(chain.getSubject());
       }
+      if (chain.getTable() == table
+          && lost.getRuinedCount() > 0
+          && holdsWhole(next, change.clusterId(), chain)) {
+        lost.addHeldWhole(chain.getSubject());
+      }
     }
     return lost.build();
+  }
+
+  private static boolean holdsWhole(Configuration.Builder next, long cluster, ListChain chain) {
+    return !ChainId.isDirectory(chain)
+        && chain.getListsCount() == 1
+        && Seats.holder(next, chain).getClusterId() == cluster;
   }
 
   private static boolean keepsAlone(Configuration.Builder next, long cluster, ListChain chain) {
