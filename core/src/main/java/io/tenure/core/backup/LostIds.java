@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -44,8 +45,9 @@ public record LostIds(
    * The records that were given up as damaged.
    *
    * @param digests of their keys, in hexadecimal, each after the secret of its hash
+   * @param both true if an id is lost only with both its record and a copy; otherwise null
    */
-  public record Damaged(int lastList, List<String> digests) {}
+  public record Damaged(int lastList, List<String> digests, @Nullable Boolean both) {}
 
   static LostIds of(String className, LossRule rule) {
     LostEntryRange range = rule.getEntries();
@@ -63,7 +65,7 @@ public record LostIds(
             : null,
         rule.getDigestsCount() > 0
             ? new Damaged(
-                rule.getLastList(), rule.getDigestsList().stream().map(LostIds::hex).toList())
+                rule.getLastList(), rule.getDigestsList().stream().map(LostIds::hex).toList(), rule.getNeedsBoth() ? true : null)
             : null);
   }
 
@@ -93,7 +95,7 @@ public record LostIds(
         if (damaged.lastList() < 0 || damaged.lastList() > LAST_LIST) {
           throw malformed("lists are numbered from 0 to " + LAST_LIST);
         }
-        rule.setLastList(damaged.lastList());
+        rule.setLastList(damaged.lastList()).setNeedsBoth(Objects.equals(damaged.both(), true));
         damaged.digests().forEach(each -> rule.addDigests(digest(each)));
       }
       return rule.build();

@@ -72,10 +72,12 @@ public final class LossRules {
 
   private static boolean hasDigestOf(LossRule rule, int seat, String id) {
     MissingRecord.KeyTest keys = MissingRecord.keysOf(seat, id);
-    return rule.getDigestsList().stream()
-        .anyMatch(
-            keys.upTo(Key.Kind.HOME, rule.getLastList())
-                .or(keys.upTo(Key.Kind.COPY, rule.getLastList())));
+    long kinds =
+        Stream.of(Key.Kind.HOME, Key.Kind.COPY)
+            .map(kind -> keys.upTo(kind, rule.getLastList()))
+            .filter(isOfIt -> rule.getDigestsList().stream().anyMatch(isOfIt))
+            .count();
+    return kinds >= (rule.getNeedsBoth() ? 2 : 1);
   }
 
   private static boolean hasEntryOf(LostEntryRange range, String id) {
@@ -118,8 +120,16 @@ public final class LossRules {
 
   /** The ranges that the seat may have lost whole, and then each give-up's damaged records. */
   private List<LossRule> lostAt(ListChain chain, int lastList) {
-    List<Long> whole = bounds(table, hash -> isLost(chain, hash, false));
-    List<Long> inPart = bounds(table, hash -> !within(whole, hash) && isLost(chain, hash, true));
+    List<Long> whole = bounds(table, hash -> isLost(chain, hash));
+    LongPredicate byOne =
+        hash -> isLost(chain, hash, Key.Kind.HOME) || isLost(chain, hash, Key.Kind.COPY);
+    List<Long> inPart = bounds(table, hash -> !within(whole, hash) && byOne.test(hash));
+    LongPredicate byTwo = hash -> isLost(chain, hash, Key.Kind.HOME, Key.Kind.COPY);
+    LossRule.Builder ofBoth =
+        LossRule.newBuilder()
+            .addAllBounds(bounds(table, byTwo.and(byOne.negate())))
+            .setLastList(lastList)
+            .setNeedsBoth(true);
     var rules = new ArrayList<>(List.of(LossRule.newBuilder().addAllBounds(whole).build()));
     long joinedIn = configView.seat(chain.getSubject()).getJoinedVersion();
     for (ShardLoss loss : configuration.getLossesList()) {
@@ -129,6 +139,7 @@ public final class LossRules {
               lost.getRuinedList().stream()
                   .flatMap(each -> each.getDigestsList().stream())
                   .toList();
+          ofBoth.addAllDigests(digests);
           LongPredicate covered =
               hash -> !digests.isEmpty() && within(inPart, hash) && Gone.covers(loss, lost, hash);
           rules.add(
@@ -140,13 +151,15 @@ public final class LossRules {
         }
       }
     }
+    rules.add(ofBoth.build());
     rules.removeIf(rule -> rule.getBoundsCount() == 0);
     return rules;
   }
 
-  /** For an id of that hash whose records were all damaged, or none of them. */
-  private boolean isLost(ListChain chain, long hash, boolean damaged) {
-    return new MissingRecord(configuration, chain, hash, (_, _, _) -> damaged).atSeat()
+  /** For an id of that hash whose records of those kinds were damaged. */
+  private boolean isLost(ListChain chain, long hash, Key.Kind... damaged) {
+    MissingRecord.KeyTest keys = (_, kind, _) -> List.of(damaged).contains(kind);
+    return new MissingRecord(configuration, chain, hash, keys).atSeat()
         != Loss.NOTHING;
   }
 

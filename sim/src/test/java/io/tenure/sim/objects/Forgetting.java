@@ -43,9 +43,13 @@ record Forgetting(Stage stage) {
 
   /** Damages the records of these objects on every replica, and waits until that is noticed. */
   void ruin(String cluster, List<String> ids) {
+    ruin(cluster, Key.Kind.HOME, ids);
+  }
+
+  void ruin(String cluster, Key.Kind kind, List<String> ids) {
     stage.run(2);
     for (Key key : stage.records(cluster)) {
-      if (key.kind() == Key.Kind.HOME && ids.contains(key.id())) {
+      if (key.kind() == kind && ids.contains(key.id())) {
         stage.group.hosts(cluster).forEach(host -> host.disk().corrupt(key.bytes()));
       }
     }

@@ -19,6 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Giving up a damaged record casts no doubt on other ids that have no record, in any group. */
 class ForgottenBesideARuinTest {
+  private static final ByteString COINS = ByteString.copyFromUtf8("coins");
+
   private Stage stage = Stage.of("a");
 
   @Test
@@ -82,6 +84,31 @@ class ForgottenBesideARuinTest {
     assertThatNoneIsLostWithTheMark(forgotten);
   }
 
+  @Test
+  void ofAProtectedClassItTakesBothARecordAndItsCopy() {
+    stage = Stage.of("a", "b", "c");
+    List<String> ids =
+        Stream.generate(() -> stage.await(stage.client("a").mint("escrow", COINS)))
+            .filter(minted -> Ids.shard(Ids.hash(minted.id()), 2) == 0)
+            .limit(2)
+            .map(Holding::id)
+            .toList();
+    stage.killClient("a");
+    var forgetting = new Forgetting(stage);
+    forgetting.ruin("a", ids);
+    List.of("b", "c").forEach(each -> forgetting.ruin(each, Key.Kind.COPY, ids.subList(0, 1)));
+    var stalled = forgetting.stallSweeps();
+    List.of("a", "b", "c").forEach(forgetting::giveUpRuins);
+    stalled.heal();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    stage.await(stage.client("a").delete(stage.hold("a", "escrow", ids.getLast())));
+    stage.run(100);
+
+    for (Stage each : List.of(stage, restoredElsewhere(stage, 2))) {
+      assertThat(ids).map(id -> each.shown("a", "escrow", id)).containsExactly("LOST", "NOT_FOUND");
+    }
+  }
+
   private void assertThatNoneIsLostWithTheMark(List<String> forgotten) {
     ByteString key = ServedShard.seatMark(1).bytes();
     ByteString mark =
@@ -118,7 +145,7 @@ class ForgottenBesideARuinTest {
   }
 
   private Holding mint() {
-    return stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("coins")));
+    return stage.await(stage.client("a").mint("inventory", COINS));
   }
 
   private void giveUp(String id) {
