@@ -11,7 +11,7 @@ class LostIdsTest {
   @ParameterizedTest
   @CsvSource({"0, 0f, 31", "0, 0f, 33", "0, xy, 32", "0, f, 63", "-1, 0f, 32", "65536, 0f, 32"})
   void malformedDigestsAreRefused(int lastList, String digits, int times) {
-    var damaged = new LostIds.Damaged(lastList, List.of(digits.repeat(times)));
+    var damaged = new LostIds.Damaged(lastList, List.of(digits.repeat(times)), null);
     var lost = new LostIds("escrow", "1", List.of(1), "0 100", null, damaged);
 
     assertThatThrownBy(() -> lost.covers("p"))
