@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ public record LostIds(
             : null,
         rule.getDigestsCount() > 0
             ? new Damaged(
-                rule.getLastList(), rule.getDigestsList().stream().map(LostIds::hex).toList(), rule.getNeedsBoth() ? true : null)
+                rule.getLastList(),
+                rule.getDigestsList().stream().map(LostIds::hex).toList(),
+                rule.getNeedsBoth() ? true : null)
             : null);
   }
 

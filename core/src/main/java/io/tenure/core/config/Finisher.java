@@ -1,15 +1,15 @@
 package io.tenure.core.config;
 
-import io.tenure.core.wire.VoteAnswer;
-import io.tenure.core.wire.ConfigVote;
-import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Async;
-import java.util.concurrent.TimeUnit;
 import io.tenure.core.Settings;
 import io.tenure.core.gossip.Lineage;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.core.wire.VoteState;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

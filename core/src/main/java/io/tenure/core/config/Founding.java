@@ -132,8 +132,7 @@ final class Founding {
               }
               if (waits == 0) {
                 // If the rival has won by now, the cluster has heard of it.
-                Refusal bound =
-                    tryAgain(name(cluster) + " " + Round.BOUND_ELSEWHERE);
+                Refusal bound = tryAgain(name(cluster) + " " + Round.BOUND_ELSEWHERE);
                 return inquire(cluster).then(_ -> Async.refused(bound));
               }
               return Delays.after(parts.scheduler(), RIVAL_NANOS)

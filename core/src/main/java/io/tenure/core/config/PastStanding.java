@@ -1,8 +1,6 @@
 package io.tenure.core.config;
 
-import java.util.function.Predicate;
 import io.tenure.core.config.change.Parting;
-import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -11,6 +9,7 @@ import io.tenure.core.wire.PastStandingRequest;
 import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Tells a process that has had no standing since it started when its cluster's last one ends, or

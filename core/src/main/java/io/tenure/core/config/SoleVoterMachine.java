@@ -1,10 +1,10 @@
 package io.tenure.core.config;
 
+import com.google.protobuf.Empty;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.SoleVoter;
 import io.tenure.core.wire.SoleVoterState;
-import com.google.protobuf.Empty;
 
 /** The last lock that {@link SoleVoters} has admitted, for each other cluster and era. */
 final class SoleVoterMachine implements StateMachine<SoleVoter, Empty, SoleVoterState> {

@@ -1,17 +1,17 @@
 package io.tenure.core.config;
 
 import com.google.protobuf.Empty;
-import io.tenure.core.wire.SoleVoterState;
-import io.tenure.core.wire.SoleVoter;
-import io.tenure.core.rpc.Async;
-import java.util.function.Function;
 import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.SoleVoter;
+import io.tenure.core.wire.SoleVoterState;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * On the leader: gives a cluster of one voter standing on one machine at a time. A copy of its
@@ -79,9 +79,7 @@ final class SoleVoters {
     var asking = new Holder(voter.getLock(), now);
     return holders
         .merge(
-            new Asker(voter),
-            asking,
-            (first, _) -> first.lock() == asking.lock() ? asking : first)
+            new Asker(voter), asking, (first, _) -> first.lock() == asking.lock() ? asking : first)
         .equals(asking);
   }
 

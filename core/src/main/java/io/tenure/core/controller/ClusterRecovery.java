@@ -333,7 +333,9 @@ final class ClusterRecovery {
             && found.hosts().stream().noneMatch(HostReport::getCopied);
     ControlBatch.Builder batch =
         ControlBatch.newBuilder()
-            .addCommands(ReleaseFloor.command(keepsVote || request.getPutBack() ? Release.V0_4_1 : Release.V0_4))
+            .addCommands(
+                ReleaseFloor.command(
+                    keepsVote || request.getPutBack() ? Release.V0_4_1 : Release.V0_4))
             .addCommands(
                 RebuildMachine.begin(
                     era, request, diskless, forgetful(found), found.hosts(), keepsVote))

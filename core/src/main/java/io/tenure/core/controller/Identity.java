@@ -1,7 +1,5 @@
 package io.tenure.core.controller;
 
-import java.util.Set;
-import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.controller.raft.Marks;
@@ -18,6 +16,8 @@ import io.tenure.core.wire.HostIdentity;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /** Whose data folder this is, and which cluster and era it belongs to. */

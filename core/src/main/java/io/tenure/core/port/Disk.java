@@ -1,9 +1,9 @@
 package io.tenure.core.port;
 
-import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**

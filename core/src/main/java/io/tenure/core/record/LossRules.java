@@ -159,8 +159,7 @@ public final class LossRules {
   /** For an id of that hash whose records of those kinds were damaged. */
   private boolean isLost(ListChain chain, long hash, Key.Kind... damaged) {
     MissingRecord.KeyTest keys = (_, kind, _) -> List.of(damaged).contains(kind);
-    return new MissingRecord(configuration, chain, hash, keys).atSeat()
-        != Loss.NOTHING;
+    return new MissingRecord(configuration, chain, hash, keys).atSeat() != Loss.NOTHING;
   }
 
   private Stream<LostEntryRange> entriesLostAfter(long version) {

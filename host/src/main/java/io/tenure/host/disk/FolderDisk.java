@@ -1,6 +1,5 @@
 package io.tenure.host.disk;
 
-import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,10 @@
 package io.tenure.host.lab;
 
-import java.util.SortedSet;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /** A real disk whose syncs are reported late. */

@@ -1,8 +1,5 @@
 package io.tenure.host.disk;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SortedSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -21,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.SortedSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -29,7 +27,8 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FolderDiskTest {
   private static final ByteString VOTE = ByteString.copyFromUtf8("term 7");
@@ -196,7 +195,8 @@ class FolderDiskTest {
       made = disk.copiedAtMillis();
       do {
         await(done -> disk.save("vote", VOTE, done));
-      } while (Files.getLastModifiedTime(folder.resolve("files/vote")).toMillis() <= made.getLast());
+      } while (Files.getLastModifiedTime(folder.resolve("files/vote")).toMillis()
+          <= made.getLast());
     }
 
     try (var files = Files.list(folder.resolve("files"))) {

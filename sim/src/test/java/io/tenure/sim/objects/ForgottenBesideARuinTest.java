@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Key;
 import io.tenure.client.Holding;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.Change;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Giving up a damaged record casts no doubt on other ids that have no record, in any group. */
 class ForgottenBesideARuinTest {

@@ -70,7 +70,8 @@ class SoleVoterCloneTest {
     group.hosts().forEach(Machine::powerOff);
     group.hosts().forEach(Machine::start);
 
-    world.runUntil(ofSeconds(30), () -> group.hosts().stream().allMatch(SoleVoterCloneTest::serves));
+    world.runUntil(
+        ofSeconds(30), () -> group.hosts().stream().allMatch(SoleVoterCloneTest::serves));
   }
 
   @Test

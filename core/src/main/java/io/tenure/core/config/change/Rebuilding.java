@@ -1,10 +1,10 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.wire.ListChain;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.Map;

@@ -97,7 +97,7 @@ public final class Rebuilds {
   public static boolean keptOlder(ConfigurationOrBuilder configuration, ListChain chain) {
     long endedIn = Seats.byId(configuration, chain.getSubject()).getRemovedVersion();
     return along(configuration, chain).stream()
-        .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(chain.getTable()))
+            .anyMatch(rebuild -> rebuild.getKeptTablesList().contains(chain.getTable()))
         || configuration.getRebuildsList().stream()
             .filter(rebuild -> rebuild.getSpreadTablesList().contains(chain.getTable()))
             .anyMatch(rebuild -> endedIn != 0 && endedIn <= rebuild.getVersion());
