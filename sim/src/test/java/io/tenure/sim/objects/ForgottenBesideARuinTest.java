@@ -3,8 +3,8 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.record.Key;
 import io.tenure.client.Holding;
+import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
