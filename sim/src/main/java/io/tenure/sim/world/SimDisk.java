@@ -73,7 +73,7 @@ public final class SimDisk {
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private long lock = 1;
-  private long copiedAtMillis = 1;
+  private long copiedAtMillis = 1_000;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
   private boolean garbles;
@@ -171,8 +171,13 @@ public final class SimDisk {
 
   /** The same by copying files, which the file system shows. */
   public void copyBack(Snapshot snapshot) {
+    copyBack(snapshot, 1);
+  }
+
+  /** The wall clock has moved that far since the folder was made, or last copied. */
+  public void copyBack(Snapshot snapshot, long laterMillis) {
     restore(snapshot);
-    copiedAtMillis++;
+    copiedAtMillis += laterMillis;
   }
 
   /** Rolls back the files with such names only. */

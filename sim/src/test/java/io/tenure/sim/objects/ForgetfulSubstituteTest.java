@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,11 +93,12 @@ class ForgetfulSubstituteTest {
     assertThat(shown()).containsOnly("new");
   }
 
-  @Test
-  void norDoesOneWhoseFolderWasCopiedBack() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void norDoesOneWhoseFolderWasCopiedBack(long laterMillis) {
     saveWithoutTheVoter(Stage.of("a"));
     destroyTheOtherRacks();
-    substitute.disk().copyBack(beforeItStoodIn);
+    substitute.disk().copyBack(beforeItStoodIn, laterMillis);
     rebuild(SWITCHED_OFF, UNCHANGED);
 
     assertThat(shown()).containsOnly("UNAVAILABLE");

@@ -53,7 +53,7 @@ class PutBackUnnoticedTest {
   }
 
   private static Stage putBackAndRecover(int size, String className, List<String> savedSince) {
-    List<String> clusters = List.of("a", "b").subList(0, size);
+    List<String> clusters = List.of("a", "b", "c").subList(0, size);
     var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
     stage.put("a", className, "p", "old");
     stage.run(5);
