@@ -9,10 +9,13 @@
 **Fix.** A sole voter sends its folder's lock with each request. A cluster that has heard another lock within a standing objects (`SoleVoters`), and at a cold start one objection is enough.
 A mere refusal would not do in a group of three, where each copy needs only one other cluster.
 
-**Cost.** After a reboot or a move, a one-host cluster gets standing 22 s after its last request. A restart of the process waits for nothing.
+At first only the leader's memory had the lock, so after an election the copy could be heard first. A model tester saw both save on real hosts.
+A new lock is now logged before it is admitted (`SoleVoterMachine`), and a new leader counts it as just heard. Making every restarted sole voter outwait a new leader would need no log, but would delay a plain restart of the process.
 
-**What is left.** A group of one. A leader keeps the lock in memory, so after an election the copy may be heard first. Both then serve until their work differs.
+**A wrong first version** answered the second process before noting its milestones. Neither then ever stopped, where 0.4.0 had stopped one after 3 s. Milestones are now compared first.
 
-**A wrong first version** answered the second process before noting its milestones. A model tester showed on real hosts that neither then ever stopped, where 0.4.0 had stopped one after 3 s. Milestones are now compared first.
+**Cost.** After a reboot or a move, a one-host cluster gets standing 22 s after its last request, or after the other clusters' last election. A restart of the process waits for nothing.
 
-**Test.** `SoleVoterCloneTest`.
+**What is left.** A group of one, and an original that is cut off from the others. To them that looks like a reboot, and to the original like their going dark, through which it must serve.
+
+**Tests.** `SoleVoterCloneTest`. `norDoesACopyServeBesideAnOriginalThatIsCutOff` is expected to fail.

@@ -7,9 +7,10 @@ In a cluster that was not cut off, it went on saving.
 
 **Cause.** The isolation limit counts from the end of the last standing, which only running processes know. A disk cannot say how long its host was down. So the new processes assume that no time is left.
 
-**Why it stays.** No fix was tried. Assuming more could let an owner save after its cluster has been abandoned. A note on disk with the boot's id and clock was judged by reading:
-knowing of a standing also ends a cold start's check for disks that were put back, and such a note would be put back with them.
+**Why it stays.** A note on disk with the boot's id and clock would date the limit. But [a standing that is over lets owners save](bug-stale-host-vouches.md) only while most voters have run on,
+and the note cannot stand in for that. Devices that are rolled back within one boot bring the note back with them. The hosts then see the same bytes, clocks and silence as after a plain restart,
+and an owner from the snapshot would save beside its successor. So both are refused, and no fix was built.
 
-**Cost.** The cluster's sessions end early, and it serves nothing until it is back in touch. What owners had not saved is lost.
+**Cost.** The cluster's sessions end early, and it serves nothing until it is back in touch. What owners had not saved is lost. So it is if only most of the voters restart together.
 
 **Test.** `OneHostsFaultTest.evenInACutOffCluster`, which is expected to fail.

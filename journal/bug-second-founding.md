@@ -1,12 +1,14 @@
-# A consent to a founding lapses though the vote was held
+# A consent to a founding lapsed though the vote was held
 
-**Open.** **Found by** a review of the project's records. It was then shown in the simulator.
+**Found by** a review of the project's records. It was then shown in the simulator.
 
 **How it showed.** Cluster b votes for a founding just as a, which had consented, is cut off. After 22 s, a founds a group of its own. Both have a version 1.
 
-**Cause.** A consent lapses by time, so that a failed founding bars no other.
+**Cause.** A consent lapsed by time, so that a failed founding bars no other.
 
-**Not yet tried.** A consent could bind until the deciding cluster denies the founding. It then needs an operator's word for a deciding cluster that was wiped.
+**Fix.** A consent lapses only once the deciding cluster has left the founding, which it never does after voting (`Finisher`). The question is a vote for version 0, which changes nothing, and which 0.4.0 answers too.
+Asking it to withdraw would not do: the answer is the same whether it has voted or has withdrawn already.
 
-**Test.** `FoundingTest.aClusterThatIsCutOffAsItVotes…`, which is expected to fail.
-[A losing vote that is finished after rebuilds](bug-rebuild-reuses-version.md) is open too.
+**Cost.** A cluster stays bound while the deciding one is silent. If that is gone for good, the bound one is formed anew, which loses nothing, as it has no data yet. The refusal says so.
+
+**Tests.** `FoundingTest.aClusterThatIsCutOffAsItVotes…`. Two older tests had a cut-off cluster found its own group, which is this bug as that cluster sees it. They now expect the refusal, and keep their other assertions.

@@ -10,11 +10,14 @@
 Changing only what a restarted host is told would not do, since the stale host may be elected.
 At first a leader that alone had restarted kept its cluster closed, as a model tester showed. A voter that ran on, and hears that leader, now vouches to it.
 
-`ColdStartTest.aHostThatRanOnVouches…` kept the voters off for longer than a standing, which now looks like this bug. It restarts them at once instead, so the host that ran on is still active.
+**What that missed.** A model tester showed on real hosts that an owner from the snapshot could still read and save, and that looks were answered. Only grants went by the new rule.
+Saves, renewals, looks and milestones now do too, in a group of any size, and the older notion of knowing of any standing is gone. A check of the disks that passed at a process's start is forgotten once there is standing, or it would serve the next cold start.
+A host in doubt asks the voters, as only they can vouch. A host of 0.4.0 is believed, as its own release believes it.
 
-**Cost.** If most voters restart and stay away for 20 s while the only other cluster is dark, it takes `--current`.
+`ColdStartTest.aHostThatRanOnVouches…` kept the voters off for longer than a standing, which now looks like this bug. It restarts them at once instead, and `onceItsStandingIsOver…` is the old case with its new outcome.
 
-**What is left.** Disks from when the cluster was alone vouch for themselves. So does a put-back that is over within one standing.
-A model tester showed on real hosts that an owner from the snapshot can still save.
+**Cost.** If most voters restart together, and the standing runs out while no other cluster answers, the owners lose their sessions even though some host ran on. A group of two then takes `--current`.
 
-**Tests.** `ColdStartTest.norDoesOneThatWasOutOfTouch…` and `votersThatAllRanOn…`.
+**What is left.** Disks from when the cluster was alone, and a put-back that is over within one standing, while no cluster that knows better is in reach. Both are [`rolled-back-disks`](bug-rolled-back-disks.md).
+
+**Tests.** `ColdStartTest.norDoesOneThatWasOutOfTouch…`, `norDoesItLetAnOwner…` and `votersThatAllRanOn…`.

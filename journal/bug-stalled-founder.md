@@ -23,7 +23,7 @@ The refusal looks like being outbid. The founder begins a new round, which finds
 **Cost.** One more round trip to each cluster, once in a group's life.
 
 **What is left.** A cluster may vote in time, and be cut off or frozen before anyone hears of it. After `standing`, a cluster whose seeds do not lead to it
-can found its own group. It cannot tell that from a founding that failed. And a deciding host that runs 0.3.1 makes no such check.
+can found its own group. That was [fixed later](bug-second-founding.md). And a deciding host that runs 0.3.1 makes no such check.
 
-**Tests.** `FoundingTest.aFounderThatStalls…` and `oneLapsedConsent…`. The simulator cannot stop a host in the middle of a task, so they hold its request
+**Tests.** `FoundingTest.aFounderThatStalls…` and `aSilentDecider…`. The simulator cannot stop a host in the middle of a task, so they hold its request
 back and stop its clock, which leaves the same timers as a stall just before sending.
