@@ -270,11 +270,11 @@ final class HostLease {
     }
     reply.getPartingsList().forEach(given -> adopt(given, sentNanos));
     partedSeats.addAll(reply.getPartedSeatsList());
-    pastStanding.learn();
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
     deadlinesMoved();
+    pastStanding.learn();
     logChange();
     wentWell = version == parts.held().version() && (active() || seat() == null);
     if (wentWell) {

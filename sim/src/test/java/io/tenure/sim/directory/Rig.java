@@ -142,6 +142,8 @@ final class Rig {
     group.hosts().forEach(Machine::powerOff);
     group.hosts().forEach(host -> assertThat(host.disk().corrupt("gossip")).isTrue());
     group.hosts().forEach(Machine::start);
+    // Each is a sole voter, whose run before the reboot is outwaited.
+    world.runUntil(Duration.ofSeconds(30), () -> host("b").get().group().active());
     run(10);
   }
 

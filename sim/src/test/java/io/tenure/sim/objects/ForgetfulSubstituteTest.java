@@ -1,6 +1,5 @@
 package io.tenure.sim.objects;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One rack outlives the others: a voter that was off, and the rack-mate that stood in for it. */
 class ForgetfulSubstituteTest {
