@@ -74,8 +74,8 @@ class Lab:
             for h in self._listed()
         ]
         self.clusters = list(topology["clusters"])
-        self.operator = self._api("operator")
-        self.game_server = self._api("game-server")
+        self.operator = Api(self.context("operator"))
+        self.game_server = Api(self.context("game-server"))
 
     def down(self) -> None:
         self.kill(self.hosts)
@@ -103,6 +103,14 @@ class Lab:
 
     def certificate(self, role: str) -> Path:
         return self.folder / "certs" / f"{role}-lab.pem"
+
+    def context(self, role: str) -> ssl.SSLContext | None:
+        if not self.tls:
+            return None
+        file = self.certificate(role)
+        context = ssl.create_default_context(cafile=file)
+        context.load_cert_chain(file)
+        return context
 
     def tenure(self, *words: str) -> subprocess.CompletedProcess[str]:
         return _run([*self.prefix, str(TENURE), *words])
@@ -144,6 +152,13 @@ class Lab:
     def get(self, host: Host, path: str) -> Answer:
         return self.operator.call(host.url, "GET", path, timeout=3)
 
+    def cut_at(self, host: Host, *ways: tuple[list[Host], list[Host]]) -> None:
+        """Replaces one host's cuts as `lab cut --one-way` does, without a command's delay."""
+        cuts = [{"from": list(map(str, one)), "to": list(map(str, other))} for one, other in ways]
+        answer = self.operator.call(host.url, "POST", "/v1/lab/cuts", {"cuts": cuts}, timeout=8)
+        if not answer.ok:
+            raise LabError(f"{host} did not take its cuts: {answer.outcome} {answer.message}")
+
     def kill(self, hosts: Iterable[Host]) -> None:
         """By signal, since `lab kill` cannot end several in the same instant."""
         doomed = list(hosts)
@@ -166,14 +181,6 @@ class Lab:
     def _listed(self) -> list[Json]:
         listed: list[Json] = json.loads((self.folder / "hosts.json").read_text())
         return listed
-
-    def _api(self, role: str) -> Api:
-        if not self.tls:
-            return Api(None)
-        file = self.certificate(role)
-        context = ssl.create_default_context(cafile=file)
-        context.load_cert_chain(file)
-        return Api(context)
 
 
 def _run(line: list[str]) -> subprocess.CompletedProcess[str]:

@@ -18,20 +18,26 @@ from .drills.cascade import Cascade
 from .drills.cut import Cut
 from .drills.data import Data
 from .drills.drain import Drain
+from .drills.forgotten_votes import ForgottenVotes
 from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
+from .drills.late_export import LateExport
+from .drills.late_restore import LateRestore
+from .drills.ledger import Ledger
 from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.market import Market
+from .drills.minute import Minute
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
 from .drills.power_cut import PowerCut
 from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
+from .drills.refounded import Refounded
 from .drills.repair import Repair
 from .drills.retirement import Retirement
 from .drills.roaming import Roaming
@@ -40,7 +46,9 @@ from .drills.second_cluster import SecondCluster, SecondClusterOfThree
 from .drills.sectors import Sectors
 from .drills.shortage import Shortage
 from .drills.sick import Sick
+from .drills.sole_voter import SoleVoter
 from .drills.spread import Spread
+from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
 from .drills.stranded import Stranded
 from .drills.stranger import Stranger
 from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
@@ -61,6 +69,7 @@ PARTS: dict[str, type[Stage]] = {
     "backup": Backup,
     "cut": Cut,
     "market": Market,
+    "ledger": Ledger,
     "parcels": Parcels,
     "data": Data,
     "cascade": Cascade,
@@ -77,6 +86,14 @@ PARTS: dict[str, type[Stage]] = {
     "stranger": Stranger,
     "abandon": Abandon,
     "recover": Recover,
+    "stale-survivor": StaleSurvivor,
+    "stale-survivor-writes": StaleSurvivorOfWrites,
+    "forgotten-votes": ForgottenVotes,
+    "minute": Minute,
+    "late-export": LateExport,
+    "late-restore": LateRestore,
+    "refounded": Refounded,
+    "sole-voter": SoleVoter,
     "seal": Seal,
     "second-cluster": SecondCluster,
     "second-cluster-of-three": SecondClusterOfThree,

@@ -18,6 +18,16 @@ def now() -> float:
 
 
 @dataclass(frozen=True)
+class Letter:
+    """One that was sent or posted, or found in an inbox. Its body is unique in the run."""
+
+    body: str
+    other: str  # The receiver of one that is sent or has returned, and else its sender, if any.
+    id: str = ""
+    returned: bool = False
+
+
+@dataclass(frozen=True)
 class Call:
     """An attempt by a game server, or an imported line. Its values are those sent, or shown."""
 
@@ -37,6 +47,11 @@ class Call:
     created: bool = False
     first_state: str = ""  # That a mint was sent with.
     releases: bool = False  # Whether a write also lets go.
+    atomic: tuple[str, ...] = ()  # Every state of the atomic write that a write is part of.
+    sends: tuple[Letter, ...] = ()
+    consumes: tuple[Letter, ...] = ()
+    inbox: tuple[Letter, ...] = ()
+    repeat: bool = False  # Whether a post was said to be one.
     owner: str = ""
     ttl: float = 0
     standing: float = 0
@@ -217,6 +232,25 @@ class Restoration:
     end: float
     grants: tuple[Call, ...] = field(repr=False)
     restored: bool = True  # Otherwise the grants only stand for the lines of its files.
+    inboxes: tuple[Call, ...] = field(default=(), repr=False)  # Once its letters had arrived.
+
+
+@dataclass(frozen=True)
+class Fed:
+    """A line of the feed. It is `unconfirmed` if the object may have gone on without it."""
+
+    line: Line
+    order: str
+    unconfirmed: bool = False
+
+
+@dataclass(frozen=True)
+class Feed:
+    """All that `history tail` printed of a class, after its last write."""
+
+    kind: str
+    changes: tuple[Fed, ...] = field(repr=False)
+    gaps: tuple[tuple[float, float], ...] = ()
 
 
 @dataclass(frozen=True)
@@ -256,6 +290,7 @@ class Record:
     exports: list[Export] = field(default_factory=list)
     purses: list[Purse] = field(default_factory=list)
     restorations: list[Restoration] = field(default_factory=list)
+    feeds: list[Feed] = field(default_factory=list)
     rooms: list[Room] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
     events: list[str] = field(default_factory=list)

@@ -10,7 +10,7 @@ from urllib.parse import quote
 from . import states
 from .api import Answer, Json
 from .lab import Host, Lab
-from .record import UNKNOWN, UNREACHED, Call, Record, now
+from .record import UNKNOWN, UNREACHED, Call, Letter, Record, now
 
 PASSING = (UNKNOWN, UNREACHED, "UNAVAILABLE", "OVERLOADED")
 ATTEMPTS = 4
@@ -105,7 +105,7 @@ class Session:
         return self._on_object(call, f"/{op}", {"epoch": str(holding.epoch)})
 
     def _on_object(self, call: Call, verb: str, body: Json, wait: float = 0) -> Call:
-        path = "/v1/objects/" + "/".join(quote(p, safe="") for p in call.key.split("/", 1)) + verb
+        path = path_of(call.key) + verb
         for attempt in range(self.attempts):
             time.sleep(0.1 * attempt)
             done, _ = self._send(call, path, {"session": self._id, **body}, 5 + wait)
@@ -144,6 +144,10 @@ class Session:
         return call, answer
 
 
+def path_of(key: str) -> str:
+    return "/v1/objects/" + "/".join(quote(part, safe="") for part in key.split("/", 1))
+
+
 def _answered(call: Call, answer: Answer) -> Call:
     body = answer.body
     return replace(
@@ -157,12 +161,19 @@ def _answered(call: Call, answer: Answer) -> Call:
         state=states.decode(body["state"]) if "state" in body else call.state,
         needs_standing=body.get("needsStanding", False),
         created=body.get("created", False),
+        inbox=tuple(map(_letter, body.get("inbox", []))),
+        repeat=body.get("repeat", False),
         owner=body.get("ownerLabel", ""),
         ttl=body.get("ttlMs", 0) / 1000,
         standing=body.get("standingMs", 0) / 1000,
         wanted=_grants(body.get("wanted", [])),
         revoked=_grants(body.get("revoked", [])),
     )
+
+
+def _letter(listed: Json) -> Letter:
+    sender = "{class}/{id}".format_map(listed["from"]) if "from" in listed else ""
+    return Letter(states.decode(listed["body"]), sender, listed["letter"], "returned" in listed)
 
 
 def _grants(listed: list[Json]) -> tuple[tuple[str, int], ...]:

@@ -27,6 +27,7 @@ class Stage:
     cores = 4  # That it gets to itself, when parts run side by side.
     travellers = 2  # In each cluster, besides the roamers.
     searches = False  # Whether residents look for their writes on the disks.
+    one_group = True  # Whether the hosts stay in one group, whose configuration is then watched.
 
     def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:
         self.lab = lab
@@ -42,7 +43,7 @@ class Stage:
 
     def run(self) -> None:
         with Crew() as watchers:
-            for host in self.lab.hosts:
+            for host in self.lab.hosts if self.one_group else []:
                 watchers.repeat(partial(self.operators.watch, host), 0.15)
             self.play()
             self.service.fetch_history()

@@ -5,14 +5,17 @@ from functools import partial
 
 from .crew import together, until
 from .lab import Host, LabError
-from .record import Call, Tampering, now
+from .mail import MailSession
+from .record import Call, Record, Tampering, now
 from .service import RECOVERY
 from .session import Holding, Session, held
 from .stage import Stage
 
 
-def opened(stage: Stage, cluster: str, only: list[Host] | None = None) -> Session:
-    session = Session(stage.lab, stage.record, cluster, "owner")
+def opened(
+    stage: Stage, cluster: str, only: list[Host] | None = None, record: Record | None = None
+) -> MailSession:
+    session = MailSession(stage.lab, record or stage.record, cluster, "owner")
     session.only = only or []
     if failure := until(lambda: session.open().message, now() + 2 * RECOVERY):
         raise LabError(f"no session in {cluster}: {failure}")
@@ -47,6 +50,23 @@ def recover(stage: Stage, survivor: Host, lost: list[Host], *options: str) -> No
     attempt = partial(stage.lab.refusal, survivor, *words)
     stage.service.demand("RECOVERY_PROCEEDS", str(survivor), attempt, now() + 40)
     stage.record.note(" ".join(words))
+
+
+def found_again(stage: Stage) -> None:
+    """Destroys the lab's only cluster, and founds another group at its addresses."""
+    lab, host = stage.lab, stage.lab.hosts[0]
+    lab.kill(lab.hosts)
+    replace(stage, lab.hosts)
+    init = ("cluster", "init", "--shards", str(stage.topology["shards"]))
+    for words in (init, ("config", "inject", host.cluster, "--after", "0")):
+        if failure := until(partial(lab.refusal, host, *words), now() + RECOVERY):
+            raise LabError(failure)
+
+
+def require(stage: Stage, host: Host, *words: str) -> None:
+    """Runs an operator's command that nothing stands in the way of."""
+    if refusal := stage.lab.refusal(host, *words):
+        raise LabError(refusal)
 
 
 def replace(stage: Stage, lost: list[Host]) -> None:

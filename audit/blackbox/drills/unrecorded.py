@@ -41,7 +41,7 @@ class Unrecorded(Stage):
         primary, backup, left_out = sorted(members, key=lambda h: "primary" not in roles[h.name])
 
         # The spare is a voter, so the primary hears of its new term, but its report is dropped.
-        self._cut(primary, ([primary], [leader, *voters]))
+        self.lab.cut_at(primary, ([primary], [leader, *voters]))
         self.lab.kill([left_out])
         failure = self._save(owner, holding, primary, leader)
         lost = [primary, backup, spare, *(voters if self.rebuilds else [])]
@@ -49,7 +49,7 @@ class Unrecorded(Stage):
         owner.go_silent()
         self.expect("SAVED_WITHOUT_THE_MEMBER", not failure, failure)
 
-        self._cut(leader)
+        self.lab.cut_at(leader)
         self.lab.start(left_out)
         rebuild = ["--rebuild", "--switched-off", "--unchanged"] if self.rebuilds else []
         steps.recover(self, leader, lost, *rebuild)
@@ -67,16 +67,9 @@ class Unrecorded(Stage):
             return ""
         others = [host for host in self.lab.hosts if host is not leader and not host.killed]
         owner.only = others
-        self._cut(leader, ([leader], others), (others, [leader]))
-        self._cut(primary)
+        self.lab.cut_at(leader, ([leader], others), (others, [leader]))
+        self.lab.cut_at(primary)
         return until(lambda: write().message, now() + RECOVERY)
-
-    def _cut(self, at: Host, *ways: tuple[list[Host], list[Host]]) -> None:
-        """Replaces one host's cuts as `lab cut --one-way` does, without a command's delay."""
-        cuts = [{"from": _named(senders), "to": _named(receivers)} for senders, receivers in ways]
-        answer = self.lab.operator.call(at.url, "POST", "/v1/lab/cuts", {"cuts": cuts}, timeout=8)
-        if not answer.ok:
-            raise LabError(f"{at} did not take its cuts: {answer.outcome} {answer.message}")
 
     def _voters(self) -> list[Host]:
         """All five, the leader first."""
@@ -97,13 +90,8 @@ class Unrecorded(Stage):
         file.write_text(
             json.dumps({"inventory": {"survive": "rack", "replicas": 3, "rules": [rule]}})
         )
-        if refusal := self.lab.refusal(at, "class", "apply", str(file), "--wait"):
-            raise LabError(refusal)
+        steps.require(self, at, "class", "apply", str(file), "--wait")
 
 
 class UnrecordedWithVoters(Unrecorded):
     rebuilds = False
-
-
-def _named(hosts: list[Host]) -> list[str]:
-    return [str(host) for host in hosts]

@@ -6,11 +6,14 @@ from . import (
     beliefs,
     catalogs,
     configurations,
+    feeds,
     leases,
     locality,
+    looks,
     losses,
     objects,
     placement,
+    transfers,
 )
 from .tally import Tally
 
@@ -84,7 +87,7 @@ SHOWN = 3  # Breaches of each rule.
 def judge(record: Record) -> Tally:
     tally = Tally()
     parts = (placement, objects, losses, leases, beliefs, catalogs, configurations, locality)
-    for part in (*parts, backups):
+    for part in (*parts, backups, transfers, looks, feeds):
         part.judge(record, tally)
     for demand in record.demands:
         tally.check(demand.rule, not demand.failure, f"{demand.what}:", demand.failure)

@@ -1,0 +1,72 @@
+"""An archiver beside the lab, and what the `history` commands read from its archive."""
+
+import json
+import math
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+
+from . import states
+from .api import Json
+from .crew import until
+from .lab import Lab, LabError
+from .record import Fed, Feed, Line, now
+from .service import RECOVERY
+
+
+class Archive:
+    def __init__(self, lab: Lab) -> None:
+        self.folder = lab.folder.with_name("archive")
+        self._lab = lab
+        self._wall = time.time() - now()  # The wall clock at the record's time 0.
+
+    @contextmanager
+    def filling(self) -> Iterator[None]:
+        """From its first base on."""
+        log = self.folder.with_suffix(".log")
+        line = self._lab.operators_line(self._lab.hosts[-1], "archive", str(self.folder))
+        with log.open("w") as file, subprocess.Popen(line, stdout=file, stderr=file) as archiver:
+            try:
+                if until(
+                    lambda: "" if "Took a base" in log.read_text() else "no", now() + RECOVERY
+                ):
+                    raise LabError(f"the archiver took no base: {log.read_text()[-600:]}")
+                yield
+                if archiver.poll() is not None:
+                    raise LabError(f"the archiver ended: {log.read_text()[-600:]}")
+            finally:
+                archiver.kill()
+
+    def feed(self, kind: str) -> Feed:
+        done = self._history("tail", kind, "--once")
+        if done.returncode:
+            raise LabError(f"history tail: {done.stderr[-600:]}")
+        rows = list(map(json.loads, done.stdout.splitlines()))
+        gaps = (
+            (self._time(row, "from", -math.inf), self._time(row, "until", math.inf))
+            for row in rows
+            if row["kind"] == "gap"
+        )
+        return Feed(kind, tuple(_fed(row) for row in rows if "id" in row), tuple(gaps))
+
+    def build(self, moment: float, folder: Path) -> str:
+        """Makes a backup of that moment, or says why not."""
+        at = datetime.fromtimestamp(self._wall + moment, UTC).isoformat(timespec="milliseconds")
+        done = self._history("build", "--at", at, str(folder))
+        return done.stderr if done.returncode else ""
+
+    def _history(self, *words: str) -> subprocess.CompletedProcess[str]:
+        return self._lab.tenure("history", *words, "--archive", str(self.folder))
+
+    def _time(self, row: Json, key: str, otherwise: float) -> float:
+        return (
+            datetime.fromisoformat(row[key]).timestamp() - self._wall if key in row else otherwise
+        )
+
+
+def _fed(row: Json) -> Fed:
+    line = Line(f"{row['class']}/{row['id']}", row["version"], states.decode(row.get("state", "")))
+    return Fed(line, row["order"], row["kind"] == "unconfirmed")

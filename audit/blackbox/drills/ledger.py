@@ -1,0 +1,120 @@
+"""Transfers, looks and an archiver amid faults. Then a backup and a moment of them are restored."""
+
+import time
+from functools import partial
+from pathlib import Path
+from typing import ClassVar
+
+from .. import group, steps, stock
+from ..archiver import Archive
+from ..clerk import Clerk
+from ..crew import Crew, together
+from ..faults import NetworkFaults, Restarts
+from ..judge import transfers
+from ..record import Call, Record, Restoration, now
+from ..service import RECOVERY
+from ..session import held
+from ..stage import Stage
+
+CLUSTERS = ["use", "usc", "can"]
+KINDS = ("inventory", "escrow")
+KEYS = stock.names("account", 24)
+CLERKS = 3  # In each cluster.
+MOMENT_SLACK = 0.1  # Seconds by which a moment's cut may miss its time, on one machine's clock.
+DELIVERY = 30  # Seconds in which the letters that were under way at a cut must arrive.
+
+
+class Ledger(Stage):
+    topology = group.plain(dict.fromkeys(CLUSTERS, 3))
+    del topology["classes"]["mail"]
+    topology["classes"]["inventory"].update(history=True)
+    topology["classes"]["escrow"].update(history=True)
+    promises: ClassVar = {
+        "An atomic write is whole, and a letter or post arrives once": [
+            "ALL_OR_NONE",
+            "LETTER_WAS_SENT",
+            "LETTER_IS_IN_ONE_PLACE",
+            "CONSUMED_LETTER_IS_GONE",
+            "RETURNS_ONLY_FOR_CAUSE",
+            "POST_IS_TAKEN_ONCE",
+            "EACH_LETTER_ONCE",
+        ],
+        "A look shows the last save": ["LOOK_SEES_EVERYTHING", "LOOK_SHOWS_ONLY_SAVES"],
+        "The feed has every save, in order": [
+            "EVERY_SAVE_IS_FED",
+            "ONLY_SAVES_ARE_FED",
+            "FED_IN_ORDER",
+        ],
+        "A backup or moment splits no transfer": [
+            "MOMENT_IS_BUILT",
+            "BACKUP_IS_ONE_CUT",
+            "RESTORED_ALL_OR_NONE",
+            "RESTORED_LETTER_ONCE",
+        ],
+    }
+
+    def play(self) -> None:
+        archive, host = Archive(self.lab), self.lab.hosts[-1]
+        backup, built = map(self.lab.folder.with_name, ("backup", "moment"))
+        clerks = [
+            Clerk(self.lab, self.record, cluster, self.dice(f"{cluster} {n}"), KEYS)
+            for cluster in CLUSTERS
+            for n in range(CLERKS)
+        ]
+        with archive.filling():
+            stock.lay(self, "use", KEYS)
+            with Crew() as crew:
+                for clerk in clerks:
+                    crew.repeat(clerk.step, 0.05)
+                    crew.repeat(clerk.own_nothing, 0.2)
+                time.sleep(5)
+                start = now()
+                steps.require(self, host, "backup", str(backup))
+                end = now()
+                self._do_harm()
+            together(lambda clerk: clerk.session.close(), clerks)
+            self.service.demand("FULL_SERVICE", "letters arrive", self._unarrived, now() + RECOVERY)
+            time.sleep(5)  # The archiver stores every second.
+            self.record.feeds.extend(map(archive.feed, KINDS))
+        refusal = archive.build(end, built)
+        self.expect("MOMENT_IS_BUILT", not refusal, refusal)
+        self._restore(archive, built, end - MOMENT_SLACK, end + MOMENT_SLACK)
+        self._restore(archive, backup, start, end)
+
+    def _do_harm(self) -> None:
+        with Crew() as faults:
+            for kind in (Restarts, NetworkFaults):
+                lane = kind(self.lab, self.record, self.dice(kind.__name__), faults.stopping)
+                faults.repeat(lane.step, 0)
+            time.sleep(self.seconds / 2)
+        self.change(partial(self.operators.retire, "can", "use"))
+        time.sleep(10)
+
+    def _unarrived(self) -> str:
+        self._sweep(self.record)
+        return " ".join(body for body, copies in transfers.count(self.record).items() if not copies)
+
+    def _restore(self, archive: Archive, folder: Path, start: float, end: float) -> None:
+        """A restore breaks the order of the record, so the calls after it have their own."""
+        words = ("restore", str(folder), "--overwrite", "--archive", str(archive.folder))
+        steps.require(self, self.lab.hosts[-1], *words)
+        time.sleep(DELIVERY)
+        self._sweep(after := Record())
+
+        def done(op: str) -> tuple[Call, ...]:
+            return tuple({c.key: c for c in after.calls if c.op == op and c.ok}.values())
+
+        restoration = Restoration(start, end, done("activate"), inboxes=done("inbox"))
+        self.record.restorations.append(restoration)
+
+    def _sweep(self, record: Record) -> None:
+        """Reads every object's state and inbox."""
+        session, deadline = steps.opened(self, "can", record=record), now() + RECOVERY
+
+        def read(key: str) -> str:
+            grant = session.activate(key, replaceOwn=True)
+            call = session.do("inbox", held(grant)) if grant.ok else grant
+            return "" if call.ok else str(call)
+
+        together(lambda k: self.service.demand("FULL_SERVICE", k, partial(read, k), deadline), KEYS)
+        session.close()

@@ -1,0 +1,78 @@
+"""The hosts of a retired cluster restart in turn, and its old leader is elected again."""
+
+import signal
+import time
+from functools import partial
+from typing import ClassVar
+
+from .. import group, steps
+from ..crew import Crew, until
+from ..faults import restart
+from ..judge.leases import lease_end
+from ..lab import Host
+from ..record import now
+from ..service import RECOVERY
+from ..session import Session, held
+from ..stage import Stage
+
+RETIRED, HEIR = "a", "b"
+KEY = "escrow/last"
+SAVE_AT, MINUTE = 45, 59  # Seconds after the retirement.
+
+
+class Minute(Stage):
+    topology = group.plain(dict.fromkeys((RETIRED, HEIR, "c"), 3)) | {"shards": 4}
+    del topology["rtt"]
+    promises: ClassVar = {
+        "A retired cluster's owners have a minute to save": [
+            "ELECTED_AGAIN",
+            "LEASE_LASTS_THE_MINUTE",
+            "LAST_SAVE_IS_TAKEN",
+            "GRANT_SEES_EVERYTHING",
+        ]
+    }
+
+    def play(self) -> None:
+        owner, spare = (steps.opened(self, RETIRED) for _ in range(2))
+        grant = steps.claim(owner, KEY, RECOVERY, create=True)
+        retired = now()
+        with Crew() as renewals:
+            for _ in range(6):
+                renewals.repeat(partial(owner.renew, 1), 0.3)
+            self.change(partial(self.operators.retire, HEIR, RETIRED, HEIR))
+            self.change(partial(self.operators.add, HEIR, RETIRED))
+            time.sleep(4)
+            (leader,) = self.lab.leader(RETIRED)
+            others = [host for host in self.lab.of(RETIRED) if host is not leader]
+            self._restart_as_only_candidate(leader, others, spare)
+            for host in others:
+                time.sleep(8)
+                restart(self.lab, self.record, [host])
+            time.sleep(max(0, retired + SAVE_AT - now()))
+            self.expect("LAST_SAVE_IS_TAKEN", (save := owner.save(held(grant))).ok, save)
+        calls = (call for call in self.record.calls if call.session == owner.label and not call.key)
+        end = lease_end(grant, sorted(calls, key=lambda call: call.end))
+        self.expect(
+            "LEASE_LASTS_THE_MINUTE", end > min(now(), retired + MINUTE), end - retired, "s"
+        )
+        owner.close()
+        reader = steps.opened(self, HEIR)
+        self.expect("FULL_SERVICE", (claim := steps.claim(reader, KEY, RECOVERY)).ok, claim)
+        reader.close()
+
+    def _restart_as_only_candidate(self, leader: Host, others: list[Host], spare: Session) -> None:
+        """Of the other voters, one lacks the last entry of the log, and one is stalled."""
+        behind, stalled = others
+        self.lab.cut_at(leader, ([leader], [behind]))
+        spare.only = [leader]
+        spare.close()
+        stalled.signal(signal.SIGSTOP)
+        restart(self.lab, self.record, [leader])
+
+        def another() -> str:
+            name = self.lab.get(leader, "/v1/cluster").body.get("leader")
+            return "" if name == leader.name else f"the leader is {name}"
+
+        failure = until(another, now() + 5)
+        stalled.signal(signal.SIGCONT)
+        self.expect("ELECTED_AGAIN", not failure, failure)

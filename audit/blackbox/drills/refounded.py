@@ -1,0 +1,105 @@
+"""A group is destroyed, founded again at the same addresses and restored. Old clients live on."""
+
+import json
+import shutil
+import time
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import ClassVar
+
+from .. import group, steps
+from ..crew import Crew, together
+from ..library import LibraryClient
+from ..mail import MailSession, Part
+from ..record import Record, Restoration, now
+from ..service import RECOVERY
+from ..session import Holding, held
+from ..stage import Stage
+
+HOME = "use"
+KINDS = ("inventory", "mail")
+PAIRS = 16
+SESSIONS = 40
+LIBRARIES = 4
+HAUNTING = 20  # Seconds in which the old clients could do harm.
+
+
+class Refounded(Stage):
+    topology = group.plain({HOME: 3}) | {"shards": 8}
+    del topology["classes"]["escrow"]
+    promises: ClassVar = {
+        "No client of the old group acts in the new one": [
+            "OLD_SESSION_IS_REFUSED",
+            "NEW_OWNER_IS_UNDISTURBED",
+        ],
+        "Another group's restore finishes an atomic write": [
+            "BACKUP_CATCHES_A_WRITE",
+            "RESTORED_ALL_OR_NONE",
+        ],
+    }
+    one_group = False
+
+    def play(self) -> None:
+        with ExitStack() as running:
+            # First, so that their sessions are numbered like the new group's first ones.
+            libraries = [
+                running.enter_context(LibraryClient(self.lab, Record(), HOME, f"old{n}"))
+                for n in range(LIBRARIES)
+            ]
+            grants = [old.activate(f"inventory/{old.label}") for old in libraries]
+            olds = [steps.opened(self, HOME, record=Record()) for _ in range(SESSIONS)]
+            start, folder = now(), self.lab.folder.with_name("backup")
+            keys = self._back_up_amid_atomic_writes(folder)
+            end = now()
+            with ExitStack() as away:
+                for library in libraries:
+                    away.enter_context(library.paused())
+                together(MailSession.go_silent, olds)
+                steps.found_again(self)
+                steps.require(self, self.lab.hosts[0], "restore", str(folder), "--revive-erased")
+                news = [steps.opened(self, HOME, record=Record()) for _ in range(2 * SESSIONS)]
+                holdings = [steps.create(new, f"inventory/{new.label}") for new in news]
+            for old in olds:
+                for call in (old.renew(5)[0], old.activate(holdings[0].key, 1)):
+                    self.expect("OLD_SESSION_IS_REFUSED", not call.ok, call)
+                old.close()
+            time.sleep(HAUNTING)
+            for library, grant in zip(libraries, grants, strict=True):
+                write = library.write(grant, 1)
+                self.expect("OLD_SESSION_IS_REFUSED", grant.ok and not write.ok, grant, write)
+                library.close()
+        for new, holding in zip(news, holdings, strict=True):
+            self.expect("NEW_OWNER_IS_UNDISTURBED", (save := new.save(holding)).ok, save)
+        restored = tuple(steps.claim(news[0], key, RECOVERY) for key in keys)
+        inboxes = tuple(news[0].do("inbox", held(grant)) for grant in restored)
+        self.record.restorations.append(Restoration(start, end, restored, inboxes=inboxes))
+        together(MailSession.close, news)
+
+    def _back_up_amid_atomic_writes(self, folder: Path) -> list[str]:
+        """Until a backup has a write that is decided but not yet applied. Gives the pairs' keys."""
+        owner = steps.opened(self, HOME)
+        pairs = [[steps.create(owner, f"{kind}/p{n}") for kind in KINDS] for n in range(PAIRS)]
+
+        def write(pair: list[Holding]) -> None:
+            owner.write_all([Part(holding) for holding in pair])
+
+        def missed() -> str:
+            shutil.rmtree(folder, ignore_errors=True)
+            steps.require(self, self.lab.hosts[0], "backup", str(folder))
+            one, other = (_versions(folder, kind) for kind in KINDS)
+            return "" if other.items() - one.items() else "every pair's versions agree"
+
+        with Crew() as crew:
+            for pair in pairs:
+                crew.repeat(partial(write, pair), 0)
+            self.service.demand("BACKUP_CATCHES_A_WRITE", HOME, missed, now() + 2 * RECOVERY)
+        owner.close()
+        return [holding.key for pair in pairs for holding in pair]
+
+
+def _versions(backup: Path, kind: str) -> dict[str, int]:
+    lines = (
+        line for file in backup.glob(f"{kind},*.jsonl") for line in file.read_bytes().splitlines()
+    )
+    return {row["id"]: row["version"] for row in map(json.loads, lines)}
