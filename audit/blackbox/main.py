@@ -26,7 +26,7 @@ from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
 from .drills.late_export import LateExport
 from .drills.late_restore import LateRestore
-from .drills.ledger import Ledger
+from .drills.ledger import Ledger, LedgerOfRecovery
 from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.market import Market
@@ -70,6 +70,7 @@ PARTS: dict[str, type[Stage]] = {
     "cut": Cut,
     "market": Market,
     "ledger": Ledger,
+    "ledger-recovery": LedgerOfRecovery,
     "parcels": Parcels,
     "data": Data,
     "cascade": Cascade,

@@ -231,7 +231,7 @@ class Restoration:
     start: float
     end: float
     grants: tuple[Call, ...] = field(repr=False)
-    restored: bool = True  # Otherwise the grants only stand for the lines of its files.
+    restored: bool = True  # Otherwise the grants are another group's, or its files' lines.
     inboxes: tuple[Call, ...] = field(default=(), repr=False)  # Once its letters had arrived.
 
 

@@ -118,3 +118,22 @@ class Ledger(Stage):
 
         together(lambda k: self.service.demand("FULL_SERVICE", k, partial(read, k), deadline), KEYS)
         session.close()
+
+
+class LedgerOfRecovery(Ledger):
+    """The faults are an operator's: a drain, a gathering, and a rebuild during a handover."""
+
+    topology = Ledger.topology | {"clusters": Ledger.topology["clusters"] | {"can": {"hosts": 4}}}
+
+    def _do_harm(self) -> None:
+        drained, *_, host = self.lab.of("can")
+        steps.require(self, host, "drain", drained.name, "--wait")
+        steps.require(self, self.lab.of("use")[0], "cluster", "recover", "--gather")
+        time.sleep(10)
+        survivor, *lost = self.lab.of(self.dice("ruin").choice(("use", "usc")))
+        self.change(partial(self.operators.retire, "can", "use", "usc"))
+        time.sleep(1)
+        self.lab.kill(lost)
+        steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
+        steps.replace(self, lost)
+        self.await_handover("after the rebuild")

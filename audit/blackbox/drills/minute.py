@@ -1,12 +1,11 @@
 """The hosts of a retired cluster restart in turn, and its old leader is elected again."""
 
-import signal
 import time
 from functools import partial
 from typing import ClassVar
 
 from .. import group, steps
-from ..crew import Crew, until
+from ..crew import Crew, together, until
 from ..faults import restart
 from ..judge.leases import lease_end
 from ..lab import Host
@@ -61,12 +60,11 @@ class Minute(Stage):
         reader.close()
 
     def _restart_as_only_candidate(self, leader: Host, others: list[Host], spare: Session) -> None:
-        """Of the other voters, one lacks the last entry of the log, and one is stalled."""
-        behind, stalled = others
-        self.lab.cut_at(leader, ([leader], [behind]))
-        spare.only = [leader]
-        spare.close()
-        stalled.signal(signal.SIGSTOP)
+        """The other voters lack the last entry of its log, and cannot hear each other."""
+        for host in others:
+            self.lab.cut_at(host, (others[:1], others[1:]), (others[1:], others[:1]))
+        self.lab.cut_at(leader, ([leader], others))
+        self.lab.game_server.call(leader.url, "DELETE", f"/v1/sessions/{spare.id}", timeout=0.2)
         restart(self.lab, self.record, [leader])
 
         def another() -> str:
@@ -74,5 +72,5 @@ class Minute(Stage):
             return "" if name == leader.name else f"the leader is {name}"
 
         failure = until(another, now() + 5)
-        stalled.signal(signal.SIGCONT)
+        together(self.lab.cut_at, others)
         self.expect("ELECTED_AGAIN", not failure, failure)

@@ -73,7 +73,7 @@ class Refounded(Stage):
             self.expect("NEW_OWNER_IS_UNDISTURBED", (save := new.save(holding)).ok, save)
         restored = tuple(steps.claim(news[0], key, RECOVERY) for key in keys)
         inboxes = tuple(news[0].do("inbox", held(grant)) for grant in restored)
-        self.record.restorations.append(Restoration(start, end, restored, inboxes=inboxes))
+        self.record.restorations.append(Restoration(start, end, restored, False, inboxes))
         together(MailSession.close, news)
 
     def _back_up_amid_atomic_writes(self, folder: Path) -> list[str]:

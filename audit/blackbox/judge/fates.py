@@ -1,4 +1,4 @@
-"""Which writes were saved. A write that nothing in the record settles is neither saved nor undone."""
+"""Which writes were saved. One that the record does not settle is neither saved nor undone."""
 
 from ..record import Call, Record
 from .tally import grouped
