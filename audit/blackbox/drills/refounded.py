@@ -60,10 +60,7 @@ class Refounded(Stage):
                 steps.require(self, self.lab.hosts[0], "restore", str(folder), "--revive-erased")
                 news = [steps.opened(self, HOME, record=Record()) for _ in range(2 * SESSIONS)]
                 holdings = [steps.create(new, f"inventory/{new.label}") for new in news]
-            for old in olds:
-                for call in (old.renew(5)[0], old.activate(holdings[0].key, 1)):
-                    self.expect("OLD_SESSION_IS_REFUSED", not call.ok, call)
-                old.close()
+            together(partial(self._haunt, holdings[0].key), olds)
             time.sleep(HAUNTING)
             for library, grant in zip(libraries, grants, strict=True):
                 write = library.write(grant, 1)
@@ -75,6 +72,12 @@ class Refounded(Stage):
         inboxes = tuple(news[0].do("inbox", held(grant)) for grant in restored)
         self.record.restorations.append(Restoration(start, end, restored, False, inboxes))
         together(MailSession.close, news)
+
+    def _haunt(self, key: str, old: MailSession) -> None:
+        renewal, claim = old.renew(5)[0], old.activate(key, 1)
+        refused = renewal.outcome == "SESSION_EXPIRED" and not claim.ok
+        self.expect("OLD_SESSION_IS_REFUSED", refused, renewal, claim)
+        old.close()
 
     def _back_up_amid_atomic_writes(self, folder: Path) -> list[str]:
         """Until a backup has a write that is decided but not yet applied. Gives the pairs' keys."""
