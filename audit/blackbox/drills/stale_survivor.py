@@ -25,7 +25,8 @@ class StaleSurvivor(Stage):
     goes_on = "deu"  # Where the players are while the rack is down.
 
     def play(self) -> None:
-        *lost, survivor = self.lab.of(RUINED)
+        (survivor,) = self.lab.leader(RUINED)  # A rebuild needs a voter.
+        lost = [host for host in self.lab.of(RUINED) if host is not survivor]
         stock.lay(self, RUINED, KEYS)
         time.sleep(3)
         self.lab.kill([survivor])
