@@ -29,3 +29,21 @@ duplicated item. The counts leave out the calls of `tenure load`.
 [Healthy hosts are still set aside](bug-busy-spell-sets-aside.md) now and then.
 
 `bin/test-upgrade` passed from 0.3.1 at 57eb3eac, with 300,000 calls. `bin/test-refusal` passed with 0.2.0 at that commit, and with 0.3.0 shortly before it.
+
+## Parts for bugs whose first scripts no longer run
+
+Later fixes refuse what ten testers' scripts did on the way to their triggers. These parts reach the same triggers, with the operator's answers given.
+Each passed once with TLS on 0.4.1. None was run on the code that had its bug, whose commands lack those answers.
+
+| Bug | Why its script stops | Part |
+|---|---|---|
+| `K3-shared-sector` | It no longer catches the second write under way | `sectors` |
+| `export-misses-handed-over` | It asks for a page as releases before 0.3.1 did | `late-export` |
+| `recover-stale-survivor` | A rebuild now asks two questions | `stale-survivor`, `stale-survivor-writes` |
+| `recover-two-first-homes` | The same | `forgotten-votes` |
+| `retired-restarts-evict` | A restarted voter needs both others, so stalling one elects nobody | `minute` |
+| `sole-voter-log-block-two-owners` | Two hosts now have two voters | `sole-voter` |
+| `late-restore-rewrites-open-group` | Another group's backup needs `--revive-erased` | `late-restore` |
+| `old-client-writes-as-stranger`, `old-client-closes-strangers-session`, and the control of `import-splits-atomic-writes` | The same | `refounded` |
+
+The parts `ledger` and `ledger-recovery` have the rules of a model tester's checker for transfers, looks and the feed. Their load deletes nothing, and gives nothing up.

@@ -47,6 +47,8 @@ class ErasureTest {
       String archive = " --archive " + folder.resolve("archive");
       String minted = create(first, "ann", "bob");
       run(0, "backup " + folder.resolve("plain") + here);
+      create(second, "bob");
+      run(0, "backup " + folder.resolve("namesake") + there);
       history(true, here);
       run(0, "backup " + folder.resolve("with-history") + here);
       Path silent =
@@ -60,6 +62,8 @@ class ErasureTest {
       create(first, "bob");
       run(0, "backup " + folder.resolve("later") + here);
 
+      assertThat(restore(1, "namesake", there + archive)).contains("third group", "inventory/bob");
+      run(0, "object show inventory/bob" + there);
       assertThat(restore(1, "plain", here)).contains("has erased objects", "--archive");
       assertThat(restore(1, "plain", there)).contains("another group", "--revive-erased");
       assertThat(restore(1, "later", there)).contains("has erased objects");

@@ -4,11 +4,17 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.host.api.BackupRoutes.Line;
 import io.tenure.host.api.BackupRoutes.Origin;
 import io.tenure.host.api.PurgeRoutes.ErasureList;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ObjectRef;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,8 +37,15 @@ final class ErasureOptions {
           "Go on though erased objects may come back. Those that a named archive shows to be erased are still left out.")
   boolean revive;
 
+  private final Set<ObjectRef> erasedByStrangers = ConcurrentHashMap.newKeySet();
+
   boolean nameAny() {
     return places != null;
+  }
+
+  /** Of the objects judged so far, those that only the archives of third groups leave out. */
+  Stream<ObjectRef> erasedByStrangers() {
+    return erasedByStrangers.stream();
   }
 
   /** Refuses unless every list that either group is known or likely to have is named. */
@@ -48,16 +61,31 @@ final class ErasureOptions {
       return (_, _) -> false;
     }
     long savedMs = Instant.parse(backup.taken()).toEpochMilli();
+    List<Erased> own =
+        lists.stream()
+            .filter(
+                list ->
+                    backup.origin() == null || isOf(backup.origin(), list) || isOf(target, list))
+            .toList();
     return (className, line) -> {
       long mark = Erased.markIn(line.envelope());
-      List<Erased.Fate> fates =
-          lists.stream().map(list -> list.fateOf(className, line.id(), mark, savedMs)).toList();
+      Function<Erased, Erased.Fate> fate = list -> list.fateOf(className, line.id(), mark, savedMs);
+      List<Erased.Fate> fates = lists.stream().map(fate).toList();
       boolean erased = fates.contains(Erased.Fate.ERASED);
       if (!erased && !revive && fates.contains(Erased.Fate.UNSURE)) {
         throw CommandFailure.refused(className + "/" + line.id() + UNSURE);
       }
+      if (erased && own.stream().map(fate).noneMatch(Erased.Fate.ERASED::equals)) {
+        erasedByStrangers.add(Requests.name(className, line.id()));
+      }
       return erased;
     };
+  }
+
+  private static boolean isOf(@Nullable Origin group, Erased list) {
+    return group != null
+        && (group.group().equals(list.group())
+            || group.erasures().stream().anyMatch(each -> each.archive() == list.archive()));
   }
 
   private static void requireAll(@Nullable Origin group, List<Erased> lists) {

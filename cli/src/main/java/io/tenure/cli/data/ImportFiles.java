@@ -8,6 +8,8 @@ import io.tenure.host.api.CatalogRoutes.Saved;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ObjectRef;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -19,6 +21,8 @@ import java.util.function.BiConsumer;
 
 /** The file to import, and those that have the other sides of its transfers. */
 final class ImportFiles {
+  private static final Duration BETWEEN_IMPORTS = Duration.ofDays(1);
+
   private final String className;
   private final Path file;
   private final Map<String, Path> others;
@@ -82,9 +86,19 @@ final class ImportFiles {
     return new Saved(
         line.id(),
         base64(settled.body().state()),
-        base64(settled.body().envelope().toByteString()),
+        base64(awaitingReceivers(settled.body().envelope()).toByteString()),
         settled.version(),
         line.home());
+  }
+
+  /** The receiver of a letter that has no booking may be in a later line, or a later import. */
+  private static Envelope awaitingReceivers(Envelope saved) {
+    long untilMs = Instant.now().plus(BETWEEN_IMPORTS).toEpochMilli();
+    Envelope.Builder envelope = saved.toBuilder().clearOutbox();
+    saved
+        .getOutboxList()
+        .forEach(each -> envelope.addOutbox(each.toBuilder().setAwaitsImportMs(untilMs)));
+    return envelope.build();
   }
 
   private void readOthers() {

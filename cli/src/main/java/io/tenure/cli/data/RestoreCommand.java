@@ -134,6 +134,9 @@ public final class RestoreCommand implements Subcommand, Runnable {
     ofErasures.addObjects(
         "These objects would lack letters that were still waiting in objects which have been erased since",
         selected(folder.unreached().stream()));
+    ofErasures.addObjects(
+        "These objects would be left out, since a third group has erased their names. Unless they came from that group, do not name its archive, by --archive or TENURE_ARCHIVE",
+        selected(erasures.erasedByStrangers()));
     ofErasures.requireAccepted(force || dryRun, out::progress);
     if (erasures.nameAny()) {
       out.progress((selected - objects) + " objects have been erased since, and are left out");

@@ -5,12 +5,16 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShards;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.LiveSessions;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.work.WorkScheduler;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -27,6 +31,7 @@ public final class BackupService {
       ServedShards servedShards,
       Survey survey,
       Activations parts,
+      BiFunction<SeatRecord, Long, Async<Done>> applyPart,
       Consumer<PrimaryHandle> tidy) {
     ConfigView configView = parts.configView();
     ClusterRpc rpc = parts.rpc();
@@ -38,8 +43,9 @@ public final class BackupService {
     var cuts = new Cuts(ports, work, configView, servedShards, shards, rpc, leases, tidy);
     var musters =
         new Musters(ports, work.memory(), messenger, configView, shards, servedShards, cuts);
-    var rewriter = new Rewriter(configView, rpc, parts.records(), parts.directory(), survey);
-    var clearer = new Clearer(configView, rpc, parts.records(), rewriter);
+    var decisions = new Decisions(configView, rpc, parts.records(), applyPart);
+    var rewriter = new Rewriter(configView, rpc, decisions, parts.directory(), survey);
+    var clearer = new Clearer(configView, rpc, decisions, rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);
     restores = new Restores(work, configView, rpc, musters, rewriter, clearer);
   }

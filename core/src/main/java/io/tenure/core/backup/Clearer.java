@@ -2,13 +2,11 @@ package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.move.Survey;
-import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Fate;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecord;
-import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
@@ -29,7 +27,7 @@ final class Clearer {
 
   private final ConfigView configView;
   private final ClusterRpc rpc;
-  private final SeatRecords records;
+  private final Decisions decisions;
   private final Rewriter rewriter;
   private final Map<Pass, Sweep> sweeps = new HashMap<>();
 
@@ -53,10 +51,10 @@ final class Clearer {
     }
   }
 
-  Clearer(ConfigView configView, ClusterRpc rpc, SeatRecords records, Rewriter rewriter) {
+  Clearer(ConfigView configView, ClusterRpc rpc, Decisions decisions, Rewriter rewriter) {
     this.configView = configView;
     this.rpc = rpc;
-    this.records = records;
+    this.decisions = decisions;
     this.rewriter = rewriter;
     configView.views().onListsChange(this::forgetEarlierSweeps);
     rpc.serve(
@@ -132,8 +130,7 @@ final class Clearer {
   private Async<Done> clear(Pass pass, int seat, String id, long restore) {
     ServedShard served = pass.served();
     if (pass.forRoom()) {
-      return records.enter(
-          served, seat, id, Access.Sweep.RESTORE, record -> rewriter.dropState(record, restore));
+      return decisions.enter(served, seat, id, record -> rewriter.dropState(record, restore));
     }
     int table = served.table();
     if (rewriter.firstHomeIfMinted(id) == 0
@@ -141,8 +138,8 @@ final class Clearer {
             .noneMatch(chain -> configView.losses().mayHaveTaken(table, chain.getSubject(), id))) {
       return clearRecord(served, seat, id, restore);
     }
-    return records
-        .enter(served, seat, id, Access.Sweep.RESTORE, record -> Async.of(record.head()))
+    return decisions
+        .enter(served, seat, id, record -> Async.of(record.head()))
         .then(
             own ->
                 own.getKind() == Head.Kind.NONE || rewriter.isRewritten(own)
@@ -207,13 +204,8 @@ final class Clearer {
   }
 
   private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {
-    return records
-        .enter(
-            served,
-            seat,
-            id,
-            Access.Sweep.RESTORE,
-            record -> clear(record, restore).map(done -> record.head()))
+    return decisions
+        .enter(served, seat, id, record -> clear(record, restore).map(done -> record.head()))
         .then(
             head -> {
               if (isErasedId(id, head)) {

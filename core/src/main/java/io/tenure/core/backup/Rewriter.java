@@ -11,7 +11,6 @@ import io.tenure.core.record.Epochs;
 import io.tenure.core.record.LossRules;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
-import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
@@ -50,19 +49,19 @@ final class Rewriter {
 
   private final ConfigView configView;
   private final ClusterRpc rpc;
-  private final SeatRecords records;
+  private final Decisions decisions;
   private final Directory directory;
   private final Survey survey;
 
   Rewriter(
       ConfigView configView,
       ClusterRpc rpc,
-      SeatRecords records,
+      Decisions decisions,
       Directory directory,
       Survey survey) {
     this.configView = configView;
     this.rpc = rpc;
-    this.records = records;
+    this.decisions = decisions;
     this.directory = directory;
     this.survey = survey;
     rpc.serve(ClusterRequest.KindCase.REWRITE, this::receive);
@@ -324,17 +323,30 @@ final class Rewriter {
     return enter(served, rewrite.getRestore())
         .then(
             entered ->
-                records.enter(
-                    served, request, Access.Sweep.RESTORE, record -> rewrite(record, rewrite)));
+                rewrite.hasApply() || rewrite.hasTrace()
+                    ? decisions
+                        .records()
+                        .enter(
+                            served, request, Access.Sweep.RESTORE, record -> show(record, rewrite))
+                    : decisions.enter(
+                        served,
+                        request.getSubject(),
+                        request.getId(),
+                        record -> rewrite(record, rewrite)));
+  }
+
+  private Async<ClusterAnswer> show(SeatRecord record, Rewrite rewrite) {
+    requireLoading(rewrite.getRestore());
+    return (rewrite.hasApply()
+            ? decisions.hear(record, rewrite.getApply())
+            : record.served().confirm())
+        .map(_ -> ClusterAnswer.newBuilder().setHead(record.head()).build());
   }
 
   private Async<ClusterAnswer> rewrite(SeatRecord record, Rewrite rewrite) {
     requireLoading(rewrite.getRestore());
     Head head = record.head();
     int first = firstHomeIfMinted(record.id());
-    if (rewrite.hasTrace()) {
-      return record.served().confirm().map(_ -> ClusterAnswer.newBuilder().setHead(head).build());
-    }
     if (isRewritten(head) && !rewrite.hasErasedMs()) {
       // The first try may have reached too few replicas to count.
       ByteString state =
@@ -366,7 +378,7 @@ final class Rewriter {
           case LOST -> bury(record, rewrite.getLost(), rewrite.getPostsAfterMs());
           case ERASED_MS -> markErased(record, rewrite.getErasedMs());
           case TARGET_NOT_SET -> delete(record);
-          case TRACE -> throw new IllegalStateException("a trace changes nothing");
+          case TRACE, APPLY -> throw new IllegalStateException("these replace nothing");
         };
     return changed.map(done -> outcome(record, rewrite));
   }

@@ -54,6 +54,7 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.record.StateRepair;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Shards;
+import io.tenure.core.transfer.PreparedParts;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.view.Control;
 import io.tenure.core.view.Views;
@@ -185,6 +186,7 @@ public final class ObjectService {
             servedShards,
             survey,
             activations,
+            PreparedParts::apply,
             housekeeper::sweepSoon);
     dispatcher =
         new Dispatcher(

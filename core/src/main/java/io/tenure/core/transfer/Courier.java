@@ -142,7 +142,7 @@ final class Courier {
   /** For an erasure, which cannot wait as long as a letter may. */
   void returnWhatFindsNoRoom(Place place, List<Outbound> letters) {
     Round round = round(place);
-    round.returnedIfFull = letters.stream().map(Outbound::getId).toList();
+    round.impatient = letters.stream().map(Outbound::getId).toList();
     round.reviewIn(HURRY_NANOS);
   }
 
@@ -209,7 +209,7 @@ final class Courier {
     private Scheduler.@Nullable Timer timer;
     private long dueNanos;
     private boolean hurried;
-    private List<Long> returnedIfFull = List.of();
+    private List<Long> impatient = List.of();
     private boolean ended;
 
     Round(Place place) {
@@ -361,15 +361,23 @@ final class Courier {
                 return change(fence, draft -> Mail.noteTicket(draft, letter, booked.getTicket()));
               },
               refusal -> {
-                if (!Finder.isGone(refusal)
-                    && !(returnedIfFull.contains(letter.getId())
-                        && refusal.code() == ErrorCode.FULL)
-                    && ports.scheduler().wallMillis() < letter.getReturnAtMs()) {
+                if (waits(letter, refusal.code())) {
                   throw refusal;
                 }
                 ports.probe().count("transfer_letter_returned");
                 return change(fence, draft -> Mail.giveBack(draft, letter, refusal.code()));
               });
+    }
+
+    private boolean waits(Outbound letter, ErrorCode refused) {
+      long nowMs = ports.scheduler().wallMillis();
+      boolean patient = !impatient.contains(letter.getId());
+      return switch (refused) {
+        case LOST -> false;
+        case NOT_FOUND -> patient && nowMs < letter.getAwaitsImportMs();
+        case FULL -> patient && nowMs < letter.getReturnAtMs();
+        default -> nowMs < letter.getReturnAtMs();
+      };
     }
 
     /** The receiver may have had it and passed it on, so it is not returned if that one is gone. */
