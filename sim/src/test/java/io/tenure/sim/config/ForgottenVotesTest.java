@@ -13,6 +13,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +105,35 @@ class ForgottenVotesTest {
 
     assertThat(rig.group("c").configuration().getHistoryList())
         .noneMatch(change -> change.getVersion() == 2 && change.getId() != winner);
+  }
+
+  /** To every controller, this looks just like the vote that lost. */
+  @Test
+  void oneThatWonIsFinishedAsItsProposerHasIt() {
+    Rig rig = Rig.of("abc", "");
+    List<Machine<Rig.Host>> survivors = away(rig, "ab");
+    Machine<Rig.Host> proposer = rig.follower("c");
+    var voting = new AtomicBoolean();
+    SimNetwork.Fault unheard =
+        rig.world
+            .network()
+            .drop(
+                flight -> {
+                  boolean asks = flight.body() instanceof VoteCommand vote && vote.hasAccept();
+                  voting.compareAndSet(false, asks);
+                  return voting.get() && !asks && flight.from().equals(proposer);
+                });
+    var _ = Rig.submit(proposer.get().group(), sameAgain("abc"));
+    rig.world.runUntil(() -> proposer.get().group().configuration().getVersion() == 2);
+    PastChange winner = proposer.get().group().configuration().getHistory(1);
+
+    rebuildFrom(rig, survivors);
+    rig.world.runFor(ofSeconds(25));
+    unheard.heal();
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.hosts("c")).allMatch(Machine::running);
+    assertThat(rig.group("a").configuration().getHistoryList()).contains(winner);
   }
 
   @Test
