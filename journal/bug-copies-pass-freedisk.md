@@ -28,5 +28,8 @@ The primary would have to know which records a member lacks, and keep that acros
 So that grant or release is `OVERLOADED` in a burst, and `RULES_UNMET` once there is no room, until some host has room. Without this member the shard would serve nothing at all.
 A member with an earlier copy, and one whose leader does not answer, still give in after 2 s.
 
+**Tried for those.** The primary asked the loan of every incomplete member. The open test then ended with its grants refused, and so did `andOneOfGrantsWhileASubstituteIsIncomplete`, in which they must go on.
+A delete needs a grant, so such a disk could never be freed.
+
 **Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as was `evenIfItsShardHasOnlyOneCompleteCopy`. `orWhileAMemberThatNoneCanReplaceCatchesUp` still is.
 On real hosts, a substitute with 30 MiB of room stayed 5 MiB above its bound, while 60 objects of 1 MiB were granted in 0.8 s.

@@ -1,5 +1,6 @@
 #include <openssl/crypto.h>
 
+#include <chrono>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -95,6 +96,19 @@ TEST_F(Tls, AnAuthorityMayBeAppendedToAFileWithNoLastNewline) {
   own.pop_back();
   install(own + contents("theirs"));
   EXPECT_EQ(Game(host.address(), 0, file.c_str()).connected, TENURE_OK);
+}
+
+TEST_F(Tls, AnOpenConnectionIsLeftOnceTheFileNoLongerTrustsItsHost) {
+  const StubHost host(issue("theirs", "serverAuth"));
+  const std::string own = issue("ours", "clientAuth");
+  install(own + contents("theirs"));
+  Game game(host.address(), 2000, file.c_str());
+  const tenure_object ada = game.own("ada");
+  const auto write = [&] { return game.outcome(tenure_write(ada, tenure_text("state"), 0)); };
+  ASSERT_EQ(write(), TENURE_OK);
+  install(own);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  while (write() == TENURE_OK) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
 }
 
 using TlsDeathTest = Tls;
