@@ -24,7 +24,7 @@ void EventLoop::run() {
 
 void EventLoop::watch_certificate() {
   certificate_->watch();
-  after(std::chrono::seconds(1), [this] { watch_certificate(); });
+  after(std::chrono::milliseconds(500), [this] { watch_certificate(); });
 }
 
 void EventLoop::post(core::Task task) { asio::post(io_, std::move(task)); }

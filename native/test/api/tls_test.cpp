@@ -107,7 +107,7 @@ TEST_F(Tls, AnOpenConnectionIsLeftOnceTheFileNoLongerTrustsItsHost) {
   const auto write = [&] { return game.outcome(tenure_write(ada, tenure_text("state"), 0)); };
   ASSERT_EQ(write(), TENURE_OK);
   install(own);
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
   while (write() == TENURE_OK) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
 }
 

@@ -249,6 +249,38 @@ abstract class Conformance {
     }
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void leavesAHostThatIsRevokedWhileItIsConnected(@TempDir Path folder) throws IOException {
+    Path own = folder.resolve("own.pem");
+    Path host = folder.resolve("host.pem");
+    certs(folder, "authority");
+    certs(folder, "game-server", "own", "--out", own);
+    certs(folder, "host", "eu/h1", "--out", host);
+    // As a store of secrets leaves them, with no newline between the blocks.
+    String glued =
+        Files.readString(own).strip() + Files.readString(folder.resolve("authority.pem")).strip();
+    certs(folder, "revoke", host);
+    String revocation = Files.readString(folder.resolve("revoked.pem")).strip();
+    var environment = Map.of("ADAPTER_TLS", own.toString());
+    try (var front = new TlsFront(host, hosts().getFirst())) {
+      Files.writeString(own, glued + revocation.substring(40));
+      assertThat(Candidate.complaint(command, List.of(front.address()), environment))
+          .contains("cut short");
+
+      Files.writeString(own, glued);
+      try (var game = new Candidate(command, List.of(front.address()), environment)) {
+        assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+        assertThat(game.ask("write", id, "trusted")).isEqualTo("ok 1");
+        Files.writeString(own, glued + revocation);
+        long deadline = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        while (game.ask("write", id, "at-" + System.nanoTime()).startsWith("ok")) {
+          assertThat(deadline - System.nanoTime()).as("time left to hang up").isPositive();
+        }
+      }
+    }
+  }
+
   private static void certs(Path folder, Object... words) {
     String[] args =
         Stream.of(List.of("certs"), List.of(words), List.of("--dir", folder))
