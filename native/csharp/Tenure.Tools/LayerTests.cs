@@ -14,6 +14,7 @@ internal sealed class LayerTests(string hosts)
         var tests = new LayerTests(hosts);
         tests.APolledClientEndsTasksOnlyInsidePoll();
         tests.APolledClientMayBeDisposedOfFromInsidePoll();
+        tests.OrByAThreadThatCodeInsidePollWaitsFor();
         await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
         await tests.APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing();
         await tests.ACancelledClaimLeavesTheObjectFree();
@@ -84,6 +85,40 @@ internal sealed class LayerTests(string hosts)
         {
         }
         Check(left.IsCompletedSuccessfully && left.Result.IsCompletedSuccessfully);
+    }
+
+    private void OrByAThreadThatCodeInsidePollWaitsFor()
+    {
+        var client = Connect(polled: true);
+        async Task<bool> Exit()
+        {
+            var write = (await client.MintAsync(Class)).WriteAsync(Sword);
+            var handler = new Thread(client.Dispose);
+            handler.Start();
+            return handler.Join(TimeSpan.FromSeconds(20)) && write.IsCompletedSuccessfully;
+        }
+        var exited = Exit();
+        while (client.Poll(Tick))
+        {
+        }
+        Check(exited.Result);
+    }
+
+    internal Task EveryAwaiterOfOneTaskGoesOnInsidePoll()
+    {
+        using var client = Connect(polled: true);
+        async Task<int> ThreadAfterConnecting()
+        {
+            await client.Connected;
+            return Environment.CurrentManagedThreadId;
+        }
+        var threads = Task.WhenAll(ThreadAfterConnecting(), ThreadAfterConnecting());
+        while (!threads.IsCompleted)
+        {
+            Check(client.Poll(Tick));
+        }
+        Check(threads.Result.All(thread => thread == Environment.CurrentManagedThreadId));
+        return threads;
     }
 
     private async Task AnOwnerHearsThatItIsWantedAndThenThatItHasLost()

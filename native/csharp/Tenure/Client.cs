@@ -20,7 +20,8 @@ namespace Tenure
         private readonly bool polled;
         private readonly TaskCompletionSource<bool> ended;
 
-        // One thread takes events at a time, so that an object is known before its notices come.
+        // One thread takes events at a time, so that an object is known before its notices come. The game's code
+        // runs outside it, since that may wait for another thread to dispose of the client, as Environment.Exit does.
         private readonly object polling = new object();
 
         /// <summary>Throws if the options are bad. It does not wait for a host.</summary>
@@ -221,26 +222,34 @@ namespace Tenure
 
         private bool TakeEvents(uint waitMs)
         {
+            // It stops at a call that was made meanwhile, or a chain of calls could hold up the frame.
+            ulong lastTag = dispatcher.LastTag;
+            var next = new Native.Event { StructSize = (uint)sizeof(Native.Event) };
+            bool open;
+            do
+            {
+                Action? ending;
+                lock (polling)
+                {
+                    open = Native.Poll(handle, waitMs, ref next) == ErrorCode.Ok;
+                    ending = open ? dispatcher.Receive(next) : End;
+                }
+                ending?.Invoke();
+                waitMs = 0;
+            }
+            while (open && next.Kind != Native.EventKind.None && next.Tag <= lastTag);
+            return open;
+        }
+
+        private void End()
+        {
+            // Every poller comes here, and none may go on while another is still stopping the library's thread.
             lock (polling)
             {
-                // It stops at a call that was made meanwhile, or a chain of calls could hold up the frame.
-                ulong lastTag = dispatcher.LastTag;
-                var next = new Native.Event { StructSize = (uint)sizeof(Native.Event) };
-                do
-                {
-                    if (Native.Poll(handle, waitMs, ref next) != ErrorCode.Ok)
-                    {
-                        Native.Destroy(handle, 0);
-                        dispatcher.End();
-                        ended.TrySetResult(true);
-                        return false;
-                    }
-                    dispatcher.Dispatch(next);
-                    waitMs = 0;
-                }
-                while (next.Kind != Native.EventKind.None && next.Tag <= lastTag);
-                return true;
+                Native.Destroy(handle, 0);
             }
+            dispatcher.End();
+            ended.TrySetResult(true);
         }
     }
 }

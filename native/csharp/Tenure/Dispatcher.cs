@@ -22,7 +22,7 @@ namespace Tenure
 
         internal interface ICall
         {
-            void End(Dispatcher dispatcher, in Native.Event done);
+            Action Ending(Dispatcher dispatcher, in Native.Event done);
         }
 
         internal ulong LastTag => (ulong)Interlocked.Read(ref lastTag);
@@ -64,16 +64,19 @@ namespace Tenure
             }
         }
 
-        internal void Dispatch(in Native.Event polled)
+        /// <summary>Reads an event, and gives what ends its task. Only that may run the game's code.</summary>
+        internal Action? Receive(in Native.Event polled)
         {
             if (polled.Kind == Native.EventKind.Done && calls.TryRemove(polled.Tag, out var call))
             {
-                call.End(this, polled);
+                return call.Ending(this, polled);
             }
-            else if (objects.TryGetValue(polled.Object, out var owned))
+            if (objects.TryGetValue(polled.Object, out var owned))
             {
-                owned.Hear(polled);
+                var notice = polled;
+                return () => owned.Hear(notice);
             }
+            return null;
         }
 
         internal sealed class Call<T> : TaskCompletionSource<T>, ICall
@@ -94,20 +97,19 @@ namespace Tenure
                 SetException(failure);
             }
 
-            public void End(Dispatcher dispatcher, in Native.Event done)
+            public Action Ending(Dispatcher dispatcher, in Native.Event done)
             {
                 if (done.Code == ErrorCode.Ok)
                 {
-                    SetResult(valueOf(dispatcher, done));
+                    var value = valueOf(dispatcher, done);
+                    return () => SetResult(value);
                 }
-                else if (done.Code == ErrorCode.Cancelled)
+                if (done.Code == ErrorCode.Cancelled)
                 {
-                    SetCanceled();
+                    return SetCanceled;
                 }
-                else
-                {
-                    Fail(TenureException.Of(done));
-                }
+                var failure = TenureException.Of(done);
+                return () => Fail(failure);
             }
         }
     }

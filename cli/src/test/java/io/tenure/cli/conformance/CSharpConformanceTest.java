@@ -1,5 +1,6 @@
 package io.tenure.cli.conformance;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,5 +27,13 @@ class CSharpConformanceTest extends TransferConformance {
   @Test
   void passesItsOwnTests() throws IOException, InterruptedException {
     succeeds(DOTNET, TOOLS, "test", String.join(",", hosts()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "polled-awaits-leave-the-loop: .NET resumes only a task's first awaiter in place",
+      withExceptions = AssertionError.class)
+  void everyAwaiterOfOneTaskGoesOnInsidePoll() throws IOException, InterruptedException {
+    succeeds(DOTNET, TOOLS, "test-awaiters", String.join(",", hosts()));
   }
 }
