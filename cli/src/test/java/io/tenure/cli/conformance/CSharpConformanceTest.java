@@ -1,11 +1,11 @@
 package io.tenure.cli.conformance;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The native library through its C# layer. Without the tools, its check reports the skip. */
 @EnabledIf("hasTools")
