@@ -259,10 +259,20 @@ public final class Backups {
     var atCut = new HashMap<Integer, Integer>();
     reading.holders().forEach(holder -> atCut.putIfAbsent(holder.seat(), holder.member()));
     Set<Integer> joined = configView.joined().stream().map(Seat::getId).collect(toSet());
-    if (!joined.equals(Set.copyOf(atCut.values()))) {
+    Set<Integer> read = Set.copyOf(atCut.values());
+    if (!joined.containsAll(read)
+        || !configView.chains(ShardId.DIRECTORY).stream()
+            .map(ConfigView::current)
+            .allMatch(list -> displacesNoneOf(read, list))) {
       throw Cut.broken(
           "clusters have come or gone since the cut, so lost names could be missed; run this again");
     }
+  }
+
+  /** A cluster that stays joined loses its place only to one that is added. */
+  private static boolean displacesNoneOf(Set<Integer> seats, KeeperList list) {
+    return seats.containsAll(list.getMembersList())
+        || (Places.isInPlace(list) && list.getMembersList().containsAll(seats));
   }
 
   /** In place of a page that there is no room for, an empty one that has it asked for again. */

@@ -66,13 +66,32 @@ class BackupsInAHandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "backup-fails-after-its-cut: lost names are read later, from the directory",
-      withExceptions = AssertionError.class)
   void evenIfAClassHasHadALoss() {
     loseTheName();
 
     assertACutOutlasts(this::addB);
+  }
+
+  @Test
+  void andTheNewClusterHasAllOfTheDirectory() {
+    loseTheName();
+    assertACutOutlasts(
+        () -> {
+          addB();
+          stage.awaitHandover("b");
+          stage.run(60);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-fails-after-its-cut: lost names are read later, from the directory",
+      withExceptions = AssertionError.class)
+  void orAClusterIsRetired() {
+    loseTheName();
+    addB();
+    stage.awaitHandover("b");
+    assertACutOutlasts(() -> stage.retire("a", "b", "a"));
   }
 
   private void assertACutOutlasts(Runnable change) {
