@@ -10,6 +10,6 @@ A repeat to a receiver that was deleted since is `TOO_OLD`, as its tombstone sho
 
 **Cost.** A shop no longer learns that a first attempt surely failed, and one in a retired cluster finds `NOT_JOINED` only in the message. `LetterTest` expects `UNKNOWN` for a post to hosts that are too old, for that reason.
 
-**What remains.** A repeat can still be `LOST`, `FORBIDDEN`, refused by a closed client, or `NOT_FOUND` if it meets no tombstone. Calling those `UNKNOWN` would have a post to a mistyped id repeated for ever.
+[Other refusals of a repeat](bug-repeated-post-refused.md) were a bug of their own.
 
 **Tests.** The conformance suite's `neverDeniesAPostThatAnotherProcessDeliveredForTroubleThatPasses`, `PostRouteTest`, `RepeatedPostTest`, and `aPostIsNotDeniedForTheNumberOfOtherCalls` in both libraries.

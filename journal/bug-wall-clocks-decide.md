@@ -18,7 +18,7 @@ That holds for any two saves between two pulls. Under steady load such pairs cha
 
 None was built.
 
-**Posts.** A host's clock can only lengthen the time for which a key is kept, so it makes no post `TOO_OLD`, and it [refuses no repeat](bug-delivered-post-refused.md).
+**Posts.** A host's clock can only lengthen the time for which a key is kept, so it makes no post `TOO_OLD`, and it [refuses no repeat](bug-repeated-post-refused.md).
 But a host that is over five minutes behind refuses a new post as `INVALID`. It cannot tell that from a post with a wrong date, which would make all later ones too old.
 
 **Tests,** both expected to fail: `SoundnessTest.aMomentHasNoSaveWithoutOne…` and `RepeatedPostTest.norIsANewOne`.

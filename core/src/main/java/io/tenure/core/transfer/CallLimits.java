@@ -1,6 +1,7 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
@@ -65,7 +66,6 @@ final class CallLimits {
         "the states and letters of one call are at most 4 MiB together");
   }
 
-  /** A time far ahead would, once its key is forgotten, make every honest post too old. */
   static void check(Post post, ConfigView configView, long nowMs) {
     check(post.getTo(), configView);
     checkBody(post.getBody());
@@ -75,6 +75,12 @@ final class CallLimits {
         post.getKeyBytes().size() <= Limits.ID_BYTES,
         ErrorCode.TOO_LARGE,
         "a key is at most 256 bytes of UTF-8");
+    // A receiver of 0.4.1 asks its own clock, once it knows that the post is no repeat.
+    checkTime(post, configView.groupRuns(Release.V0_4_1) ? PostFence.LAST_MS : nowMs);
+  }
+
+  /** A time far ahead would, once its key is forgotten, make every honest post too old. */
+  static void checkTime(Post post, long nowMs) {
     require(
         post.getIssuedAtMs() > 0
             && post.getIssuedAtMs() <= Math.min(nowMs + CLOCK_SLACK_MS, PostFence.LAST_MS),

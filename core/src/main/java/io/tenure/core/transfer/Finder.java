@@ -75,6 +75,9 @@ final class Finder {
     /** A deleted object of that name took posts as late as this one. */
     private boolean mayHaveTakenPost;
 
+    private boolean metTombstone;
+    private boolean keysAreLost;
+
     Trip(ObjectRef to, TransferStep step, EraFence fence) {
       this.to = to;
       this.step = step;
@@ -100,7 +103,14 @@ final class Finder {
       if (unanswered) {
         return unsure(last);
       }
-      return mayHaveTakenPost && last.code() == ErrorCode.NOT_FOUND
+      if (keysAreLost) {
+        return new Refusal(
+            ErrorCode.TOO_OLD,
+            "the receiver is LOST, and may have taken this post before that; once it is restored or begun anew, post again");
+      }
+      // A minted id's tombstone is forgotten.
+      boolean traceless = !metTombstone && configView.minted(to.getId()).isPresent();
+      return (mayHaveTakenPost || traceless) && last.code() == ErrorCode.NOT_FOUND
           ? new Refusal(
               ErrorCode.TOO_OLD,
               "the receiver was deleted, and may have taken this post before that; its history shows whether it did")
@@ -124,6 +134,11 @@ final class Finder {
       hints.remove(to);
       return inspector
           .find(table, to.getId(), Peek.getDefaultInstance())
+          .recover(
+              refusal -> {
+                keysAreLost = refusal.code() == ErrorCode.LOST;
+                return Async.refused(refusal);
+              })
           .then(found -> endMove(found).then(seat -> follow(seat, 0)))
           .map(
               answer -> {
@@ -151,6 +166,7 @@ final class Finder {
                 Head head = answer.getHead();
                 long takenThroughMs = PostFence.of(head.getPostsAfterMs()).throughMs();
                 mayHaveTakenPost |= takenThroughMs >= Math.max(1, step.getPost().getIssuedAtMs());
+                metTombstone |= head.getKind() == Head.Kind.DELETED;
                 if (answer.hasStep()) {
                   remember(seat);
                 }

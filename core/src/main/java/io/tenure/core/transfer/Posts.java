@@ -53,6 +53,7 @@ final class Posts {
               + " if you know that it was not, post it with an issuedAt after "
               + fence.throughMs());
     }
+    CallLimits.checkTime(post, nowMs);
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
     requireRoomForKey(envelope, post, nowMs);
     envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));

@@ -122,7 +122,7 @@ public final class Transfers {
             answer -> Async.of(Response.newBuilder().setPosted(answer.getPosted())),
             refusal -> {
               throw switch (refusal.code()) {
-                case FULL, TOO_OLD, NOT_FOUND, LOST, STRANDED -> refusal;
+                case INVALID, FULL, TOO_OLD, NOT_FOUND, LOST, STRANDED -> refusal;
                 default ->
                     new Refusal(refusal.failure().toBuilder().setCode(ErrorCode.UNKNOWN).build());
               };

@@ -37,7 +37,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LetterTest {
   private final Stage stage = Stage.of("a", "b", "c");
@@ -323,7 +322,7 @@ class LetterTest {
     stage.darken("b");
     stage.retire("a", "b", "a");
     stage.abandon("a", "b");
-    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("LOST");
+    assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
     stage.await(stage.client("a").activate(RACK, "bob", Claim.FAIL.acceptingLoss()));
     assertThat(story.post("a", RACK, "bob", "coins", now)).isEqualTo("TOO_OLD");
   }
@@ -419,9 +418,6 @@ class LetterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repeated-post-refused: a lost receiver refuses a post that it may have taken",
-      withExceptions = AssertionError.class)
   void theRepeatOfADeliveredPostIsNotRefusedOnceItsReceiverIsLost() {
     long now = stage.world.wallMillis();
     stage.await(

@@ -3,7 +3,10 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Holding;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedPostTest {
   private final Stage stage = Stage.of("a", "b");
@@ -21,5 +24,45 @@ class RepeatedPostTest {
     assertThat(story.post("a", "inventory", "bob", "coins", issued)).isEqualTo("TOO_OLD");
     assertThat(story.post("b", "inventory", "bob", "coins", issued)).isEqualTo("TOO_OLD");
     assertThat(story.post("a", "inventory", "bob", "gems", issued + 1)).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void norOnceAMintedReceiverIsForgotten() {
+    long issued = stage.world.wallMillis();
+    Holding match = stage.await(stage.client("b").mint("inventory"));
+    assertThat(story.post("a", "inventory", match.id(), "coins", issued)).isEqualTo("new");
+    story.consumeAll("b", match, "coins");
+    stage.await(stage.client("b").delete(match));
+    stage.run(120);
+
+    assertThat(story.post("a", "inventory", match.id(), "coins", issued)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  void norBecauseTheClocksWereSetBack() {
+    long issued = stage.world.wallMillis();
+    stage.put("b", "inventory", "bob", "");
+    story.post("a", "inventory", "bob", "coins", issued);
+    setClocksBack();
+
+    assertThat(story.post("a", "inventory", "bob", "coins", issued)).isEqualTo("repeat");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "wall-clocks-decide: to a host whose clock is behind, a new post is dated ahead",
+      withExceptions = AssertionError.class)
+  void norIsANewOne() {
+    long issued = stage.world.wallMillis();
+    stage.put("b", "inventory", "bob", "");
+    setClocksBack();
+
+    assertThat(story.post("a", "inventory", "bob", "gems", issued)).isEqualTo("new");
+  }
+
+  private void setClocksBack() {
+    Stream.of("a", "b")
+        .flatMap(cluster -> stage.group.hosts(cluster).stream())
+        .forEach(host -> host.stepWallClock(Duration.ofHours(-1)));
   }
 }
