@@ -9,7 +9,6 @@ lives in one group differ. One that began in another group, or under 0.4.0, keep
 
 **Imports.** An import leaves a lost name alone. In another group or class, a line has the keys of just the posts that
 its state has had, so a later post arrives there once. Fencing every imported object was rejected: it would refuse all
-posts for five minutes, and give every line of later exports an envelope. An export still lacks deleted names, so one
-that is made again after an import has forgotten its posts. A backup has them.
+posts for five minutes, and give every line of later exports an envelope. Deleted names were [a bug of their own](bug-export-forgets-posts.md).
 
-**Test.** `PostFenceTest`. `SavedTransfersTest.aDeletedNameRefusesItsOldPostAfterAnImport` is expected to fail.
+**Test.** `PostFenceTest`.

@@ -165,7 +165,7 @@ final class Census {
           if (object.home() == null) {
             named.add(object.id());
           } else if (seen.add(object.id())) {
-            (object.deleted() ? tombstones : found).accept(object);
+            handOut(object);
           }
         };
     Pages.Sources sources = sources();
@@ -180,7 +180,11 @@ final class Census {
       sources = sources();
     } while (!sources.stamp().equals(stamp));
     named.removeAll(seen);
-    sideBySide(named, id -> lookUp(id, found));
+    sideBySide(named, id -> lookUp(id, this::handOut));
+  }
+
+  private void handOut(ObjectInfo object) {
+    (object.deleted() ? tombstones : found).accept(object);
   }
 
   private void readDirectory(long from, long to) {
@@ -233,7 +237,8 @@ final class Census {
 
   private void lookUp(String id, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/objects/%s/%s?envelopes&state=%b".formatted(className, HostClient.encode(id), states);
+        "/v1/objects/%s/%s?envelopes&deleted&state=%b"
+            .formatted(className, HostClient.encode(id), states);
     try {
       // Once one is missing the census has failed, and waiting for each other would take hours.
       each.accept(

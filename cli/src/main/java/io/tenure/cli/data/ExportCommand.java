@@ -37,6 +37,7 @@ public final class ExportCommand implements Subcommand, Runnable {
   Path file;
 
   private long objects;
+  private long deletedNames;
 
   /** As {@code import} reads it, but without its checks: whatever is stored must come out. */
   private record Line(
@@ -50,9 +51,14 @@ public final class ExportCommand implements Subcommand, Runnable {
       throw CommandFailure.badInput(file + " exists already; name a new file");
     }
     try {
-      Path partial = newPartial();
-      write(partial);
-      Files.move(partial, file);
+      Path partial = newPartial(file);
+      Path names = newPartial(DeletedNames.beside(partial));
+      try {
+        write(partial, names);
+        publish(partial, names);
+      } finally {
+        Files.deleteIfExists(names);
+      }
       try (var entries = FileChannel.open(file.toAbsolutePath().getParent())) {
         entries.force(true);
       }
@@ -60,10 +66,27 @@ public final class ExportCommand implements Subcommand, Runnable {
       throw CommandFailure.refused("cannot write " + file + ": " + failure.getMessage());
     }
     out.print(new Report(objects, file.toString()), () -> objects + " objects saved to " + file);
+    if (deletedNames > 0) {
+      out.progress(
+          "Keep %s beside it. It has %d deleted names, which must not take their posts again"
+              .formatted(DeletedNames.beside(file), deletedNames));
+    }
+  }
+
+  /** The objects come last, so that they are never there without the deleted names. */
+  private void publish(Path partial, Path names) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Files.deleteIfExists(DeletedNames.beside(file));
+    if (deletedNames > 0) {
+      Files.move(names, DeletedNames.beside(file));
+    }
+    Files.move(partial, file);
   }
 
   /** A file of this run's own. Another run may be writing one, or have left all that it read. */
-  private Path newPartial() throws IOException {
+  private static Path newPartial(Path file) throws IOException {
     for (int n = 1; ; n++) {
       try {
         Path partial = Path.of(file + ".partial" + (n == 1 ? "" : "-" + n));
@@ -75,15 +98,20 @@ public final class ExportCommand implements Subcommand, Runnable {
     }
   }
 
-  private void write(Path partial) throws IOException {
+  private void write(Path partial, Path names) throws IOException {
     try (var disk = new FileOutputStream(partial.toFile());
-        var lines = new BufferedOutputStream(disk, 1 << 20)) {
-      var census = new Census(host.client(), className, true, object -> append(lines, object));
+        var lines = new BufferedOutputStream(disk, 1 << 20);
+        var namesDisk = new FileOutputStream(names.toFile())) {
+      var census =
+          new Census(host.client(), className, true, object -> append(lines, object))
+              .withTombstones(
+                  gone -> DeletedNames.Line.of(gone).ifPresent(name -> append(namesDisk, name)));
       try {
         census.run(new Ticker(out::progress));
       } finally {
         lines.flush();
         disk.getFD().sync();
+        namesDisk.getFD().sync();
       }
     } catch (CommandFailure failure) {
       if (objects == 0) {
@@ -97,12 +125,20 @@ public final class ExportCommand implements Subcommand, Runnable {
 
   private synchronized void append(OutputStream lines, ObjectInfo object) {
     String state = Objects.requireNonNull(object.state());
+    appendLine(
+        lines, new Line(object.id(), state, object.envelope(), object.version(), object.home()));
+    objects++;
+  }
+
+  private synchronized void append(OutputStream lines, DeletedNames.Line name) {
+    appendLine(lines, name);
+    deletedNames++;
+  }
+
+  private static void appendLine(OutputStream lines, Object line) {
     try {
-      lines.write(
-          Json.write(
-              new Line(object.id(), state, object.envelope(), object.version(), object.home())));
+      lines.write(Json.write(line));
       lines.write('\n');
-      objects++;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

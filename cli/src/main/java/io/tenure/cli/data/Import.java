@@ -4,6 +4,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
@@ -40,7 +41,7 @@ public final class Import {
   }
 
   private final Homes homes;
-  private final String className;
+  private final String path;
   private final long perSecond;
   private final int senders;
   private final Consumer<String> progress;
@@ -49,7 +50,7 @@ public final class Import {
   public Import(
       HostClient host, String className, long perSecond, int senders, Consumer<String> progress) {
     homes = new Homes(host);
-    this.className = className;
+    path = "/v1/catalog/" + HostClient.encode(className);
     this.perSecond = perSecond;
     this.senders = senders;
     this.progress = progress;
@@ -76,10 +77,17 @@ public final class Import {
         verified.examples());
   }
 
+  void loadDeleted(DeletedNames names, @Nullable String home) {
+    var loader = new Loader(homes, path + "/deleted", perSecond, senders);
+    var lines = new AtomicLong();
+    names.read(name -> loader.add(name.at(home), lines.incrementAndGet()));
+    loader.finish();
+  }
+
   private Tally pass(
       boolean verify, Source source, long total, long fromLine, LongConsumer stoppedAt) {
     String doing = verify ? "verifying" : "loading";
-    var loader = new Loader(homes, className, verify, perSecond, senders);
+    var loader = new Loader(homes, path + (verify ? "?verify" : ""), perSecond, senders);
     var ticker = new Ticker(progress);
     try {
       source.read(

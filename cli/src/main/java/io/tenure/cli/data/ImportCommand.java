@@ -5,6 +5,7 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.protocol.wire.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -66,6 +67,9 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
 
   private long total;
 
+  /** Where deleted names go, as the host's own cluster need not be joined. */
+  private @Nullable String lastHome;
+
   @Override
   public Integer call() {
     if (rate < 1) {
@@ -77,6 +81,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
     var job = new Import(host.client(), className, rate, 1, out::progress);
     var files = new ImportFiles(className, file, others);
     check(files, job);
+    loadDeleted(job);
     Import.Source source =
         each ->
             BackupReader.read(
@@ -93,16 +98,35 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
 
   /** Finds every fault that can be known beforehand, so that a bad file loads nothing. */
   private void check(ImportFiles files, Import job) {
+    lastHome = home;
     var progress = new Ticker(out::progress);
     BackupReader.read(
         file,
         (object, line) -> {
           total++;
           files.note(object);
-          job.requireJoined(homed(object).home(), () -> file + ":" + line);
+          lastHome = homed(object).home();
+          job.requireJoined(lastHome, () -> file + ":" + line);
           progress.accept("checking line " + line);
         });
     files.findOtherSides().requireAccepted(force, out::progress);
+  }
+
+  private void loadDeleted(Import job) {
+    var names = new DeletedNames(file);
+    names.read(_ -> job.requireJoined(lastHome, file::toString));
+    try {
+      job.loadDeleted(names, lastHome);
+    } catch (CommandFailure failure) {
+      // A host of 0.4.0 lacks the route.
+      if (failure.code() != ErrorCode.CONFLICT && failure.code() != ErrorCode.INVALID) {
+        throw failure;
+      }
+      var harms = new Harms();
+      harms.add(
+          "Deleted names would take their old posts again, as importing those needs release 0.4.1 on every host");
+      harms.requireAccepted(force, out::progress);
+    }
   }
 
   private Saved homed(Saved object) {

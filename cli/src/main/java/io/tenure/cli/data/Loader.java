@@ -1,7 +1,6 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
-import io.tenure.cli.HostClient;
 import io.tenure.cli.data.Import.Tally;
 import io.tenure.host.api.CatalogRoutes.Batch;
 import io.tenure.host.api.CatalogRoutes.Outcome;
@@ -72,13 +71,13 @@ final class Loader {
 
   private record Placed(int place, Saved object) {}
 
-  Loader(Homes homes, String className, boolean verify, long perSecond, int senders) {
+  Loader(Homes homes, String path, long perSecond, int senders) {
     this.homes = homes;
     workers =
         new Workers(
             Math.clamp(
                 (long) homes.hosts() * AT_ONCE_FOR_A_HOST / senders, FEWEST_AT_ONCE, MOST_AT_ONCE));
-    this.path = "/v1/catalog/" + HostClient.encode(className) + (verify ? "?verify" : "");
+    this.path = path;
     this.perSecond = perSecond;
   }
 

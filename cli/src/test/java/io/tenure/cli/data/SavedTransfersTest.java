@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and imports of an inventory and a bag that a cut caught in a trade and in a letter. */
 class SavedTransfersTest {
@@ -44,6 +44,7 @@ class SavedTransfersTest {
         inventory: &plain {replicas: 1, survive: rack}
         bag: *plain
         purse: *plain
+        wallet: *plain
       """;
   private static final long TRADE = 7;
   private static final long LETTER = 8;
@@ -105,24 +106,58 @@ class SavedTransfersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "export-forgets-posts: an export has no line for a deleted name",
-      withExceptions = AssertionError.class)
   void aDeletedNameRefusesItsOldPostAfterAnImport() {
     Instant issued = Instant.now();
     Path file = folder.resolve("without-hal");
     try (var game = Tenure.connect(lab.host("use/h1").address())) {
-      Owned hal = game.activate("purse", "hal", Claim.FAIL.orCreate());
-      game.post("purse", "hal", "order", issued, new byte[1]);
+      Owned hal = game.activate("wallet", "hal", Claim.FAIL.orCreate());
+      game.post("wallet", "hal", "order", issued, new byte[1]);
       hal.close();
-      succeed("object", "delete", "purse/hal", "--discard");
-      succeed("export", "purse", file);
+      succeed("object", "delete", "wallet/hal", "--discard");
+      succeed("export", "wallet", file);
       succeed("import", "bag", file);
-      game.activate("bag", "hal", Claim.FAIL.orCreate());
+      succeed("backup", folder.resolve("after-hal"));
+      succeed("import", "inventory", folder.resolve("after-hal/wallet,use.jsonl"));
 
-      assertThatThrownBy(() -> game.post("bag", "hal", "order", issued, new byte[1]))
+      for (String className : List.of("bag", "inventory")) {
+        game.activate(className, "hal", Claim.FAIL.orCreate());
+        assertThatThrownBy(() -> game.post(className, "hal", "order", issued, new byte[1]))
+            .hasMessageContaining("TOO_OLD");
+      }
+    }
+  }
+
+  @Test
+  void aDeletedNameThatWasImportedDoesNotKeepItsObjectOutOfALaterImport() throws IOException {
+    Path file = Files.writeString(folder.resolve("without-ida"), "");
+    Files.writeString(DeletedNames.beside(file), "{\"id\": \"ida\"}");
+    assertThat(Ran.at(lab.host("use/h1").http(), "import", "purse", file).err())
+        .contains("without-ida.deleted:1");
+    Files.writeString(DeletedNames.beside(file), "{\"id\": \"ida\", \"postsAfterMs\": 9}");
+    succeed("import", "purse", file);
+    assertThat(refuse("object", "show", "purse/ida")).contains("NOT_FOUND");
+
+    succeed("import", "purse", Files.writeString(file, "{\"id\": \"ida\", \"state\": \"\"}"));
+    succeed("object", "show", "purse/ida");
+    try (var game = Tenure.connect(lab.host("use/h1").address())) {
+      assertThatThrownBy(() -> game.post("purse", "ida", "k", Instant.ofEpochMilli(9), new byte[1]))
           .hasMessageContaining("TOO_OLD");
     }
+  }
+
+  @Test
+  void anObjectThatLacksItsLinesLetterIsNotThereAlready() throws IOException {
+    Envelope.Builder envelope = Envelope.newBuilder();
+    envelope.addInboxBuilder().setId(LETTER);
+    String bare = "{\"id\": \"jo\", \"state\": \"\"";
+    String letter = Base64.getEncoder().encodeToString(envelope.build().toByteArray());
+    Path file = Files.writeString(folder.resolve("jo"), bare + "}");
+    succeed("import", "purse", file);
+    Files.writeString(file, bare + ", \"envelope\": \"" + letter + "\"}");
+
+    assertThat(Ran.at(lab.host("use/h1").http(), "import", "purse", file).status()).isOne();
+    succeed("import", "inventory", file);
+    succeed("import", "inventory", file);
   }
 
   @Test
@@ -232,6 +267,12 @@ class SavedTransfersTest {
         parts.add(new ClassSize(each.getKey(), "use", file.finish(), 0));
       }
     }
+    seal(backup, empty, parts);
+    return dir;
+  }
+
+  static void seal(BackupFolder backup, BackupFolder.Manifest empty, List<ClassSize> parts)
+      throws IOException {
     backup.seal(
         new BackupFolder.Manifest(
             backup.format(false),
@@ -247,7 +288,6 @@ class SavedTransfersTest {
             false,
             empty.origin(),
             null));
-    return dir;
   }
 
   private static Map<String, Wrapped> liveBags() throws IOException {

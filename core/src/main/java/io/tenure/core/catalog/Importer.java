@@ -3,6 +3,7 @@ package io.tenure.core.catalog;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -23,6 +24,7 @@ import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -105,6 +107,17 @@ public final class Importer {
                     // Alone, each line gets the refusal that is its own.
                     .recover(refusal -> Async.DONE)));
     return Async.all(parts).then(together -> loadRest(className, lines, fence, outcomes));
+  }
+
+  /** The same for deleted names. Of each line, only the fence in its envelope counts. */
+  public Async<List<Async<RestoreOutcome>>> loadDeleted(String className, List<Line> lines) {
+    if (!configView.groupRuns(Release.V0_4_1)) {
+      throw new Refusal(ErrorCode.CONFLICT, "some hosts run an older release; upgrade them first");
+    }
+    var fence = EraFence.begin(configView);
+    return new Slices<Line, RestoreOutcome>(
+            work, Work.BULK, _ -> 0, line -> restorer.restoreDeleted(className, line, fence))
+        .run(lines, WorkScheduler.NO_DEADLINE);
   }
 
   private boolean isPlain(Line line) {

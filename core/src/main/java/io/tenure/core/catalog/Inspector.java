@@ -31,14 +31,29 @@ public final class Inspector {
 
   /** Refused as a claim would be: {@code NOT_FOUND}, {@code STRANDED}, {@code LOST} and so on. */
   public Async<ObjectInfo> show(String className, String id, boolean state, boolean placement) {
+    return showEvenIfDeleted(className, id, state, placement)
+        .then(info -> info.deleted() ? Async.refused(Refusals.notFound()) : Async.of(info));
+  }
+
+  public Async<ObjectInfo> showEvenIfDeleted(
+      String className, String id, boolean state, boolean placement) {
     Refusals.checkId(id);
     int table = configView.objectClass(className).getTable();
     Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
-    return find(table, id, peek).map(found -> describe(table, id, peek, found));
+    return findRecord(table, id, peek).map(found -> describe(table, id, peek, found));
   }
 
   /** Refused as {@link #show} is. */
   public Async<Found> find(int table, String id, Peek peek) {
+    return findRecord(table, id, peek)
+        .then(
+            found ->
+                found.head().getKind() == Head.Kind.DELETED
+                    ? Async.refused(Refusals.notFound())
+                    : Async.of(found));
+  }
+
+  private Async<Found> findRecord(int table, String id, Peek peek) {
     configView.requireNoRewriting();
     int era = configView.group().configuration().getEra();
     return survey
@@ -99,8 +114,8 @@ public final class Inspector {
       // While the receiver has nothing newer, the state that is carried for it is the object.
       head = head.toBuilder().setKind(head.getCarrying()).build();
     }
-    if (head.getKind() == Head.Kind.DELETED) {
-      throw head.getLost() ? Refusals.lost() : Refusals.notFound();
+    if (head.getKind() == Head.Kind.DELETED && head.getLost()) {
+      throw Refusals.lost();
     }
     return new Found(latest.seat(), head, latest.answer());
   }
@@ -108,7 +123,7 @@ public final class Inspector {
   private ObjectInfo describe(int table, String id, Peek peek, Found found) {
     Head head = found.head();
     ClusterAnswer answer = found.answer();
-    if (head.getWrapping() == Head.Wrapping.PREPARED) {
+    if (head.getKind() == Head.Kind.HELD && head.getWrapping() == Head.Wrapping.PREPARED) {
       throw new Refusal(
           ErrorCode.UNAVAILABLE, "an atomic write of the object is still being finished", 50);
     }

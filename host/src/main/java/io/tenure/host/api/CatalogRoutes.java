@@ -105,6 +105,10 @@ public final class CatalogRoutes implements RouteSet {
   /** In the order of the batch. */
   public record Outcomes(List<Outcome> outcomes) {}
 
+  private interface Loading {
+    Async<List<Async<RestoreOutcome>>> start(List<Importer.Line> lines);
+  }
+
   @Override
   public Side side() {
     return Side.SHARDS;
@@ -112,7 +116,6 @@ public final class CatalogRoutes implements RouteSet {
 
   @Override
   public void addTo(Router router, Node node) {
-    Memory memory = node.work().memory();
     router
         .get(
             "/v1/objects/{class}/{id}",
@@ -138,9 +141,24 @@ public final class CatalogRoutes implements RouteSet {
             Role.OPERATOR,
             Batch.class,
             (call, batch) ->
-                memory.hold(Memory.Use.MOVING, batch.bytes(), () -> load(node, call, batch)))
+                load(
+                    node,
+                    batch,
+                    lines ->
+                        node.objects()
+                            .importer()
+                            .load(call.path("class"), lines, call.flag("verify"))))
         .describe(
             "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
+    router.post(
+        "/v1/catalog/{class}/deleted",
+        Role.OPERATOR,
+        Batch.class,
+        (call, batch) ->
+            load(
+                node,
+                batch,
+                lines -> node.objects().importer().loadDeleted(call.path("class"), lines)));
   }
 
   /** One large state takes the thread for milliseconds, so such calls go behind owners' saves. */
@@ -155,9 +173,13 @@ public final class CatalogRoutes implements RouteSet {
     boolean isOldExport = call.parameters().equals(Map.of("state", "true"));
     return node.objects()
         .inspector()
-        .show(call.path("class"), call.path("id"), call.flag("state"), call.flag("placement"))
+        .showEvenIfDeleted(
+            call.path("class"), call.path("id"), call.flag("state"), call.flag("placement"))
         .map(
             object -> {
+              if (object.deleted() && !call.flag("deleted")) {
+                throw Refusals.notFound();
+              }
               requireEnvelopesKept(call, isOldExport && object.envelope() != null);
               return object;
             });
@@ -205,16 +227,22 @@ public final class CatalogRoutes implements RouteSet {
     }
   }
 
-  private static Async<Outcomes> load(Node node, Call call, Batch batch) {
+  private static Async<Outcomes> load(Node node, Batch batch, Loading loading) {
     if (batch.objects().size() > MAX_BATCH) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a batch is at most " + MAX_BATCH + " objects");
     }
     return node.work()
-        .run(
-            Work.BULK,
+        .memory()
+        .hold(
+            Memory.Use.MOVING,
             batch.bytes(),
-            WorkScheduler.NO_DEADLINE,
-            () -> load(node.objects().importer(), call, batch.objects()))
+            () ->
+                node.work()
+                    .run(
+                        Work.BULK,
+                        batch.bytes(),
+                        WorkScheduler.NO_DEADLINE,
+                        () -> load(loading, batch.objects())))
         .map(outcomes -> explainMinted(node, batch, outcomes));
   }
 
@@ -232,7 +260,7 @@ public final class CatalogRoutes implements RouteSet {
             .toList());
   }
 
-  private static Async<List<Outcome>> load(Importer importer, Call call, List<Saved> objects) {
+  private static Async<List<Outcome>> load(Loading loading, List<Saved> objects) {
     var lines = new ArrayList<Importer.Line>();
     var malformed = new TreeMap<Integer, Refusal>();
     for (int i = 0; i < objects.size(); i++) {
@@ -242,8 +270,8 @@ public final class CatalogRoutes implements RouteSet {
         malformed.put(i, refusal);
       }
     }
-    return importer
-        .load(call.path("class"), lines, call.flag("verify"))
+    return loading
+        .start(lines)
         .then(
             started -> {
               var all = new ArrayList<>(started);
