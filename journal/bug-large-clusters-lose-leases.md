@@ -34,4 +34,11 @@ Polls of the voters leave each host in batches (`VoterRenewals`), about 500 a se
 **Cost.** Under grace, a save in a large cluster waits for up to an eighth of the grace, and at most 0.5 ms for each host. With no leader, a renewal waits up to 2 ms for each host. Polls go singly until every host runs 0.4.1.
 
 **Tests.** `CrowdedVotersTest`. `bench/run --only crowded-cluster` counts lost leases and holds on real hosts, and `--tree` names another checkout.
-It starts seven hosts a core. With the fix, 28 hosts on four busy cores lost no lease and no hold in 40 s, in one run.
+It starts seven hosts a core, so 224 on 32 cores. For 180 s it offers 1,344 activations a second, polls 23 hosts' status, and makes nine changes.
+
+| | Lost host leases | Sessions that expired | Lost holds | Refused |
+|---|---|---|---|---|
+| 0.4.0, three runs | 1,451; 70; 420 | 27; 11; 16 | 0; 0; 0 | 0; 0; 0 |
+| 2d87b52f, one run | 0 | 0 | 0 | 1 |
+
+So one machine shows the lost leases, but not the wide run's lost holds. Whose sessions expired was not traced. A linter and some unit tests ran beside the start of 0.4.0's first run.
