@@ -35,7 +35,7 @@ On three hosts, 415,243 activations in 70 s filled 13 generations, and no claim 
 **With no position,** as is usual over HTTP, a withdrawal is stored before it is answered. It goes into the mark that each session already has in each shard for its mints, which keeps the last 256 and is removed when the session has ended.
 An undated claim that is listed there is `STALE_EPOCH`. That costs a commit for each undated withdrawal, and a look-up for each undated claim. A primary of 0.4.0 keeps the list, and ignores it.
 
-**What remains.** An undated copy of a claim that was granted and released is granted again, if another activation and a change of primary have both come between. So is one whose withdrawal has dropped off the list.
+**What remains.** An undated copy of a claim that was granted and released is granted again, if another activation and a change of primary have both come between. So is one whose withdrawal has dropped off the list, or came while a replica was short of memory or disk.
 
 `LateClaimTest.norIsOneWithNoPositionThatWasGrantedAndReleased` is expected to fail.
 

@@ -110,12 +110,11 @@ record ObjectCalls(
   private Async<Grant.Builder> claim(ServedShard served, Request request, Target target) {
     Activate call = request.getActivate();
     if (call.getWithdraw()) {
-      Async<Grant.Builder> answer = grants.withdraw(served, call);
-      return request.getPosition() != 0
-          ? answer
-          : Refusals.harmless(
-                  endedActivations.storeWithdrawal(served, call.getId(), Claimant.of(call)))
-              .then(_ -> answer);
+      Async<?> stored =
+          request.getPosition() == 0
+              ? endedActivations.storeWithdrawal(served, call.getId(), Claimant.of(call))
+              : Async.DONE;
+      return Refusals.harmless(stored).then(_ -> grants.withdraw(served, call));
     }
     long number = request.hasMint() ? request.getMint().getRequest() : call.getRequest();
     return endedActivations.ifRecent(

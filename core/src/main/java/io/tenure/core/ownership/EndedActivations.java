@@ -91,8 +91,15 @@ public final class EndedActivations {
     return outcome;
   }
 
-  /** Completes once every later primary will know of the withdrawal. */
+  /**
+   * Completes once every later primary will know of the withdrawal. Nothing else bounds marks, so a
+   * shard that is short of room stores none.
+   */
   public Async<Done> storeWithdrawal(ServedShard served, String id, Claimant claimant) {
+    add(served, id, claimant);
+    if (!served.primary().hasRoomToSpare()) {
+      return Async.DONE;
+    }
     long fingerprint = fingerprint(served, id, claimant);
     return served.raise(
         ServedShard.sessionMark(claimant.session()),

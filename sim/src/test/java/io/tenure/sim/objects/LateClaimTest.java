@@ -66,6 +66,18 @@ class LateClaimTest {
   }
 
   @Test
+  void withdrawalsAddNoRecordToAHostThatIsShortOfMemory() {
+    var loop = primary().get().loop();
+    loop.work().memory().keep(loop.work().memory()::keepableBytes);
+    long before = loop.shards().primary(shardOf("p")).records();
+
+    Response answer = sendUndated(claim.toBuilder().setWithdraw(true));
+
+    assertThat(answer.getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(loop.shards().primary(shardOf("p")).records()).isEqualTo(before);
+  }
+
+  @Test
   void norDoThoseCreateOrMintThoughOtherClaimsGoOn() {
     Activate.Builder creation = claim.toBuilder().setId("q").setCreate(true);
     sendUndated(creation.clone().setWithdraw(true));
