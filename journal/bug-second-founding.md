@@ -8,6 +8,7 @@
 
 **Fix.** A consent lapses only once the deciding cluster has left the founding, which it never does after voting (`Finisher`). The question is a vote for version 0, which changes nothing, and which 0.4.0 answers too.
 Asking it to withdraw would not do: the answer is the same whether it has voted or has withdrawn already.
+At first a cluster that does not follow the new group went on asking for ever, as a run on real hosts suggested. It now stops once it is told of a version, and stays bound.
 
 **Cost.** A cluster stays bound while the deciding one is silent. If that is gone for good, the bound one is formed anew, which loses nothing, as it has no data yet. The refusal says so.
 

@@ -29,6 +29,9 @@ final class Finisher {
   private boolean finishing;
   private boolean lapsing;
 
+  /** The founding that this cluster consented to has succeeded, so that binds it for good. */
+  private boolean founded;
+
   Finisher(Parts parts, VersionAcceptor acceptor, VersionProposer proposer) {
     this.parts = parts;
     this.acceptor = acceptor;
@@ -53,7 +56,7 @@ final class Finisher {
       long wait = parts.renewalNanos() + parts.ports().random().nextLong(parts.renewalNanos());
       parts.scheduler().after(wait, () -> finish(open.getVersion()));
     }
-    if (isConsent(acceptor.configuration()) && !lapsing) {
+    if (isConsent(acceptor.configuration()) && !lapsing && !founded) {
       lapsing = true;
       parts.scheduler().after(Math.max(consentLeftNanos(), RETRY_NANOS), this::lapse);
     }
@@ -133,6 +136,11 @@ final class Finisher {
     return parts
         .calls()
         .call(decider, probe.build(), VoteAnswer.class)
-        .map(answer -> answer.getOutcome() == VoteAnswer.Outcome.OTHER_GROUP);
+        .map(
+            answer -> {
+              boolean left = answer.getOutcome() == VoteAnswer.Outcome.OTHER_GROUP;
+              founded = !left && answer.getVersion() > 0;
+              return left;
+            });
   }
 }

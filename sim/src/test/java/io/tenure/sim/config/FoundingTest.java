@@ -111,6 +111,22 @@ class FoundingTest {
         .contains(false);
   }
 
+  /** Cluster a does not follow the group, as its seeds do not lead there. */
+  @Test
+  void aClusterStopsAskingAboutAFoundingThatSucceeded() {
+    var rig = new Rig(new World(1));
+    Rig.names("ab").forEach(name -> rig.build(name, 3));
+    rig.world.runFor(ofSeconds(5));
+    rig.change("b", found("b"));
+    rig.world.runFor(ofSeconds(40));
+    long logged = rig.leader("b").get().controller().position();
+
+    rig.world.runFor(ofSeconds(20));
+
+    assertThat(rig.leader("b").get().controller().position()).isEqualTo(logged);
+    rig.change("b", Rig.add("a"));
+  }
+
   /** A restart leaves b with no leader. Before release 0.4.1, a's consent would have lapsed. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
