@@ -33,7 +33,7 @@ duplicated item. The counts leave out the calls of `tenure load`.
 ## Parts for bugs whose first scripts no longer run
 
 Later fixes refuse what ten testers' scripts did on the way to their triggers. These parts reach the same triggers, with the operator's answers given.
-Each passed once with TLS on 0.4.1. None was run on the code that had its bug, whose commands lack those answers.
+A model tester who wrote none of them compared them with the scripts, and five were then tightened. Each has passed with TLS on 0.4.1. None was run on the code that had its bug, whose commands lack those answers.
 
 | Bug | Why its script stops | Part |
 |---|---|---|

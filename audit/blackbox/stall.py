@@ -57,17 +57,20 @@ def _relay(lab: Lab, host: Host, overhear: Callable[[bytes], None]) -> Iterator[
 
     async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         answers, requests = await asyncio.open_connection(far.hostname, far.port, ssl=outwards)
-        await asyncio.gather(pump(reader, requests), pump(answers, writer))
+        with suppress(asyncio.CancelledError):
+            await asyncio.gather(pump(reader, requests), pump(answers, writer))
 
-    loop = asyncio.new_event_loop()
-    door = loop.run_until_complete(
-        asyncio.start_server(connect, far.hostname, 0, ssl=_inwards(lab, host))
-    )
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-    try:
-        yield f"{far.scheme}://{far.hostname}:{door.sockets[0].getsockname()[1]}"
-    finally:
-        loop.call_soon_threadsafe(door.close)
+    with asyncio.Runner() as runner:
+        loop = runner.get_loop()
+        door = runner.run(asyncio.start_server(connect, far.hostname, 0, ssl=_inwards(lab, host)))
+        serving = threading.Thread(target=loop.run_forever)
+        serving.start()
+        try:
+            yield f"{far.scheme}://{far.hostname}:{door.sockets[0].getsockname()[1]}"
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            serving.join()
+            door.close()
 
 
 def _inwards(lab: Lab, host: Host) -> ssl.SSLContext | None:

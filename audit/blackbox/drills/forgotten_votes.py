@@ -16,7 +16,9 @@ KEYS = stock.names("new", 4, ["inventory"])
 class ForgottenVotes(Stage):
     topology = group.plain(dict.fromkeys((KEEPER, HOME, AWAY), 3)) | {"shards": 2}
     del topology["rtt"], topology["classes"]["escrow"]
-    promises: ClassVar = {"No name is created twice": ["RECOVERY_PROCEEDS", "CREATED_ONCE"]}
+    promises: ClassVar = {
+        "No name is created twice": ["RECOVERY_PROCEEDS", "NAMES_ARE_CREATED", "CREATED_ONCE"]
+    }
 
     def play(self) -> None:
         survivor, *lost = self.lab.of(KEEPER)
@@ -25,14 +27,15 @@ class ForgottenVotes(Stage):
         self.lab.kill([survivor])
         firsts = together(lambda key: steps.claim(owner, key, RECOVERY, create=True), KEYS)
         saves = [owner.save(held(first)) for first in firsts if first.ok]
-        self.record.note(f"{len(saves)} names are created beside a short-handed keeper")
+        self.expect("NAMES_ARE_CREATED", sum(save.ok for save in saves) == len(KEYS), *firsts)
         self.lab.kill(lost)
         self.lab.command("heal")
         self.lab.start(survivor)
         steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
         steps.replace(self, lost)
         rival = steps.opened(self, KEEPER)
-        steps.claim(rival, "inventory/probe", RECOVERY, create=True)
+        probe = steps.claim(rival, "inventory/probe", 40, create=True)
+        self.expect("NAMES_ARE_CREATED", probe.ok, probe)
         self.lab.command("cut", HOME, f"{KEEPER},{AWAY}")
         seconds = together(lambda key: steps.claim(rival, key, 20, create=True), KEYS)
         self.lab.command("heal")

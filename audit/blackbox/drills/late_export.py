@@ -6,8 +6,7 @@ import time
 from functools import partial
 from typing import ClassVar
 
-from .. import group, steps, stock
-from ..catalog import Shipment
+from .. import catalog, group, steps, stock
 from ..crew import together
 from ..record import now
 from ..service import HANDOVER, RECOVERY
@@ -32,11 +31,15 @@ class LateExport(Stage):
         # Other clusters send their news to the first three.
         entrance = [host for host in heirs if [host] != self.lab.leader(HEIR)][-1]
         others = ",".join(str(host) for host in heirs if host is not entrance)
-        Shipment(self, KEYS, [LEAVER]).deliver(self.lab.of(LEAVER), now() + RECOVERY)
+        catalog.Shipment(self, KEYS, [LEAVER]).deliver(self.lab.of(LEAVER), now() + RECOVERY)
         owner = steps.opened(self, LEAVER)
-        together(owner.activate, KEYS)
+        self.expect("FULL_SERVICE", all(grant.ok for grant in together(owner.activate, KEYS)))
         self.change(partial(self.operators.retire, LEAVER, LEAVER, HEIR))
-        time.sleep(3)
+
+        def unsettled() -> str:
+            return "" if self.lab.get(entrance, "/v1/config/status").body.get("settled") else "no"
+
+        self.service.demand("CHANGE_ACCEPTED", "it settles", unsettled, now() + RECOVERY)
         parts = self.lab.get(entrance, "/v1/catalog/inventory").body["objects"]
         seat = next(part["seat"] for part in parts if part["cluster"] == LEAVER)
         page, file = f"/v1/catalog/inventory/page?seat={seat}&", self.lab.folder.with_name("export")
@@ -55,6 +58,8 @@ class LateExport(Stage):
         lines = [] if export.returncode else file.read_text().splitlines()
         found = len({json.loads(line)["id"] for line in lines})
         self.expect("EXPORT_OMITS_NOTHING", export.returncode or found == len(KEYS), found)
+        again = partial(catalog.export, self, entrance, "inventory")
+        self.service.demand("EXPORT_FINISHES", "after healing", again, now() + RECOVERY)
 
     def _left(self, page: str) -> str:
         whole = "hash=0&end=4294967296&cursor=0&rereads"

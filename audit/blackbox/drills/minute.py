@@ -11,7 +11,7 @@ from ..judge.leases import lease_end
 from ..lab import Host
 from ..record import now
 from ..service import RECOVERY
-from ..session import Session, held
+from ..session import held
 from ..stage import Stage
 
 RETIRED, HEIR = "a", "b"
@@ -32,8 +32,10 @@ class Minute(Stage):
     }
 
     def play(self) -> None:
-        owner, spare = (steps.opened(self, RETIRED) for _ in range(2))
+        owner = steps.opened(self, RETIRED)
         grant = steps.claim(owner, KEY, RECOVERY, create=True)
+        first = owner.save(holding := held(grant))
+        self.expect("FULL_SERVICE", first.ok and grant.needs_standing, grant, first)
         retired = now()
         with Crew() as renewals:
             for _ in range(6):
@@ -43,12 +45,12 @@ class Minute(Stage):
             time.sleep(4)
             (leader,) = self.lab.leader(RETIRED)
             others = [host for host in self.lab.of(RETIRED) if host is not leader]
-            self._restart_as_only_candidate(leader, others, spare)
+            self._restart_as_only_candidate(leader, others)
             for host in others:
                 time.sleep(8)
                 restart(self.lab, self.record, [host])
             time.sleep(max(0, retired + SAVE_AT - now()))
-            self.expect("LAST_SAVE_IS_TAKEN", (save := owner.save(held(grant))).ok, save)
+            self.expect("LAST_SAVE_IS_TAKEN", (save := owner.save(holding)).ok, save)
         calls = (call for call in self.record.calls if call.session == owner.label and not call.key)
         end = lease_end(grant, sorted(calls, key=lambda call: call.end))
         self.expect(
@@ -59,12 +61,15 @@ class Minute(Stage):
         self.expect("FULL_SERVICE", (claim := steps.claim(reader, KEY, RECOVERY)).ok, claim)
         reader.close()
 
-    def _restart_as_only_candidate(self, leader: Host, others: list[Host], spare: Session) -> None:
+    def _restart_as_only_candidate(self, leader: Host, others: list[Host]) -> None:
         """The other voters lack the last entry of its log, and cannot hear each other."""
+        self.lab.game_server.call(leader.url, "GET", "/health")  # Connects ahead of the cut.
         for host in others:
             self.lab.cut_at(host, (others[:1], others[1:]), (others[1:], others[:1]))
         self.lab.cut_at(leader, ([leader], others))
-        self.lab.game_server.call(leader.url, "DELETE", f"/v1/sessions/{spare.id}", timeout=0.2)
+        self.lab.game_server.call(
+            leader.url, "POST", "/v1/sessions", {"label": "entry"}, timeout=0.5
+        )
         restart(self.lab, self.record, [leader])
 
         def another() -> str:

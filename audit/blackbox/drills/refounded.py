@@ -21,7 +21,7 @@ HOME = "use"
 KINDS = ("inventory", "mail")
 PAIRS = 16
 SESSIONS = 40
-LIBRARIES = 4
+LIBRARIES = 12
 HAUNTING = 20  # Seconds in which the old clients could do harm.
 
 
@@ -66,12 +66,16 @@ class Refounded(Stage):
                 write = library.write(grant, 1)
                 self.expect("OLD_SESSION_IS_REFUSED", grant.ok and not write.ok, grant, write)
                 library.close()
+        rival = steps.opened(self, HOME, record=Record())
         for new, holding in zip(news, holdings, strict=True):
-            self.expect("NEW_OWNER_IS_UNDISTURBED", (save := new.save(holding)).ok, save)
-        restored = tuple(steps.claim(news[0], key, RECOVERY) for key in keys)
-        inboxes = tuple(news[0].do("inbox", held(grant)) for grant in restored)
+            claim, save = rival.activate(holding.key), new.save(holding)
+            self.expect(
+                "NEW_OWNER_IS_UNDISTURBED", claim.outcome == "OWNED" and save.ok, claim, save
+            )
+        restored = tuple(steps.claim(rival, key, RECOVERY) for key in keys)
+        inboxes = tuple(rival.do("inbox", held(grant)) for grant in restored)
         self.record.restorations.append(Restoration(start, end, restored, False, inboxes))
-        together(MailSession.close, news)
+        together(MailSession.close, [rival, *news])
 
     def _haunt(self, key: str, old: MailSession) -> None:
         renewal, claim = old.renew(5)[0], old.activate(key, 1)

@@ -4,7 +4,7 @@ import time
 from typing import ClassVar
 
 from .. import disks, group, steps
-from ..crew import until
+from ..crew import together, until
 from ..record import Tampering, now
 from ..service import RECOVERY
 from ..session import Session
@@ -30,12 +30,12 @@ class SoleVoter(Stage):
     def play(self) -> None:
         (host,) = self.lab.hosts
         checkpoint = host.data / "files" / "controller.raft"
-        before = checkpoint.read_bytes()
+        before = checkpoint.stat().st_ino
         # Ordinary use until the next checkpoint, so that the last records are in the first block.
         for _ in range(600):
-            if checkpoint.read_bytes() == before:
+            if checkpoint.stat().st_ino == before:
                 steps.opened(self, HOME).close()
-        self.expect("LOG_BEGINS_AGAIN", checkpoint.read_bytes() != before)
+        self.expect("LOG_BEGINS_AGAIN", checkpoint.stat().st_ino != before)
         *bystanders, owner = (steps.opened(self, HOME) for _ in range(13))
         steps.create(owner, KEY)
         time.sleep(3)
@@ -46,8 +46,9 @@ class SoleVoter(Stage):
         self.lab.start(host)
         rivals = [Session(self.lab, self.record, HOME, "rival") for _ in range(RIVALS)]
         self.record.note(until(lambda: rivals[0].open().message, now() + RECOVERY) or "it opens")
-        for rival in rivals:
-            call = rival.activate(KEY) if rival.live or rival.open().ok else None
-            self.expect("HELD_IS_REFUSED", not (call and call.ok), call)
+        opened = [rival for rival in rivals if rival.live or rival.open().ok]
+        claims = together(lambda rival: steps.claim(rival, KEY, 15), opened)
+        # A cluster that waits for an operator opens no session. Any other must know the owner.
+        self.expect("HELD_IS_REFUSED", all(claim.outcome == "OWNED" for claim in claims), *claims)
         for session in (owner, *bystanders, *rivals):
             session.close()
