@@ -237,7 +237,7 @@ final class Census {
 
   private void lookUp(String id, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/objects/%s/%s?envelopes&deleted&state=%b"
+        "/v1/objects/%s/%s?envelopes&listed&state=%b"
             .formatted(className, HostClient.encode(id), states);
     try {
       // Once one is missing the census has failed, and waiting for each other would take hours.

@@ -8,8 +8,8 @@ import io.tenure.host.api.CatalogRoutes.Saved;
 import io.tenure.protocol.wire.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +60,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
       paramLabel = "CLASS=FILE",
       description =
           "A file with the other sides of this one's transfers. It is only read. Repeatable.")
-  Map<String, Path> others = new LinkedHashMap<>();
+  List<String> others = new ArrayList<>();
 
   @Option(names = "--force", description = "Go on with the harm that a refusal has named.")
   boolean force;
@@ -79,7 +79,8 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
       throw CommandFailure.badInput(file + " is not a file");
     }
     var job = new Import(host.client(), className, rate, 1, out::progress);
-    var files = new ImportFiles(className, file, others);
+    var files =
+        new ImportFiles(className, file, others.stream().map(ImportFiles.Other::parse).toList());
     check(files, job);
     loadDeleted(job);
     Import.Source source =

@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cli.CommandFailure;
 import io.tenure.core.wire.Booking;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Outbound;
@@ -25,17 +26,27 @@ final class ImportFiles {
 
   private final String className;
   private final Path file;
-  private final Map<String, Path> others;
+  private final List<Other> others;
   private Settlement settlement;
 
   /** The file's objects that are in a transfer, by the object on its other side. */
   private final Map<ObjectRef, List<ObjectRef>> waiting = new HashMap<>();
 
-  ImportFiles(String className, Path file, Map<String, Path> others) {
+  record Other(String className, Path file) {
+    static Other parse(String option) {
+      String[] parts = option.split("=", 2);
+      if (parts.length < 2) {
+        throw CommandFailure.badInput("--with takes CLASS=FILE, not " + option);
+      }
+      return new Other(parts[0], Path.of(parts[1]));
+    }
+  }
+
+  ImportFiles(String className, Path file, List<Other> others) {
     this.className = className;
     this.file = file;
     this.others = others;
-    var classes = new HashSet<>(others.keySet());
+    var classes = new HashSet<>(others.stream().map(Other::className).toList());
     classes.add(className);
     settlement = new Settlement(classes);
   }
@@ -102,7 +113,7 @@ final class ImportFiles {
   }
 
   private void readOthers() {
-    read(Map.of(className, file), (object, _) -> waiting.remove(object));
+    read(List.of(new Other(className, file)), (object, _) -> waiting.remove(object));
     read(
         others,
         (object, line) -> {
@@ -115,11 +126,12 @@ final class ImportFiles {
     return waiting.values().stream().flatMap(List::stream).toList();
   }
 
-  private static void read(Map<String, Path> files, BiConsumer<ObjectRef, Saved> each) {
+  private static void read(List<Other> files, BiConsumer<ObjectRef, Saved> each) {
     files.forEach(
-        (name, path) ->
+        other ->
             BackupReader.read(
-                path, (line, _) -> each.accept(Requests.name(name, line.id()), line)));
+                other.file(),
+                (line, _) -> each.accept(Requests.name(other.className(), line.id()), line)));
   }
 
   private static List<ObjectRef> partners(Envelope envelope) {

@@ -189,7 +189,8 @@ class SavedTransfersTest {
     assertThat(refuse("import", "bag", bags)).contains("bag/ed", "--with");
     assertThat(liveBags()).doesNotContainKey("ed");
 
-    succeed("import", "bag", bags, "--with", "inventory=" + others);
+    Path more = Files.createFile(folder.resolve("more"));
+    succeed("import", "bag", bags, "--with", "inventory=" + others, "--with", "inventory=" + more);
     assertFinished(liveBags().get("ed"));
   }
 

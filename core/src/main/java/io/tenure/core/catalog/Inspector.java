@@ -2,9 +2,11 @@ package io.tenure.core.catalog;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Fate;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
@@ -31,16 +33,34 @@ public final class Inspector {
 
   /** Refused as a claim would be: {@code NOT_FOUND}, {@code STRANDED}, {@code LOST} and so on. */
   public Async<ObjectInfo> show(String className, String id, boolean state, boolean placement) {
-    return showEvenIfDeleted(className, id, state, placement)
-        .then(info -> info.deleted() ? Async.refused(Refusals.notFound()) : Async.of(info));
-  }
-
-  public Async<ObjectInfo> showEvenIfDeleted(
-      String className, String id, boolean state, boolean placement) {
     Refusals.checkId(id);
     int table = configView.objectClass(className).getTable();
     Peek peek = Peek.newBuilder().setState(state).setPlacement(placement).build();
-    return findRecord(table, id, peek).map(found -> describe(table, id, peek, found));
+    return find(table, id, peek).map(found -> describe(table, id, peek, found));
+  }
+
+  /** As a listing has it, so also if it is deleted or in an atomic write. */
+  public Async<ObjectInfo> list(String className, String id, boolean state) {
+    Refusals.checkId(id);
+    int table = configView.objectClass(className).getTable();
+    Peek peek = Peek.newBuilder().setState(state).build();
+    return findRecord(table, id, peek).map(found -> describe(table, id, peek, withoutPart(found)));
+  }
+
+  /**
+   * Since 0.4.1, an atomic write is not acknowledged while any object has yet to apply its part.
+   */
+  private Found withoutPart(Found found) {
+    if (found.head().getWrapping() != Head.Wrapping.PREPARED
+        || !configView.groupRuns(Release.V0_4_1)) {
+      return found;
+    }
+    Wrapped body = Wrapped.of(Head.Wrapping.PREPARED, found.answer().getBody());
+    var before = new Wrapped(body.envelope().toBuilder().clearPrepared().build(), body.state());
+    return new Found(
+        found.seat(),
+        found.head().toBuilder().setWrapping(before.wrapping()).build(),
+        found.answer().toBuilder().setBody(before.body()).build());
   }
 
   /** Refused as {@link #show} is. */

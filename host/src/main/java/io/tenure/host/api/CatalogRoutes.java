@@ -169,17 +169,18 @@ public final class CatalogRoutes implements RouteSet {
   }
 
   private static Async<ObjectInfo> show(Node node, Call call) {
+    if (call.flag("listed")) {
+      return node.objects()
+          .inspector()
+          .list(call.path("class"), call.path("id"), call.flag("state"));
+    }
     // Only this spelling tells the export of 0.3.1, as it asks for an object that has just moved.
     boolean isOldExport = call.parameters().equals(Map.of("state", "true"));
     return node.objects()
         .inspector()
-        .showEvenIfDeleted(
-            call.path("class"), call.path("id"), call.flag("state"), call.flag("placement"))
+        .show(call.path("class"), call.path("id"), call.flag("state"), call.flag("placement"))
         .map(
             object -> {
-              if (object.deleted() && !call.flag("deleted")) {
-                throw Refusals.notFound();
-              }
               requireEnvelopesKept(call, isOldExport && object.envelope() != null);
               return object;
             });

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
@@ -83,6 +84,20 @@ class AtomicWriteTest {
     var all = Transaction.newBuilder();
     Stream.of(parts).forEach(all::addParts);
     return stage.raw("a", Request.newBuilder().setTransact(all));
+  }
+
+  @Test
+  void aListingHasAnObjectAsItWasBeforeAPartThatItHasYetToApply() {
+    hold(RACK);
+    unheard(BOB);
+    decideOnly(part(ann, 2, "new"), part(bob, 2, "new"));
+
+    var host = stage.group.hosts("b").getFirst();
+    var listed = new Async<ObjectInfo>();
+    host.submit(() -> host.get().objects().inspector().list(RACK, BOB, true).forwardTo(listed));
+    assertThat(stage.await(listed))
+        .extracting(ObjectInfo::version, ObjectInfo::state, ObjectInfo::envelope)
+        .containsExactly(1L, "Ym93", null);
   }
 
   /** For a write that is decided, and that a fault keeps some object from applying. */
