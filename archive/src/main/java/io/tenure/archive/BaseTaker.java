@@ -81,6 +81,7 @@ final class BaseTaker implements Chore.Step {
     Base last = bases.latest();
     boolean due =
         last == null
+            || !bases.isWhole(last)
             || last.classCount() != classCount
             || !last.runs().keySet().equals(archived)
             || System.currentTimeMillis() - last.beganMs() > job.baseEvery().toMillis();

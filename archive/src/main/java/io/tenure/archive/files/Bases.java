@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The bases of an archive. Each class of one is in sorted runs, which a reader merges. */
@@ -82,6 +84,28 @@ public record Bases(Archive archive) {
       throw new NoSuchFileException(folder, null, "the base lacks a file");
     }
     return List.copyOf(latest.values());
+  }
+
+  /** False if a file of it has been deleted. */
+  public boolean isWhole(Base base) throws IOException {
+    try {
+      for (String className : base.runs().keySet()) {
+        runs(base, className);
+      }
+      return true;
+    } catch (NoSuchFileException lacking) {
+      return false;
+    }
+  }
+
+  /** The first of these that is whole. */
+  public Optional<Base> firstWhole(Stream<Base> some) throws IOException {
+    for (Base base : some.toList()) {
+      if (isWhole(base)) {
+        return Optional.of(base);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Those that began before a time, and unfinished ones, unless they are the latest. */

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the objects that a base lacks, though the archive has no deletion of them. After a gap, a
@@ -28,32 +30,39 @@ public record LostDeletions(Archive archive, Base base, String className) {
             .map(Bucket.Item::name)
             .filter(name -> name.contains(OWED))
             .toList();
+    var bases = new Bases(archive);
     for (String note : notes) {
-      for (Base base : new Bases(archive).all()) {
-        String folder = Base.folder(base.beganMs());
-        if (note.startsWith(folder)) {
-          String[] classAndTime = note.substring(folder.length()).split(OWED, 2);
-          new LostDeletions(archive, base, classAndTime[0])
+      // A later base stands in for one that lacks a file.
+      Optional<Base> base =
+          bases.firstWhole(
+              bases.all().stream()
+                  .dropWhile(each -> !note.startsWith(Base.folder(each.beganMs()))));
+      if (base.isPresent()) {
+        String[] classAndTime = note.substring(note.lastIndexOf('/') + 1).split(OWED, 2);
+        if (base.get().runs().containsKey(classAndTime[0])) {
+          new LostDeletions(archive, base.get(), classAndTime[0])
               .addSince(Long.parseLong(classAndTime[1]));
-          archive.bucket.delete(note);
         }
+        archive.bucket.delete(note);
       }
     }
   }
 
   /** A restore or a loss is not looked across. */
   private void addSince(long gapFromMs) throws IOException {
+    var bases = new Bases(archive);
     List<Base> ofEra =
-        new Bases(archive)
-            .all().stream()
-                .filter(each -> each.manifest().era() == base.manifest().era())
-                .filter(each -> each.beganMs() <= base.beganMs())
-                .toList();
+        bases.all().stream()
+            .filter(each -> each.manifest().era() == base.manifest().era())
+            .filter(each -> each.beganMs() < base.beganMs())
+            .toList();
     Base earlier =
-        ofEra.reversed().stream()
-            .filter(each -> each.cutByMs() <= gapFromMs)
-            .findFirst()
-            .orElse(ofEra.getFirst());
+        bases
+            .firstWhole(
+                Stream.concat(
+                    ofEra.reversed().stream().filter(each -> each.cutByMs() <= gapFromMs),
+                    ofEra.stream()))
+            .orElse(base);
     var lastStates = new LastStates(archive, className);
     List<Gap> span = List.of(new Gap("", gapFromMs, base.cutByMs(), 0));
     Changes known = knownSince(earlier);
