@@ -10,6 +10,8 @@ A backup fails too if records that it has yet to read are given up.
 
 **Fix.** It fails only if a cluster of the cut has lost a place in the directory: by leaving, or to a sixth cluster. Those that stay keep their entries. Then `tenure backup` deletes what it has written and begins again, twice at most. For the first cut to be read, the directory would have to be part of it, which was not tried.
 
+The first version compared seats, and so failed every backup after a give-up of the directory alone, which is then kept under another seat. `ForgottenBesideARuinTest` showed that.
+
 **Cost.** The backup takes longer, and is of a later moment. No wrong backup is written.
 
 **Test.** `BackupsInAHandoverTest.evenIfAClassHasHadALoss`, and `orAClusterIsRetired`, which is expected to fail. `WholeAnswersTest.aBackupWhoseCut…` has the command, against a scripted host.

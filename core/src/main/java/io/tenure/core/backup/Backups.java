@@ -31,6 +31,7 @@ import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -270,9 +271,15 @@ public final class Backups {
   }
 
   /** A cluster that stays joined loses its place only to one that is added. */
-  private static boolean displacesNoneOf(Set<Integer> seats, KeeperList list) {
-    return seats.containsAll(list.getMembersList())
-        || (Places.isInPlace(list) && list.getMembersList().containsAll(seats));
+  private boolean displacesNoneOf(Set<Integer> seats, KeeperList list) {
+    Set<Long> read = clustersOf(seats);
+    Set<Long> keepers = clustersOf(list.getMembersList());
+    return read.containsAll(keepers) || (Places.isInPlace(list) && keepers.containsAll(read));
+  }
+
+  /** One that has given up only some of the directory keeps that under another seat. */
+  private Set<Long> clustersOf(Collection<Integer> seats) {
+    return seats.stream().map(seat -> configView.seat(seat).getClusterId()).collect(toSet());
   }
 
   /** In place of a page that there is no room for, an empty one that has it asked for again. */
