@@ -98,9 +98,12 @@ final class BaseTaker implements Chore.Step {
       if (joined.stream().anyMatch(cluster -> timeline.throughMs(cluster) == 0)) {
         return false; // Its feeds begin with a gap, which would call for another base.
       }
+      timeline.clustersSince().keySet().stream()
+          .filter(name -> !joined.contains(name))
+          .forEach(owing::add);
       for (Status.Cluster cluster : gone) {
         String name = cluster.name();
-        if (!cluster.state().equals("unjoined") && timeline.throughMs(name) < Long.MAX_VALUE) {
+        if (!cluster.state().equals("unjoined")) {
           owing.add(name);
         }
         if (last == null || holdsMomentsUp(cluster, last, all, timeline)) {

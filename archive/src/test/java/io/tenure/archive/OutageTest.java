@@ -6,14 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Bases;
+import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Gap;
+import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.lab.Lab;
+import io.tenure.core.wire.FeedChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,23 @@ class OutageTest {
                       gap.contains(killedMs)
                           && gap.contains(Instant.parse(baseTaken).toEpochMilli()));
         });
+  }
+
+  @Test
+  void itsLateChangesStillComeBeforeTheBaseAfterThatGap() throws IOException, InterruptedException {
+    Archive archive = Archive.open(folder.resolve("archive").toString());
+    Change late = Change.of(FeedChange.getDefaultInstance(), "jpn", List.of(), 1);
+    Await.until(
+        () ->
+            assertDoesNotThrow(
+                () -> {
+                  List<Series> all = archive.series("inventory");
+                  assertThat(archive.timeline(all).throughMs("jpn")).isEqualTo(Long.MAX_VALUE);
+                  Series ended = archive.series(new Series.Name("inventory", "jpn", 1, 1));
+                  assertThat(new Bases(archive).all().getLast().batchOf(ended))
+                      .isEqualTo(ended.lastBatch());
+                }));
+    assertThat(new Bases(archive).all().getLast().precedes(late)).isFalse();
   }
 
   /** Gives its time. */

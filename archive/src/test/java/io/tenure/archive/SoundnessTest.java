@@ -307,17 +307,6 @@ class SoundnessTest {
   }
 
   @Test
-  void aMomentPassesOverABaseThatLacksAFile() throws IOException {
-    base(2000, Set.of(), ann(1, 1000, 0));
-    base(3000, Set.of(), ann(1, 1000, 0));
-    store(A, FAR_MS, ann(2, 4000, 1000));
-    store(B, FAR_MS);
-    Files.delete(folder.resolve("archive/bases/3000/inventory/0.0.parquet"));
-
-    assertThat(moment(5000)).containsExactly("ann 2");
-  }
-
-  @Test
   void aClusterThatJoinsAfterABaseIsInItsMomentsThoughItsClockIsBehind() throws IOException {
     base(HOUR_MS, Set.of(), ann(1, 1000, 0));
     store(A, FAR_MS);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param batches for each series, one that came before the cut
  * @param classCount how many classes the group had, with history or not
  * @param runs how many files each class has
- * @param owing the clusters that had left with changes yet to be archived; null from 0.4.0
+ * @param owing the clusters that had left, whose last changes may yet come; null from 0.4.0
  */
 public record Base(
     long beganMs,
