@@ -1,5 +1,7 @@
 package io.tenure.archive;
 
+import io.tenure.core.record.Epochs;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.archive.bucket.Bucket;
@@ -222,12 +224,16 @@ final class Moment {
         requireNonNull(saved.losses()).ids().stream()
             .filter(each -> series.containsKey(each.className()))
             .toList();
+    var era = new AtomicInteger(saved.era());
     try (var out = new MomentWriter(folder, lostIds)) {
       for (String className : series.keySet()) {
         walk(
             className,
             (number, _, change) -> causes.has(Requests.name(className, change.id()), number),
-            last -> out.add(className, last));
+            last -> {
+era.accumulateAndGet(Epochs.eraOf(last.generation()), Math::max);
+out.add(className, last);
+});
       }
       List<ClassSize> parts = out.finishParts();
       var manifest =
@@ -235,7 +241,7 @@ final class Moment {
               BackupFolder.FORMAT_WITH_ENVELOPES,
               at.toString(),
               saved.version(),
-              saved.era(),
+              era.get(),
               saved.clusters(),
               saved.classes(),
               0,

@@ -1,5 +1,7 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.wire.DirectoryEntryOrBuilder;
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
@@ -31,6 +33,10 @@ public final class Acceptor {
   /** Open to every proposer without preparing, and below all other ballots. */
   static final long FAST_BALLOT = 1;
 
+  /** Marks rise only within an era, as a loss can make an id forget its last. */
+  private static final Comparator<DirectoryEntryOrBuilder> ERASURES =
+      Comparator.comparingInt(DirectoryEntryOrBuilder::getErasedEra).thenComparingLong(DirectoryEntryOrBuilder::getErasedMs);
+
   private final ConfigView configView;
 
   public Acceptor(ConfigView configView) {
@@ -46,8 +52,11 @@ public final class Acceptor {
     return new Refusal(ErrorCode.CONFLICT, "another cluster is deciding the same name");
   }
 
-  /** Copies the other's hint if it is the later. */
+  /** Copies the other's hint, and its mark of erasure, where they are the later. */
   static DirectoryEntry.Builder raiseHint(DirectoryEntry.Builder entry, DirectoryEntry other) {
+    if (ERASURES.compare(other, entry) > 0) {
+entry.setErasedEra(other.getErasedEra()).setErasedMs(other.getErasedMs());
+}
     return other.getHintGeneration() > entry.getHintGeneration()
         ? entry.setHintSeat(other.getHintSeat()).setHintGeneration(other.getHintGeneration())
         : entry;

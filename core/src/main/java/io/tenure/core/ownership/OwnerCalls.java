@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -32,12 +33,14 @@ public final class OwnerCalls {
   private final ClosableSessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
+  private final Consumer<SeatRecord> onErased;
 
-  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters) {
+  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters, Consumer<SeatRecord> onErased) {
 
     this.sessions = sessions;
     this.records = records;
     this.waiters = waiters;
+    this.onErased = onErased;
   }
 
   public Async<Written.Builder> write(ServedShard served, Write write) {
@@ -138,6 +141,17 @@ public final class OwnerCalls {
    * @param postsAfterMs for the next object of its name
    */
   public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs) {
+    return leaveTombstone(record, hold, postsAfterMs)
+        .map(
+            done -> {
+              if (hold.getErase()) {
+                onErased.accept(record);
+              }
+              return done;
+            });
+  }
+
+  private Async<Done> leaveTombstone(SeatRecord record, Hold hold, long postsAfterMs) {
     Head head = record.head();
     if (head.getKind() == Head.Kind.DELETED) {
       return Custody.secure(record);
