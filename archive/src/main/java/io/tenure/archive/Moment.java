@@ -1,7 +1,5 @@
 package io.tenure.archive;
 
-import io.tenure.core.record.Epochs;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.archive.bucket.Bucket;
@@ -19,6 +17,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.ClassSize;
 import io.tenure.core.backup.LostIds;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Envelope;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ObjectRef;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -231,9 +231,9 @@ final class Moment {
             className,
             (number, _, change) -> causes.has(Requests.name(className, change.id()), number),
             last -> {
-era.accumulateAndGet(Epochs.eraOf(last.generation()), Math::max);
-out.add(className, last);
-});
+              era.accumulateAndGet(Epochs.eraOf(last.generation()), Math::max);
+              out.add(className, last);
+            });
       }
       List<ClassSize> parts = out.finishParts();
       var manifest =

@@ -214,7 +214,7 @@ final class Rewriter {
             .build();
     int first = firstHomeIfMinted(id);
     return first == 0
-        ? rewriteName(table, home, id, rewrite)            .map(made -> Done.DONE)
+        ? rewriteName(table, home, id, rewrite).map(made -> Done.DONE)
         : ask(table, first, id, rewrite).map(made -> Done.DONE);
   }
 
@@ -271,7 +271,10 @@ final class Rewriter {
   private Async<Done> markErased(SeatRecord record, long erasedMs) {
     Stamp was = Stamps.of(record.head());
     Stamp marked = was.toBuilder().setErasedMs(Math.max(erasedMs, was.getErasedMs())).build();
-    Head.Builder tombstone = head(Head.Kind.DELETED).setStamp(marked.toByteString()).setPostsAfterMs(record.head().getPostsAfterMs());
+    Head.Builder tombstone =
+        head(Head.Kind.DELETED)
+            .setStamp(marked.toByteString())
+            .setPostsAfterMs(record.head().getPostsAfterMs());
     return record.change(Stamps.version(record, tombstone, Stamp.Cause.RESTORE), ByteString.EMPTY);
   }
 

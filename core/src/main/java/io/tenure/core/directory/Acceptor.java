@@ -1,7 +1,5 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.wire.DirectoryEntryOrBuilder;
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
@@ -18,10 +16,12 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.DirectoryEntryOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ public final class Acceptor {
 
   /** Marks rise only within an era, as a loss can make an id forget its last. */
   private static final Comparator<DirectoryEntryOrBuilder> ERASURES =
-      Comparator.comparingInt(DirectoryEntryOrBuilder::getErasedEra).thenComparingLong(DirectoryEntryOrBuilder::getErasedMs);
+      Comparator.comparingInt(DirectoryEntryOrBuilder::getErasedEra)
+          .thenComparingLong(DirectoryEntryOrBuilder::getErasedMs);
 
   private final ConfigView configView;
 
@@ -55,8 +56,8 @@ public final class Acceptor {
   /** Copies the other's hint, and its mark of erasure, where they are the later. */
   static DirectoryEntry.Builder raiseHint(DirectoryEntry.Builder entry, DirectoryEntry other) {
     if (ERASURES.compare(other, entry) > 0) {
-entry.setErasedEra(other.getErasedEra()).setErasedMs(other.getErasedMs());
-}
+      entry.setErasedEra(other.getErasedEra()).setErasedMs(other.getErasedMs());
+    }
     return other.getHintGeneration() > entry.getHintGeneration()
         ? entry.setHintSeat(other.getHintSeat()).setHintGeneration(other.getHintGeneration())
         : entry;

@@ -1,22 +1,22 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.wire.DirectoryCall;
-import io.tenure.core.record.Stamps;
-import io.tenure.core.record.SeatRecord;
-import java.util.Collections;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -153,7 +153,7 @@ public final class Directory {
     if (erasedMs > 0) {
       int era = configView.group().configuration().getEra();
       slot(name(erased.served().table(), erased.id()))
-        .tell(DirectoryEntry.newBuilder().setErasedEra(era).setErasedMs(erasedMs));
+          .tell(DirectoryEntry.newBuilder().setErasedEra(era).setErasedMs(erasedMs));
     }
   }
 
@@ -164,7 +164,7 @@ public final class Directory {
     List<Async<Long>> marks =
         answers.stream()
             .map(each -> each.map(one -> one.getErasedEra() < sinceEra ? 0 : one.getErasedMs()))
-.map(each -> each.recover(_ -> Async.of(0L)))
+            .map(each -> each.recover(_ -> Async.of(0L)))
             .toList();
     return Async.first(slot.quorum(slot.current), answers)
         .then(_ -> Async.all(marks))

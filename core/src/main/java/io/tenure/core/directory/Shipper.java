@@ -53,7 +53,9 @@ public final class Shipper {
     }
     return directory
         .settle(name, entry.getPromised())
-        .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, decision(chosen), places));
+        .then(
+            chosen ->
+                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, decision(chosen), places));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tenure.core.ownership;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -24,6 +23,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,11 @@ public final class OwnerCalls {
   private final Waiters waiters;
   private final Consumer<SeatRecord> onErased;
 
-  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters, Consumer<SeatRecord> onErased) {
+  public OwnerCalls(
+      ClosableSessions sessions,
+      SeatRecords records,
+      Waiters waiters,
+      Consumer<SeatRecord> onErased) {
 
     this.sessions = sessions;
     this.records = records;

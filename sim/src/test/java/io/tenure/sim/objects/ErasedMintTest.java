@@ -1,7 +1,5 @@
 package io.tenure.sim.objects;
 
-import io.tenure.client.SimClient;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,10 +9,12 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id is minted in cluster a, saved in a backup, and then erased by its owner. */
@@ -22,7 +22,8 @@ final class ErasedMintTest {
   private final Stage stage = Stage.of("a", "b", "c");
   private final Keeper keeper =
       new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
-  private final Keeper survivor = new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
+  private final Keeper survivor =
+      new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
 
   @ParameterizedTest
   @CsvSource({"inventory, a, a", "inventory, b, a", "inventory, a, b", "escrow, b, c"})
@@ -60,10 +61,12 @@ final class ErasedMintTest {
     abandon();
     // No keeper of the directory that was told is left either.
     for (String cluster : List.of("b", "c")) {
-      stage.awaitHandover("b");
-      stage.rebuild(cluster);
+      for (int shard = 0; shard < 2; shard++) {
+        stage.run(40);
+        new Forgetting(stage).giveUp(cluster, Forgetting.DIRECTORY, shard);
+      }
     }
-    stage.awaitHandover("b");
+    stage.run(40);
 
     survivor.restore(backup);
 
@@ -79,7 +82,8 @@ final class ErasedMintTest {
       abandon();
     }
     SimClient game = stage.client(madeAfterTheLoss ? "b" : "a");
-    Holding next = stage.await(game.activate("inventory", "ann", Claim.FAIL.orCreate().acceptingLoss()));
+    Holding next =
+        stage.await(game.activate("inventory", "ann", Claim.FAIL.orCreate().acceptingLoss()));
     stage.await(game.write(next, "another"));
     stage.await(game.release(next));
     Keeper.Backup backup = survivor.backup();
@@ -121,7 +125,9 @@ final class ErasedMintTest {
   }
 
   private void erase(Hold hold) {
-    if (!stage.raw("a", Request.newBuilder().setDelete(hold.toBuilder().setErase(true))).hasDone()) {
+    if (!stage
+        .raw("a", Request.newBuilder().setDelete(hold.toBuilder().setErase(true)))
+        .hasDone()) {
       throw new IllegalStateException("not erased");
     }
     stage.run(1);
