@@ -111,6 +111,12 @@ public final class Verification implements Doubt.Judge {
         id,
         doubt,
         others.all().stream().filter(each -> !leadsTo(each.seat(), candidate)).toList());
+    Head.Builder kept = candidate.toBuilder();
+    // Like a blank, an older tombstone or reservation may have become an object since.
+    if (doubt.isOfOlderCopies(table)
+        && (candidate.getKind() == Head.Kind.DELETED || candidate.getCarrying() == Head.Kind.DELETED)) {
+      kept.setLost(true).clearReserved();
+    }
     boolean mayHaveArrived =
         others.all().stream()
             .anyMatch(each -> leadsTo(each.seat(), candidate) && each.refusal() != null);
@@ -118,11 +124,11 @@ public final class Verification implements Doubt.Judge {
       // Inheriting raises it past every forgotten grant. But after each earlier rebuild it may have
       // been inherited and moved on too few replicas, and that been forgotten too.
       int forgotten = candidate.getKind() == Head.Kind.HELD ? 2 * (doubt.rebuilds().size() - 1) : 0;
-      return candidate.toBuilder().setGeneration(candidate.getGeneration() + forgotten).build();
+      return kept.setGeneration(candidate.getGeneration() + forgotten).build();
     }
     // An older copy may have missed whole moves.
     int era = configView.group().configuration().getEra();
-    return candidate.toBuilder().setGeneration(Epochs.generationOfEra(era)).build();
+    return kept.setGeneration(Epochs.generationOfEra(era)).build();
   }
 
   /**

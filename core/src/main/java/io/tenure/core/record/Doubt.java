@@ -32,6 +32,15 @@ public record Doubt(Head candidate, List<Rebuild> rebuilds, boolean mayMissRetur
     Async<Verdict> hear(int table, int seat, String id, Doubt met);
   }
 
+  /** Whether an operator has kept copies of the class that may lack acknowledged writes. */
+  public boolean isOfOlderCopies(int table) {
+    return rebuilds.stream()
+        .anyMatch(
+            rebuild ->
+                rebuild.getKeptTablesList().contains(table)
+                    || rebuild.getSpreadTablesList().contains(table));
+  }
+
   /** Whether an operator has said to go on from the survivors' copies. */
   public boolean isTrusted() {
     return rebuilds.stream().anyMatch(rebuild -> rebuild.getTrustedIn() > 0);

@@ -44,6 +44,14 @@ class PutBackUnnoticedTest {
   }
 
   @Test
+  void soIsOneThatWasSavedOverItsTombstone() {
+    Stage stage = putBackAndRecover(1, "inventory", List.of("deleted"));
+
+    assertThat(stage.refusal(stage.client("a").activate("inventory", "deleted", Claim.FAIL.orCreate())))
+        .isEqualTo(ErrorCode.LOST);
+  }
+
+  @Test
   void theWordInOneClusterAloneLeavesNewNamesNew() {
     Stage stage = Stage.of("a", "b");
 
@@ -56,6 +64,9 @@ class PutBackUnnoticedTest {
     List<String> clusters = List.of("a", "b", "c").subList(0, size);
     var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
     stage.put("a", className, "p", "old");
+    savedSince.stream()
+        .filter(id -> id.startsWith("deleted"))
+        .forEach(id -> stage.await(stage.client("a").delete(stage.hold("a", className, id))));
     stage.run(5);
     List<Machine<Node>> hosts = stage.group.hosts();
     List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
