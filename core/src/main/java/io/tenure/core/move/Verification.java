@@ -114,7 +114,8 @@ public final class Verification implements Doubt.Judge {
     Head.Builder kept = candidate.toBuilder();
     // Like a blank, an older tombstone or reservation may have become an object since.
     if (doubt.isOfOlderCopies(table)
-        && (candidate.getKind() == Head.Kind.DELETED || candidate.getCarrying() == Head.Kind.DELETED)) {
+        && (candidate.getKind() == Head.Kind.DELETED
+            || candidate.getCarrying() == Head.Kind.DELETED)) {
       kept.setLost(true).clearReserved();
     }
     boolean mayHaveArrived =

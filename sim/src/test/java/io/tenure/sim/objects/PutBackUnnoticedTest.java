@@ -47,7 +47,9 @@ class PutBackUnnoticedTest {
   void soIsOneThatWasSavedOverItsTombstone() {
     Stage stage = putBackAndRecover(1, "inventory", List.of("deleted"));
 
-    assertThat(stage.refusal(stage.client("a").activate("inventory", "deleted", Claim.FAIL.orCreate())))
+    assertThat(
+            stage.refusal(
+                stage.client("a").activate("inventory", "deleted", Claim.FAIL.orCreate())))
         .isEqualTo(ErrorCode.LOST);
   }
 
