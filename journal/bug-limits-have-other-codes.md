@@ -11,7 +11,6 @@
 Taking the room before the grant would need the state's size, which a host that passes the call on does not know. Releasing the grant again would not undo a creation or an eviction. Neither was built.
 
 **Fixed: one that 0.4.0 lacked.** [A receiver's bound on fresh keys](bug-poster-makes-posts-too-old.md) was first `FULL`, which ends a call. So a shop that posted over 4,096 orders in 15 s to an inbox with room had them refused.
-The bound passes by itself, so the receiver now says `OVERLOADED`. A poster sees that as `UNKNOWN`, like every passing failure of a post, and programs of 0.4.0 repeat it.
-The bound itself must stay: an envelope of 0.4.0 has no room for many more keys, and forgetting fresh ones lets one poster make another's `TOO_OLD`.
+That bound [is gone](bug-steady-posts-end-unsettled.md). The one on keys that are dated ahead passes by itself, so the receiver says `OVERLOADED`. A poster sees that as `UNKNOWN`, like every passing failure of a post, and repeats it.
 
-**Tests.** `PostFloodTest.aPostPastTheBoundOnlyWaits`. `oneLetterTooManyIsOverloaded` is expected to fail.
+**Test.** In `PostFloodTest`, `oneLetterTooManyIsOverloaded` is expected to fail.

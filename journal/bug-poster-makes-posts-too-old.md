@@ -6,7 +6,7 @@
 
 **Cause.** A receiver forgot its oldest key whenever it had too many, however recent that key was, and must refuse all that is no newer.
 
-**Fix.** It forgets no key of the last 15 s by its own clock, which is how long a client repeats a call. It keeps up to 4,096 of those, and then [has the post repeated](bug-limits-have-other-codes.md).
+**Fix.** It keeps up to 4,096 keys of the last 15 s by its own clock, which is how long a client repeats a call. Refusing posts past that [did more harm](bug-steady-posts-end-unsettled.md).
 Keys that are dated ahead push no others out, and get half of that room. The clock decides only what is kept, so a wrong one still delivers nothing twice.
 
 | Not taken | Why |
@@ -15,7 +15,7 @@ Keys that are dated ahead push no others out, and get half of that room. The clo
 | Refuse every post that is dated ahead | The manual allows five minutes |
 | Keep all keys for ten minutes | A receiver could take seven posts a second |
 
-**Cost.** One receiver takes at most 4,096 posts in 15 s. A poster can still hold up others' posts, as it always could by filling the inbox. The keys can take 72 KiB of an envelope, which 0.4.0 accepts.
+**Cost.** A poster can still hold up others' posts, as it always could by filling the inbox. The keys can take 72 KiB of an envelope, which 0.4.0 accepts.
 
 **What is left.** A tombstone has room for one time, that of the latest key. So after a post that is dated ahead and a delete, the name's next object refuses posts until that time: [`tombstone-fences-ahead`](bug-tombstone-fences-ahead.md).
 

@@ -13,8 +13,8 @@ import java.time.Duration;
 
 /**
  * The rules for letters that no object sends. The receiver remembers the latest keys, and refuses
- * any post that is as old as one that it has forgotten. It forgets no key that is fresh by its own
- * clock, so no poster can make another's new post too old.
+ * any post that is as old as one that it has forgotten. It keeps twice as many that are fresh by
+ * its own clock, and forgets none that is dated ahead, so a new post is not too old.
  */
 final class Posts {
   private static final int KEYS_KEPT = 64;
@@ -82,13 +82,6 @@ final class Posts {
               .formatted(MOST_KEYS_KEPT),
           RETRY_MS);
     }
-    if (issuedAfter(envelope, nowMs - FRESH_MS) >= 2 * MOST_KEYS_KEPT) {
-      throw new Refusal(
-          ErrorCode.OVERLOADED,
-          "a receiver takes %d posts that were issued in the last %d s; try again in a second"
-              .formatted(2 * MOST_KEYS_KEPT, FRESH_MS / 1000),
-          RETRY_MS);
-    }
   }
 
   private static long issuedAfter(Envelope.Builder envelope, long timeMs) {
@@ -107,7 +100,8 @@ final class Posts {
     while (true) {
       long oldest = envelope.getKeys(0).getIssuedAtMs();
       int room = oldest < latest - KEPT_MS ? KEYS_KEPT : MOST_KEYS_KEPT;
-      if (oldest > nowMs - FRESH_MS || envelope.getKeysCount() - ahead <= room) {
+      boolean spared = oldest > nowMs - FRESH_MS && envelope.getKeysCount() <= 2 * MOST_KEYS_KEPT;
+      if (spared || envelope.getKeysCount() - ahead <= room) {
         return;
       }
       PostFence raised = fence(draft).through(oldest);

@@ -41,19 +41,33 @@ class PostFloodTest {
     List<String> answers = flood(2304, ordered + 1);
     assertThat(post("honest", ordered)).isEqualTo("new");
 
-    answers.addAll(flood(2048, ordered + 1));
-    assertThat(answers).containsOnly("new", "UNKNOWN").filteredOn("new"::equals).hasSize(4095);
+    answers.addAll(flood(1792, ordered + 1));
+    assertThat(answers).containsOnly("new");
     stage.run(15);
     assertThat(post("later", stage.world.wallMillis())).isEqualTo("new");
     assertThat(post("honest", ordered)).isEqualTo("TOO_OLD");
   }
 
   @Test
-  void aPostPastTheBoundOnlyWaits() {
-    flood(4096, stage.world.wallMillis());
-    assertThat(stage.await(send(stage.world.wallMillis()))).isNotEqualTo("new");
+  void aSteadyStreamIsTakenWhole() {
+    long began = stage.world.wallMillis();
+    for (int round = 0; round < 20; round++) {
+      assertThat(flood(256, stage.world.wallMillis())).containsOnly("new");
+    }
 
-    assertThat(post("honest", stage.world.wallMillis())).isEqualTo("new");
+    assertThat(stage.world.wallMillis() - began).isLessThan(15_000);
+    assertThat(post("k0", began)).isEqualTo("TOO_OLD");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "flood-ages-posts: an envelope has room for only 4,096 keys",
+      withExceptions = AssertionError.class)
+  void aPostThatMoreThanThatHaveOvertakenIsTakenToo() {
+    long ordered = stage.world.wallMillis() - 100;
+    flood(4352, ordered + 1);
+
+    assertThat(post("honest", ordered)).isEqualTo("new");
   }
 
   @Test
