@@ -116,7 +116,15 @@ public final class Grants {
       ServedShard served, int seat, Access access, Activate claim) {
     // First, so that it holds even if the record cannot be read.
     endedActivations.add(served, claim.getId(), Claimant.of(claim));
-    return records.enter(served, seat, claim.getId(), access, record -> repeat(record, claim));
+    return records.enter(
+        served,
+        seat,
+        claim.getId(),
+        access,
+        record -> {
+          records.countersign(record, ErrorCode.UNAVAILABLE);
+          return repeat(record, claim);
+        });
   }
 
   /** Grants a held object, unless it has an owner. */

@@ -8,6 +8,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Stamp;
@@ -42,7 +43,9 @@ record Reception(
     return steps.make(place, fence, draft -> answer(draft, step));
   }
 
-  /** No heir can have the object while this host has standing, so no standby need be asked. */
+  /**
+   * What it has seen is confirmed after its turn, so that the owner does not wait for a standby.
+   */
   private Async<ClusterAnswer> look(Place place, EraFence fence) {
     TransferStep look = TransferStep.newBuilder().setLook(Empty.getDefaultInstance()).build();
     var answered = new Async<ClusterAnswer>();
@@ -55,9 +58,10 @@ record Reception(
               var draft = new Draft(record);
               record.countStateUntil(answered);
               ClusterAnswer seen = answer(draft, look);
-              return (configView.active() ? Async.DONE : draft.commit()).map(_ -> seen);
+              Async<Done> current = draft.isHeld() ? record.confirm() : place.served().confirm();
+              return Async.of(current.map(_ -> seen));
             })
-        .then(seen -> place.served().confirm().map(_ -> seen))
+        .then(confirmed -> confirmed)
         .forwardTo(answered);
     return answered;
   }

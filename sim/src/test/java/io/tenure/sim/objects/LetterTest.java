@@ -456,10 +456,24 @@ class LetterTest {
 
   @Test
   void aLookAtHomeLeavesTheClusterForNothing() {
+    stage.put("a", RACK, "cat", "cap");
+    long began = stage.world.nowNanos();
+    assertThat(story.look("a", RACK, "cat")).isEqualTo("cap");
+    assertThat(stage.world.nowNanos() - began).isLessThan(Stage.ROUND_TRIP.toNanos() / 4);
+  }
+
+  @Test
+  void oneAtAProtectedObjectAsksAStandbyAndHoldsNobodyUpMeanwhile() {
     stage.put("a", CLUSTER, "cat", "cap");
     long began = stage.world.nowNanos();
-    assertThat(story.look("a", CLUSTER, "cat")).isEqualTo("cap");
-    assertThat(stage.world.nowNanos() - began).isLessThan(Stage.ROUND_TRIP.toNanos() / 4);
+    var look = stage.client("a").look(CLUSTER, "cat");
+    stage.world.runFor(Stage.ROUND_TRIP.dividedBy(4));
+
+    stage.hold("a", CLUSTER, "cat");
+
+    assertThat(look.isDone()).isFalse();
+    assertThat(stage.await(look).getState().toStringUtf8()).isEqualTo("cap");
+    assertThat(stage.world.nowNanos() - began).isLessThan(Stage.ROUND_TRIP.toNanos() * 5 / 4);
   }
 
   @Test
