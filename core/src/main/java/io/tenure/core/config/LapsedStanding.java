@@ -17,6 +17,9 @@ import java.util.TreeSet;
  * Finds out that a cluster had no standing left when it was retired, so that its heir need not
  * outwait any. Standing takes half of the clusters. So it is over for good once more than half know
  * of the retirement, after which they give none, and have not been asked for a whole lease.
+ *
+ * <p>It is also over once any one leader has outwaited it. Each process counts that wait from its
+ * own start, so one that has restarted would otherwise begin it again.
  */
 final class LapsedStanding {
   private final Parts parts;
@@ -50,26 +53,37 @@ final class LapsedStanding {
     Configuration configuration = parts.held().get();
     List<Seat> leaving = Parting.handingOver(configuration);
     seats.retainAll(leaving.stream().map(Seat::getId).toList());
-    leaving.stream()
-        .filter(seat -> !seats.contains(seat.getId()) && isWorthAsking(seat))
-        .forEach(seat -> ask(configuration, seat));
+    for (Seat seat : leaving.stream().filter(this::isInQuestion).toList()) {
+      if (hasOutwaited(seat.getRemovedVersion())) {
+        seats.add(seat.getId());
+      } else {
+        ask(configuration, seat);
+      }
+    }
   }
 
-  /** Standing for any but its last version came from other clusters, and so is just outwaited. */
-  private boolean isWorthAsking(Seat seat) {
-    return !seat.getParting()
-        && seat.getClusterId() != parts.clusterId()
-        && parts.held().heldForNanos(seat.getRemovedVersion()) < outwaitNanos()
-        && parts.held().heldForNanos(seat.getRemovedVersion() - 1) >= outwaitNanos();
+  private boolean isInQuestion(Seat seat) {
+    return !seats.contains(seat.getId())
+        && !seat.getParting()
+        && seat.getClusterId() != parts.clusterId();
+  }
+
+  /** Whether all standing for the versions before this one must be over. */
+  private boolean hasOutwaited(long version) {
+    return parts.held().heldForNanos(version) >= outwaitNanos();
   }
 
   private void ask(Configuration configuration, Seat retired) {
     List<Seat> grantors = Seats.joinedIn(configuration, retired.getRemovedVersion() - 1);
+    // Standing for any but its last version came from other clusters.
+    boolean silenceSuffices = hasOutwaited(retired.getRemovedVersion() - 1);
     Round.majority(grantors, grantor -> requireSilence(grantor, retired))
         .whenDone(
             _ -> {
-              parts.count("standing_found_lapsed");
-              seats.add(retired.getId());
+              if (silenceSuffices) {
+                parts.count("standing_found_lapsed");
+                seats.add(retired.getId());
+              }
             },
             askedAgainAtTheNextTick -> {});
   }
@@ -86,6 +100,9 @@ final class LapsedStanding {
         .call(grantor.getClusterId(), request, SilenceReply.class)
         .map(
             reply -> {
+              if (reply.getOutwaited()) {
+                seats.add(retired.getId());
+              }
               if (!reply.getSilent()) {
                 throw Round.objection(grantor, "may have given it standing");
               }
@@ -96,7 +113,12 @@ final class LapsedStanding {
   private Async<SilenceReply> answer(SilenceRequest request) {
     return acceptor
         .reach(request.getVersion())
-        .map(_ -> SilenceReply.newBuilder().setSilent(isSilent(request)).build());
+        .map(
+            _ ->
+                SilenceReply.newBuilder()
+                    .setSilent(isSilent(request))
+                    .setOutwaited(hasOutwaited(request.getVersion()))
+                    .build());
   }
 
   /** An earlier leader may have given standing, and so may the hosts that a rebuild has lost. */
