@@ -49,6 +49,13 @@ final class ClaimQuota {
   private double latestPerTick;
   private double troubledShare;
   private double perTick;
+
+  /** The recent rate before any surge or trouble began. */
+  private double carriedPerTick;
+
+  /** The quota before it last went back to that rate, until the next trouble. */
+  private double beforeReturnPerTick = Double.MAX_VALUE;
+
   private double tokens;
   private int ticksLeft;
   private int easyTicks;
@@ -64,10 +71,11 @@ final class ClaimQuota {
     tick(now);
     tooMuch = true;
     if (ticksLeft == 0) {
-      if (latestPerTick < SURGE * recentPerTick && troubledShare < LASTING) {
+      if (!isSurge() && troubledShare < LASTING) {
         return;
       }
       perTick = Math.max(LEAST_PER_TICK, recentPerTick);
+      beforeReturnPerTick = Double.MAX_VALUE;
       tokens = perTick;
       refilledNanos = now;
     }
@@ -95,6 +103,10 @@ final class ClaimQuota {
     return true;
   }
 
+  private boolean isSurge() {
+    return latestPerTick >= SURGE * recentPerTick;
+  }
+
   private void tick(long now) {
     long ticks = (now - tickNanos) / TICK_NANOS;
     if (ticks == 0) {
@@ -104,17 +116,33 @@ final class ClaimQuota {
     recentPerTick = averaged(recentPerTick, WEIGHT, ticks, admitted);
     latestPerTick = averaged(latestPerTick, LATEST_WEIGHT, ticks, admitted);
     troubledShare = averaged(troubledShare, WEIGHT, ticks, tooMuch ? 1 : 0);
+    if (!isOn() && !isSurge() && troubledShare < WEIGHT / 2) {
+      carriedPerTick = recentPerTick;
+    }
     if (tooMuch) {
-      perTick = Math.max(LEAST_PER_TICK, perTick * DOWN);
+      perTick = Math.max(LEAST_PER_TICK, Math.min(perTick, beforeReturnPerTick) * DOWN);
+      beforeReturnPerTick = Double.MAX_VALUE;
       easyTicks = 0;
     } else if (reached) {
-      perTick *= ++easyTicks > SURE_TICKS ? UP_WHEN_SURE : UP;
+      raise();
     }
     ticksLeft =
         (int) Math.max(0, (isOn() && (tooMuch || reached) ? QUIET_TICKS : ticksLeft) - ticks);
     admitted = 0;
     tooMuch = false;
     reached = false;
+  }
+
+  /**
+   * The host itself may have been slow, and have recovered. Feeling its way back would then take as
+   * long as the way down did, so it tries the rate that it used to carry.
+   */
+  private void raise() {
+    perTick *= ++easyTicks > SURE_TICKS ? UP_WHEN_SURE : UP;
+    if (easyTicks == SURE_TICKS && perTick < carriedPerTick) {
+      beforeReturnPerTick = perTick;
+      perTick = carriedPerTick;
+    }
   }
 
   private static double averaged(double average, double weight, long ticks, int sum) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who gets how much of a thread whose turns the test makes as long as it likes. */
 class WorkSchedulerTest {
@@ -23,6 +24,7 @@ class WorkSchedulerTest {
   private final Turns thread = new Turns();
   private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
   private final Map<Work, Long> usedNanos = new EnumMap<>(Work.class);
+  private int slowness = 1;
   private int granted;
   private int refusals;
   private long longestWriteWaitNanos;
@@ -218,6 +220,61 @@ class WorkSchedulerTest {
     assertThat(longestWriteWaitNanos).isLessThan(10 * MILLI);
   }
 
+  @Test
+  void refusalsEndSoonAfterSlowDisksHaveRecovered() {
+    offer(10, 8, this::claim);
+    work.watch(() -> 20_000);
+    offer(20, 8, this::claim);
+
+    work.watch(() -> 0);
+    offer(5, 8, this::claim);
+
+    assertThat(offer(5, 8, this::claim)).allMatch(each -> each > 7_950);
+  }
+
+  @Test
+  void soTheyDoAfterASlowMachineHas() {
+    offer(10, 8, this::claim);
+    slowness = 3;
+    List<Integer> slow = offer(40, 8, this::claim);
+
+    slowness = 1;
+    offer(5, 8, this::claim);
+
+    assertThat(offer(5, 8, this::claim)).allMatch(each -> each > 7_950);
+    assertThat(slow.stream().mapToInt(each -> each).average().orElseThrow()).isGreaterThan(2_500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repair-refuses-claims: a long repair keeps its share, whatever is refused",
+      withExceptions = AssertionError.class)
+  void aLoadThatFitsIsNotRefusedForARepair() {
+    assertNothingIsRefusedFor(Work.REFILL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "retirement-is-slow-and-felt: a long handover keeps a share, whatever is refused",
+      withExceptions = AssertionError.class)
+  void norForAHandover() {
+    assertNothingIsRefusedFor(Work.HANDOVER);
+  }
+
+  @Test
+  void norForTidying() {
+    assertNothingIsRefusedFor(Work.TIDY);
+  }
+
+  private void assertNothingIsRefusedFor(Work kind) {
+    offer(5, 9, this::claim);
+    keepBusy(kind);
+
+    offer(60, 9, () -> claim().whenDone(_ -> {}, _ -> refusals++));
+
+    assertThat(refusals).isZero();
+  }
+
   /** Its machine runs it for two thirds of the time, which is enough for 6,600 claims a second. */
   @Test
   void aHostThatOftenStandsStillStopsRefusingOnceItHasCaughtUp() {
@@ -263,7 +320,7 @@ class WorkSchedulerTest {
         0,
         Timings.CLAIM_PATIENCE_NANOS,
         () -> {
-          thread.now += 10 * MICRO;
+          thread.now += 10 * MICRO * slowness;
           long holdNanos = (500 + granted * 37L % 1_500) * MILLI;
           for (int i = 1; i <= 3; i++) {
             thread.after(Math.min(i, 2) * holdNanos / 2, this::write);
@@ -279,7 +336,7 @@ class WorkSchedulerTest {
         0,
         WorkScheduler.NO_DEADLINE,
         () -> {
-          thread.now += 30 * MICRO;
+          thread.now += 30 * MICRO * slowness;
           longestWriteWaitNanos = Math.max(longestWriteWaitNanos, thread.now - asked);
           return Async.DONE;
         });
