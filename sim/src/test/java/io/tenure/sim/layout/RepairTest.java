@@ -78,6 +78,38 @@ class RepairTest {
     rig.assertNothingLost();
   }
 
+  /** It gets its share back a little at a time, and must keep every copy until then. */
+  @ParameterizedTest
+  @CsvSource({"h8, false, 15", "h8, false, 57", "h8, true, 57", "h1, false, 40"})
+  void soDoesOneWithManyShardsHoweverItStopped(String name, boolean planned, int seconds) {
+    Rig rig = Rig.of(8, 4, 256, BY_RACK).populate(512, 200).settle();
+    rig.world.runFor(ofSeconds(25));
+    int share = rig.settle().loads().get(name);
+    Machine<Node> host = rig.host(name);
+    if (planned) {
+      rig.world.await(host.get().shards().handOver());
+    }
+    host.powerOff();
+    rig.world.runFor(ofSeconds(seconds));
+    var written = new StringBuilder();
+    rig.group.watchDisks(
+        (disk, synced) -> {
+          if (disk.equals(host)) {
+            written.append(ISO_8859_1.decode(synced.duplicate()));
+          }
+        });
+
+    host.start();
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.settle().loads().get(name)).isGreaterThanOrEqualTo(share * 97 / 100);
+    assertThat(written).isNotEmpty();
+    assertThat(IntStream.range(0, 512))
+        .as("objects whose state it fetched")
+        .filteredOn(object -> written.indexOf(rig.state(object).toString(ISO_8859_1)) >= 0)
+        .isEmpty();
+  }
+
   @Test
   void aHostThatKeepsCrashingIsWaitedForOnlyOnce() {
     Rig rig = Rig.of(8, 8, 64, BY_RACK).populate(64, 100).settle();
