@@ -12,7 +12,7 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `HungDiskTest.noHostAccusesItself…` | 2 | A primary took a batch that it had sent 25 ms before for one that was synced in 25 ms, and called its own disk stuck | Fixed |
 | `SlowReplicasTest.savesGoOn…` | 1, and 8 of 20 with the store's echoes | [A third wait for the disk](#saves-on-very-slow-disks) | 3 of 60 still fail |
 | `StarvedHostsTest`, the two with the longest stalls | 4 | [The client hangs up on stalled hosts](bug-client-hangs-up-on-stalls.md) | Fixed |
-| `BusyClusterTest.whenHalf…` | 3 | [The first slow host is judged alone](#still-open) | Open |
+| `BusyClusterTest.whenHalf…` | 3 | [The last witnesses were blamed](bug-last-witnesses-set-aside.md) | Fixed |
 | `StoreDamageTest.noBadByteBelow…` | All | The damage was mended, and the record was right. The attempt to spoil the parity worked on one seed | It spoils more sectors than parity mends |
 | `StoreDamageTest.damageIsNotTaken…NeverRested` | 7 | By reading, the carried parity reached the record | It was given more records with the echoes; passes on 12 of 12 |
 | `StoreModelTest.afterDamage…` | 2 | It demanded that damage cost some replica, and none did | Changed with the echoes; passes on 12 of 12 |
@@ -75,7 +75,6 @@ It now forgets the answers after 2 s, as a restart would. `UncommittedRemovalTes
 
 - With stalls of up to 1.4 s on every host and the leader's rack lost, an election once took 36 s. The leases that ran out had [another cause](bug-client-hangs-up-on-stalls.md).
   One cause is mended: MicroRaft counted a late pre-vote toward the next term, so a voter stood against the candidate that it had just elected. Over 100 seeds the longest election fell from 32 s to 18.
-- With stalls of 1.5 s and no loss, `aStarvedClusterKeeps…` judged a host wrongly on 1 shift of 21.
-- When half of the hosts turn slow at once, up to 11 of 24 were set aside, on 2 shifts of 20. By reading, the first are judged before a third are accused.
+- With stalls of 1.5 s and no loss, `aStarvedClusterKeeps…` judged a host wrongly on 1 shift of 21. On 0.4.1 it passed on 21 of 21, but no change aimed at it.
 
 None of these has a test that is expected to fail. On one seed it would pass at the next change of timing, and a search for a failing seed ran for three minutes without ending.

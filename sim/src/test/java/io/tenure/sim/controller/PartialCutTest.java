@@ -3,21 +3,26 @@ package io.tenure.sim.controller;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Some hosts lose their routes to some others, and every other link works. */
 class PartialCutTest {
@@ -137,6 +142,51 @@ class PartialCutTest {
     assertSavesGoOn(0);
   }
 
+  /** No host can stand in, so the shards must go on without one side. */
+  @ParameterizedTest
+  @CsvSource({"3, BOTH", "3, OUT", "9, BOTH", "9, IN"})
+  void whileTwoRacksOfThreeAreApartObjectsAreStillGranted(int hosts, Way way) {
+    start(hosts, 3);
+    List<String> ids = held.stream().map(each -> each.grant().getId()).toList();
+    held.forEach(each -> world.await(game.release(each)));
+    List<Machine<Node>> one = rackApartFrom(leader());
+    SimNetwork.Fault cut = cut(one, rackApartFrom(one.getFirst()), way);
+
+    for (int second = 0; second < 60; second++) {
+      Async<?> logins = logIn(ids);
+      world.runFor(ofSeconds(1));
+      assertThat(second < 3 || logins.succeeded()).as("in round %d", second).isTrue();
+      world.await(logins);
+    }
+
+    cut.heal();
+    world.runFor(ofSeconds(5));
+    for (String id : ids) {
+      world.await(game.activate("inventory", id, Claim.FAIL).then(each -> game.write(each, "s")));
+    }
+    group.check("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "racks-apart-stop-saves: one side is left out, though the third rack reaches both",
+      withExceptions = Refusal.class)
+  void andSaved() {
+    start(3, 3);
+    List<Machine<Node>> one = rackApartFrom(leader());
+    cut(one, rackApartFrom(one.getFirst()), Way.BOTH);
+    world.runFor(ofSeconds(20));
+
+    held.forEach(each -> world.await(game.write(each, "sword")));
+  }
+
+  private Async<?> logIn(List<String> ids) {
+    return Async.all(
+        ids.stream()
+            .map(id -> game.activate("inventory", id, Claim.FAIL).then(game::release))
+            .toList());
+  }
+
   /** A host that was set aside is tried again now and then, which delays some saves. */
   private void assertSavesGoOn(int newLeaders) {
     for (long end = world.nowNanos() + ofSeconds(20).toNanos(); world.nowNanos() < end; ) {
@@ -155,12 +205,12 @@ class PartialCutTest {
     group.check("a");
   }
 
-  private void cut(List<Machine<Node>> near, List<Machine<Node>> far, Way way) {
-    switch (way) {
+  private SimNetwork.Fault cut(List<Machine<Node>> near, List<Machine<Node>> far, Way way) {
+    return switch (way) {
       case BOTH -> world.network().cut(near, far);
       case OUT -> world.network().cutOneWay(near, far);
       case IN -> world.network().cutOneWay(far, near);
-    }
+    };
   }
 
   private Machine<Node> leader() {

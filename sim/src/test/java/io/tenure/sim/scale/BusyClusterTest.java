@@ -14,13 +14,19 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BusyClusterTest {
-  private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private World world = new World(1);
+  private SimGroup group = new SimGroup(world, Settings.DEFAULTS);
 
-  @Test
-  void whenHalfTheHostsAreSlowNoneIsReplaced() {
+  /** In the later seeds, most witnesses get used to it for seconds on end. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 7_000_022, 12_000_037})
+  void whenHalfTheHostsAreSlowNoneIsReplaced(long seed) {
+    world = new World(seed);
+    group = new SimGroup(world, Settings.DEFAULTS);
     noneIsReplaced(2, BusyClusterTest::slowDisk);
     assertThat(world.probe("shard_lateness_put_down_to_load")).isPositive();
   }

@@ -8,6 +8,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardMapMachine;
@@ -54,12 +55,14 @@ public final class Judge {
   private final SlowHosts slowHosts;
   private final SecondOpinion secondOpinion;
   private final Disputes disputes;
+  private final Separations separations;
   private final Testimony slow;
   private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
-  private long crowdedUntilNanos;
+  private final Map<String, Long> crowdAccusedAtNanos = new HashMap<>();
+  private @Nullable ReachSurvey survey;
   private boolean reviewing;
 
   public Judge(
@@ -68,7 +71,6 @@ public final class Judge {
     this.messenger = messenger;
     this.controller = controller;
     this.roster = roster;
-    crowdedUntilNanos = now();
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
     prober = new Prober(ports.scheduler(), messenger, roster);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
@@ -76,6 +78,7 @@ public final class Judge {
     slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
     disputes = new Disputes(ports.scheduler());
+    separations = new Separations(quarantine, prober);
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
@@ -86,7 +89,7 @@ public final class Judge {
             host -> !quiet.witnesses(host).isEmpty(),
             () -> quarantine.count(quarantine::usable) > map.mostReplicas());
 
-    new Probation(ports, controller, quarantine, verdicts, prober).listen();
+    new Probation(ports, controller, quarantine, verdicts, prober, separations).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
     controller.onLeadership(
@@ -221,6 +224,9 @@ public final class Judge {
     suspected.keep(now() - SlowHosts.LAPSE_NANOS, quarantine::well, quarantine::well);
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
     stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
+    if (stuck.isEmpty()) {
+      survey = null;
+    }
     if (controller.leading()) {
       stuck.accused().stream().findFirst().ifPresent(this::weighStuck);
       if (crowded()) {
@@ -232,17 +238,24 @@ public final class Judge {
     reviewSoon();
   }
 
-  /** Whether more than a third of the hosts have lately been accused, each by two others. */
+  /**
+   * Whether more than a third of the hosts were accused at once, each by two others, and as many of
+   * those still are now and then. Witnesses get used to a crowd, and then complain of it only by
+   * turns.
+   */
   private boolean crowded() {
-    long accused =
-        Stream.of(slow, suspected, quiet)
-            .flatMap(said -> said.accused().stream().filter(h -> said.witnesses(h).size() > 1))
-            .distinct()
-            .count();
-    if (accused > (quarantine.up().size() + 2) / 3) {
-      crowdedUntilNanos = now() + MEMORY_NANOS;
+    crowdAccusedAtNanos.values().removeIf(then -> now() - then >= MEMORY_NANOS);
+    for (Testimony said : List.of(slow, suspected, quiet)) {
+      for (String host : said.accused()) {
+        if (said.witnesses(host).size() > 1 || crowdAccusedAtNanos.containsKey(host)) {
+          crowdAccusedAtNanos.put(host, now());
+        }
+      }
     }
-    return now() - crowdedUntilNanos < 0;
+    if (crowdAccusedAtNanos.size() <= (quarantine.up().size() + 2) / 3) {
+      crowdAccusedAtNanos.clear();
+    }
+    return !crowdAccusedAtNanos.isEmpty();
   }
 
   /**
@@ -279,15 +292,50 @@ public final class Judge {
   }
 
   private void weighStuck(String host) {
-    String factor = disputes.commonFactor(stuck, host);
+    ReachSurvey reach = survey(host);
+    String factor = atFault(host, reach);
     long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
+    long patience = Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace;
+    boolean surveying =
+        reach != null
+            && reach.missedByAccused() + reach.missedByWitness() > 0
+            && now() - reach.beganNanos() < patience;
     Peer process = quarantine.running(factor);
-    if (process != null
-        && stuck.keptUpNanos(host, 1)
-            >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
+    if (process != null && stuck.keptUpNanos(host, 1) >= patience && !surveying) {
       disputes.settle(stuck, factor);
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
+      if (reach != null && !quarantine.usable(factor)) {
+        separations.add(process, stuck.opponents(factor));
+      }
     }
+  }
+
+  /** With the host's earliest witness. Null while some host may be too old to pass a probe on. */
+  private @Nullable ReachSurvey survey(String host) {
+    String first = stuck.witnesses(host).iterator().next();
+    if (survey == null || !survey.accused().equals(host) || !survey.witness().equals(first)) {
+      Roster.Host accused = roster.host(host);
+      Roster.Host witness = roster.host(first);
+      survey =
+          accused != null && witness != null && controller.clusterRuns(Release.V0_4_1)
+              ? ReachSurvey.begin(prober, quarantine.up(), accused, witness, now())
+              : null;
+    }
+    return survey;
+  }
+
+  /** Only so many may be excluded, so of two racks that are apart, all must be from one. */
+  private String atFault(String host, @Nullable ReachSurvey reach) {
+    if (reach == null || reach.missedByAccused() + reach.missedByWitness() == 0) {
+      return disputes.commonFactor(stuck, host);
+    }
+    if (reach.missedByAccused() != reach.missedByWitness()) {
+      return reach.missedByAccused() > reach.missedByWitness() ? host : reach.witness();
+    }
+    return Stream.of(host, reach.witness())
+        .filter(separations.rackMates()::contains)
+        .findFirst()
+        .orElseGet(() -> disputes.commonFactor(stuck, host));
   }
 
   private boolean stallsAgain(String host) {

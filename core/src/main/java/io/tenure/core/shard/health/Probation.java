@@ -69,6 +69,7 @@ final class Probation {
   private final Quarantine quarantine;
   private final VerdictMachine verdicts;
   private final Prober prober;
+  private final Separations separations;
   private final Map<Peer, Trial> onTrial = new LinkedHashMap<>();
   private final Map<String, Release> releases = new HashMap<>();
   private final AnswerTimes healthy = new AnswerTimes();
@@ -80,12 +81,14 @@ final class Probation {
       Controller controller,
       Quarantine quarantine,
       VerdictMachine verdicts,
-      Prober prober) {
+      Prober prober,
+      Separations separations) {
     this.ports = ports;
     this.controller = controller;
     this.quarantine = quarantine;
     this.verdicts = verdicts;
     this.prober = prober;
+    this.separations = separations;
     healthyProbedAtNanos = now() - REST_NANOS;
   }
 
@@ -208,6 +211,7 @@ final class Probation {
     private void probeNow() {
       if (!isDue(process)) {
         onTrial.remove(process);
+        separations.forget(process);
         return;
       }
       probeAHealthyHost();
@@ -219,6 +223,10 @@ final class Probation {
     private void weigh(Answer answer) {
       Verdict verdict = verdicts.of(process.name());
       if (verdict == null || !isDue(process)) {
+        return;
+      }
+      if (separations.isApart(process)) {
+        startAgain();
         return;
       }
       answeredNanos = now();

@@ -1,5 +1,6 @@
 package io.tenure.core.shard.health;
 
+import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -31,12 +32,25 @@ public final class ProbeService {
   }
 
   /** A probe passes through the shard loop, as a host is of no use if that stands still. */
-  public void serve(Messenger messenger, Hop toLoop, BooleanSupplier sheds) {
+  public void serve(Messenger messenger, Roster roster, Hop toLoop, BooleanSupplier sheds) {
     messenger.serve(
         HealthProbe.class,
         Messenger.Scope.CLUSTER,
         (_, probe) ->
-            toLoop.ask(() -> Async.of(sheds.getAsBoolean())).then(is -> answer(probe, is)));
+            passOn(probe, messenger, roster)
+                .then(_ -> toLoop.ask(() -> Async.of(sheds.getAsBoolean())))
+                .then(is -> answer(probe, is)));
+  }
+
+  private static Async<?> passOn(HealthProbe probe, Messenger messenger, Roster roster) {
+    Roster.Host next = roster.host(probe.getOnwardTo());
+    return next == null
+        ? Async.DONE
+        : messenger.call(
+            next.peer().address(),
+            HealthProbe.getDefaultInstance(),
+            HealthProbeReply.class,
+            Prober.LONGEST_ROUND_TRIP_NANOS);
   }
 
   private Async<HealthProbeReply> answer(HealthProbe probe, boolean sheds) {
