@@ -6,9 +6,11 @@
 #include <fstream>
 #include <random>
 #include <sstream>
+#include <utility>
 
 #include "api/game.h"
 #include "kit/stub_host.h"
+#include "net/event_loop.h"
 
 namespace tenure::test {
 
@@ -98,17 +100,47 @@ TEST_F(Tls, AnAuthorityMayBeAppendedToAFileWithNoLastNewline) {
   EXPECT_EQ(Game(host.address(), 0, file.c_str()).connected, TENURE_OK);
 }
 
+/// Keeps asking on one connection. A client would dial others, and each dial rereads the file.
+struct Asker : core::Connection::Listener {
+  Asker(const std::string& address, const std::string& file)
+      : loop(std::make_unique<net::CertificateFile>(file)),
+        connection(loop.connect(address, *this)) {}
+
+  void ask() const {
+    Request request;
+    request.mutable_routes();
+    EXPECT_TRUE(connection->send(request));
+  }
+
+  void received(Response) override {
+    if (on_first_answer) std::exchange(on_first_answer, nullptr)();
+    loop.after(std::chrono::milliseconds(10), [this] { ask(); });
+  }
+  void receiving() override {}
+  void closed(const std::string& reason, bool) override {
+    why_closed = reason;
+    loop.stop();
+  }
+
+  net::EventLoop loop;
+  const std::shared_ptr<core::Connection> connection;
+  core::Task on_first_answer;
+  std::string why_closed;
+};
+
 TEST_F(Tls, AnOpenConnectionIsLeftOnceTheFileNoLongerTrustsItsHost) {
   const StubHost host(issue("theirs", "serverAuth"));
   const std::string own = issue("ours", "clientAuth");
   install(own + contents("theirs"));
-  Game game(host.address(), 2000, file.c_str());
-  const tenure_object ada = game.own("ada");
-  const auto write = [&] { return game.outcome(tenure_write(ada, tenure_text("state"), 0)); };
-  ASSERT_EQ(write(), TENURE_OK);
-  install(own);
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
-  while (write() == TENURE_OK) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  Asker asker(host.address(), file);
+  asker.on_first_answer = [&] {
+    install(own);
+    asker.loop.after(std::chrono::seconds(4), [&] { asker.loop.stop(); });
+  };
+  asker.ask();
+  asker.loop.run();
+  EXPECT_FALSE(asker.on_first_answer) << "the host was never trusted";
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "not a host's", asker.why_closed);
 }
 
 using TlsDeathTest = Tls;
