@@ -20,4 +20,4 @@ A host of 0.4.0 cannot reach an upgraded one through a neighbour with a bound ce
 **What is left.** An unbound certificate poses as before, until it is revoked. Hosts whose certificates share an address can claim each other's, and a thief who also controls the network can answer at another's.
 A host can still lie in its own name, also about the leases and renewals that it gathers for others. Only another protocol tolerates that.
 
-**Tests.** `PosingTest`, and `TrustTest.norIsOneForAnotherHost`.
+**Tests.** `PosingTest`, and `TrustTest.norIsOneForAnotherHost`. The two `PosingTest.norCanOne…` show what is left, and are expected to fail.

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links with TLS on loopback. The key of eu/h3 is in the wrong hands. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,7 +83,26 @@ class PosingTest {
   @CsvSource({"eu, h2,", "us, h3,", "eu, h3, 127.0.0.2:7400"})
   void aHostCannotSpeakUnderAnothersNameOrAddress(String cluster, String name, Address address)
       throws Exception {
-    var thief = new End("eu/h3", cluster, name, address);
+    assertIsCutOff(new End("eu/h3", cluster, name, address));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "host-poses-as-another: a certificate that is bound to no name speaks as any host",
+      withExceptions = AssertionError.class)
+  void norCanOneWhoseCertificateIsUnbound() throws Exception {
+    assertIsCutOff(new End("eu-h3", "eu", "h2", null));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "host-poses-as-another: a certificate names a machine, but not a port",
+      withExceptions = AssertionError.class)
+  void norCanOneClaimAnothersPortOnItsOwnMachine() throws Exception {
+    assertIsCutOff(new End("eu/h3", "eu", "h3", h2.self.address()));
+  }
+
+  private void assertIsCutOff(End thief) throws InterruptedException {
     loop.execute(() -> thief.messenger.onDisconnect(_ -> events.add("cut off")));
     thief.send(h1, 0, says("hello"));
 
