@@ -39,7 +39,7 @@ final class TailOutput {
 
   void print(Object line) {
     if (held != null) {
-      out.print(Json.TOLERANT.writeValueAsString(held) + "\n");
+      out.print(Json.printable(held) + "\n");
     }
     held = line;
   }
@@ -50,7 +50,7 @@ final class TailOutput {
       ObjectNode line = Json.TOLERANT.valueToTree(held);
       line.put("cursor", Base64.getUrlEncoder().encodeToString(cursor));
       held = null;
-      handOver(Json.TOLERANT.writeValueAsString(line));
+      handOver(Json.printable(line));
       handOver("\n");
       beforeLastLine = reached;
     }

@@ -24,8 +24,7 @@ public final class Output {
   /** The command's result, on standard output. */
   public void print(Object value, Supplier<String> text) {
     PrintWriter out = command.commandLine().getOut();
-    out.println(
-        json ? Json.TOLERANT.writeValueAsString(value) : printable(text.get()).stripTrailing());
+    out.println(json ? Json.printable(value) : printable(text.get()).stripTrailing());
     // It flushes too. A writer keeps its failures to itself, and a lost result must not exit 0.
     if (out.checkError()) {
       throw CommandFailure.refused("cannot write the result: the disk is full, or its reader gone");

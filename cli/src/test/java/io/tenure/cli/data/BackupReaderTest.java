@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,6 +38,20 @@ class BackupReaderTest {
     Path file = Files.writeString(folder.resolve("a.json"), "[{\"id\": \"a\", \"state\": \"\"}]");
     assertThatThrownBy(() -> BackupReader.read(file, (_, _) -> {}))
         .hasMessageContaining("a.json:1: expected one object a line, not a list");
+  }
+
+  @Test
+  void halfOfASurrogatePairInUtf16IsRefusedAtItsLine() throws IOException {
+    String line = "{\"id\": \"%s\", \"state\": \"\"}\n";
+    String text = line.formatted("😀\uFFFD") + line.formatted("a\ud83db");
+    var bytes = ByteBuffer.allocate(2 * text.length());
+    bytes.asCharBuffer().put(text);
+    Path file = Files.write(folder.resolve("a.jsonl"), bytes.array());
+    var ids = new ArrayList<String>();
+
+    assertThatThrownBy(() -> BackupReader.read(file, (object, _) -> ids.add(object.id())))
+        .hasMessageContainingAll("a.jsonl:2: id: ", "surrogate");
+    assertThat(ids).containsExactly("😀\uFFFD");
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.tenure.host.monitor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Node;
@@ -62,20 +61,19 @@ final class ChangeLog {
 
   private static void introduce(PastChange change) {
     if (!change.getAuthor().isEmpty()) {
-      LOG.info("configuration {} was made by {}", change.getVersion(), quoted(change.getAuthor()));
+      LOG.info(
+          "configuration {} was made by {}",
+          change.getVersion(),
+          Json.printable(change.getAuthor()));
     }
     if (!change.getComment().isEmpty()) {
-      LOG.info("configuration {} says {}", change.getVersion(), quoted(change.getComment()));
+      LOG.info(
+          "configuration {} says {}", change.getVersion(), Json.printable(change.getComment()));
     }
   }
 
   private int unfinished(ListChain chain) {
     return (int)
         Chains.superseded(chain).stream().filter(list -> !group.finished(chain, list)).count();
-  }
-
-  /** A line break in users' text must not start a line of the log. */
-  private static String quoted(String text) {
-    return new String(Json.write(text), UTF_8);
   }
 }

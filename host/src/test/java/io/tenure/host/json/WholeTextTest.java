@@ -2,10 +2,15 @@ package io.tenure.host.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JacksonException;
 
 class WholeTextTest {
@@ -23,6 +28,24 @@ class WholeTextTest {
   void halfOfOneIsRefusedWhereverItStands() {
     assertThat(refusal(HALF, WHOLE)).startsWith("key: ").contains("surrogate");
     assertThat(refusal(WHOLE, HALF)).startsWith("ids.0: ").contains("surrogate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\uFEFF"})
+  void soItIsInUtf16(String mark) {
+    for (ByteOrder order : List.of(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN)) {
+      assertThat(readUtf16(mark, order, "é😀").key()).isEqualTo("é😀");
+      for (String half : List.of("a\ud83db", "a\ude00")) {
+        assertThatThrownBy(() -> readUtf16(mark, order, half)).hasMessageContaining("surrogate");
+      }
+    }
+  }
+
+  private static Body readUtf16(String mark, ByteOrder order, String key) {
+    String json = mark + "{\"key\":\"%s\",\"ids\":[]}".formatted(key);
+    var bytes = ByteBuffer.allocate(2 * json.length()).order(order);
+    bytes.asCharBuffer().put(json);
+    return Json.bind(Json.BOUNDED, bytes.array(), Body.class);
   }
 
   private static String refusal(String key, String id) {
