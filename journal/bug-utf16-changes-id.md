@@ -2,7 +2,7 @@
 
 **Found by** a model tester. An import of a UTF-16 file exited 0, and created the object under an id with U+FFFD. HTTP bodies in UTF-16 did the same.
 
-**Cause.** The JSON parser decodes UTF-16 with a reader that replaces what is malformed, so the check for whole text never saw the half. It does refuse a surrogate in UTF-32, and an overlong pair of bytes in UTF-8.
+**Cause.** The JSON parser decodes UTF-16 with a reader that replaces what is malformed, so the check for whole text never saw the half. It does refuse a surrogate in UTF-32, and overlong UTF-8.
 
 **Fix.** UTF-16 reaches the parser unit by unit, and the existing check refuses the half.
 
