@@ -1,6 +1,7 @@
 package io.tenure.cli.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.networknt.schema.SchemaRegistry;
@@ -8,6 +9,7 @@ import com.networknt.schema.SpecificationVersion;
 import io.tenure.cli.HostClient;
 import io.tenure.host.json.Json;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -98,6 +101,18 @@ class OpenApiTest {
     var save = Map.of("session", session, "epoch", grant.get("epoch"), "version", "1", "state", "");
     assertThat(group.client(0).post(path + "write", save, JsonNode.class).get("version").asLong())
         .isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "dot-ids-leave-the-path: without its dot, the path names the object 'look'",
+      withExceptions = AssertionError.class)
+  void aClientThatNormalizesPathsReachesAnIdThatIsADot() {
+    String session = call("openSession", Map.of("label", "x")).get("session").asString();
+    call("activate", Map.of("session", session, "request", 1, "create", true), "inventory", "%2E");
+    String path = URI.create("/v1/objects/inventory/./look").normalize().toString();
+
+    assertThatCode(() -> group.client(0).get(path, JsonNode.class)).doesNotThrowAnyException();
   }
 
   @Test
