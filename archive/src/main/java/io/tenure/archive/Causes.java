@@ -129,7 +129,16 @@ final class Causes {
     Set<Long> awaited = excused.get(fact.object());
     return (need.over() ? !hasBegun || hasEnded : hasBegun)
         || isOutside.test(fact.object())
+        || awaitsReplacedPart(need)
         || (awaited != null && isMissing(need) && !awaited.contains(fact.ticket()));
+  }
+
+  /** A base that has a decision has its parts too, unless a restore had replaced their objects. */
+  private boolean awaitsReplacedPart(Need need) {
+    Fact fact = need.fact();
+    return fact.stage() == Stage.SURE
+        && begun.getOrDefault(new Fact(need.object(), Stage.DECIDED, fact.ticket()), 1) == 0
+        && !begun.containsKey(new Fact(fact.object(), Stage.PREPARED, fact.ticket()));
   }
 
   private static Set<Fact> facts(ObjectRef object, Envelope envelope) {

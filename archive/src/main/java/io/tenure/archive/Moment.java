@@ -79,23 +79,26 @@ final class Moment {
     bases = new Bases(archive);
     List<Base> all = bases.all();
     base =
-        all.reversed().stream()
-            .filter(each -> each.cutByMs() <= at.toEpochMilli())
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    CommandFailure.refused(
-                        all.isEmpty()
-                            ? "the archive has no base yet; see the archiver's log"
-                            : "the archive's first moment is "
-                                + all.getFirst().manifest().taken()
-                                + "; name a later one"));
+        bases
+            .firstWhole(all.reversed().stream().filter(each -> each.cutByMs() <= at.toEpochMilli()))
+            .orElseThrow(() -> CommandFailure.refused(whyNoBase(all, at)));
     erasures = archive.erasures();
     causes = new Causes(object -> !base.runs().containsKey(object.getClassName()));
     classCount = base.classCount();
     for (String className : base.runs().keySet()) {
       series.put(className, requireWhole(className));
     }
+  }
+
+  private static String whyNoBase(List<Base> all, Instant at) {
+    if (all.isEmpty()) {
+      return "the archive has no base yet; see the archiver's log";
+    }
+    return all.getFirst().cutByMs() > at.toEpochMilli()
+        ? "the archive's first moment is "
+            + all.getFirst().manifest().taken()
+            + "; name a later one"
+        : "every base before that lacks a file. Put it back, or name a moment after the next base";
   }
 
   private List<Series> requireWhole(String className) throws IOException {

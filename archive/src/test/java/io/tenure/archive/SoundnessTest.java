@@ -25,6 +25,7 @@ import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Stamp;
 import io.tenure.host.json.Json;
+import io.tenure.protocol.Requests;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -304,6 +305,30 @@ class SoundnessTest {
     store(B, FAR_MS, booking(bob(3, HOUR_MS + 3500, 3000)));
 
     assertThat(moment(5000)).containsExactlyInAnyOrder("ann 1", "bob 2");
+  }
+
+  @Test
+  void aMomentPassesOverABaseThatLacksAFile() throws IOException {
+    base(2000, Set.of(), ann(1, 1000, 0));
+    base(3000, Set.of(), ann(1, 1000, 0));
+    store(A, FAR_MS, ann(2, 4000, 1000));
+    store(B, FAR_MS);
+    Files.delete(folder.resolve("archive/bases/3000/inventory/0.0.parquet"));
+
+    assertThat(moment(5000)).containsExactly("ann 2");
+  }
+
+  @Test
+  void aDecisionInABaseWaitsForNoPartThatARestoreHadReplaced() {
+    Envelope.Builder envelope = Envelope.newBuilder();
+    envelope.getDecidedBuilder().setTicket(5).addOthers(Requests.name(CLASS, "bob"));
+    Envelope decided = envelope.build();
+    envelope.getDecidedBuilder().setAllSure(true);
+    var causes = new Causes(_ -> false);
+    causes.add(Requests.name(CLASS, "ann"), 0, Envelope.getDefaultInstance(), decided, false);
+    causes.add(Requests.name(CLASS, "ann"), 1, decided, envelope.build(), false);
+
+    assertThat(causes.settle()).as("objects set back").isZero();
   }
 
   @Test
