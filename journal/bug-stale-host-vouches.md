@@ -13,6 +13,7 @@ At first a leader that alone had restarted kept its cluster closed, as a model t
 **What that missed.** A model tester showed on real hosts that an owner from the snapshot could still read and save, and that looks were answered. Only grants went by the new rule.
 Saves, renewals, looks and milestones now do too, in a group of any size, and the older notion of knowing of any standing is gone. A check of the disks that passed at a process's start is forgotten once there is standing, or it would serve the next cold start.
 A host in doubt asks the voters, as only they can vouch. A host of 0.4.0 is believed, as its own release believes it.
+That made a new bug, which a model tester found: restarts added up over a whole cut, so voters that rebooted and were replaced one at a time ended every session. A voter that may vouch now counts anew at each renewal of its lease (`OneHostsFaultTest.soDoOwnersWhile…`).
 
 `ColdStartTest.aHostThatRanOnVouches…` kept the voters off for longer than a standing, which now looks like this bug. It restarts them at once instead, and `onceItsStandingIsOver…` is the old case with its new outcome.
 

@@ -29,6 +29,13 @@ final class Continuity {
             .toList();
   }
 
+  /** Restarts that the other voters have worked through must not add up to a majority. */
+  void leaderAnswered() {
+    if (mayVouchToOthers()) {
+      standingRuns();
+    }
+  }
+
   /** False if this process has seen no standing run, or most voters have restarted since. */
   boolean isUnbroken() {
     return !voters.isEmpty()

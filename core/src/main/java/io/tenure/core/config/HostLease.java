@@ -273,6 +273,7 @@ final class HostLease {
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
+    continuity.leaderAnswered();
     deadlinesMoved();
     pastStanding.learn();
     logChange();

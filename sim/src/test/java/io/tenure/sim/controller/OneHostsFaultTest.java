@@ -1,5 +1,6 @@
 package io.tenure.sim.controller;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -113,6 +114,28 @@ class OneHostsFaultTest {
             host ->
                 assertThat(host.get().group().savingLeftNanos())
                     .isBetween(left - slack, left + slack));
+  }
+
+  @Test
+  void soDoOwnersWhileItsVotersAreReplacedOneByOne() {
+    Holding held = world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()));
+    var spares = List.of("r1", "r2", "r3", "r1", "r2", "r3");
+    spares.forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
+    run(30);
+    world.network().cut(group.site("a"), group.site("b", "c"));
+    run(30);
+    Machine<Node> leader = leader();
+    for (String name : List.copyOf(leader.get().roster().voters())) {
+      if (!name.equals(leader.name())) {
+        group.host("a/" + name).kill();
+        world.runUntil(() -> !leader.get().roster().voters().contains(name));
+        run(10);
+        group.host("a/" + name).start();
+        run(20);
+      }
+    }
+
+    assertThat(catchThrowable(() -> world.await(game.write(held, "sword")))).isNull();
   }
 
   @Test

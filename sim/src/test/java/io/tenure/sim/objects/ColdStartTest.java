@@ -231,6 +231,29 @@ class ColdStartTest {
     assertThat(stage.raw("a", renew).hasLease()).isFalse();
   }
 
+  /** The others need no answer from it, so it hears of their restarts only afterwards. */
+  @Test
+  void norDoesOneOfFiveThatIsBackInTouchLater() {
+    begin(new Stage(new World(1), 7, SimGroup::skipComparingMaps, List.of("a", "b")));
+    List<String> voters = hosts.getFirst().get().roster().voters();
+    assertThat(voters).hasSize(5);
+    Machine<Node> ranOn = stage.group.host("a/" + voters.getLast());
+    List<Machine<Node>> others = hosts.stream().filter(host -> !host.equals(ranOn)).toList();
+    SimNetwork.Fault away = stage.group.isolate(List.of(ranOn));
+    List<SimDisk.Snapshot> images = images(others);
+    stage.darken("b");
+    others.forEach(Machine::powerOff);
+    stage.run(20);
+    restore(others, images);
+    others.forEach(Machine::start);
+    stage.world.runUntil(() -> others.stream().anyMatch(host -> host.get().controller().leading()));
+
+    away.heal();
+    stage.run(15);
+
+    assertThat(hosts).noneMatch(host -> group(host).active() || group(host).maySave());
+  }
+
   @Test
   void soTheyDoUnderALeaderThatAloneHasRestarted() {
     stage.darken("b");
