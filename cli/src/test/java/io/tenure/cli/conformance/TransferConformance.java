@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -105,6 +106,26 @@ abstract class TransferConformance extends Conformance {
         .isEqualTo("error UNKNOWN");
     assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
     assertThat(sent).noneMatch(Requests::needsTransfersLevel);
+  }
+
+  @Case
+  void keepsItsObjectsAtHostsOfLevelTwoAndBelievesNoTransferThere() {
+    create();
+    tap.filter(
+        call -> {
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().setApiLevel(2);
+          }
+          // To such a host, a call of level 3 looks like a ping.
+          return call.request().hasInbox() || call.request().hasPost()
+              ? answer.setDone(Empty.getDefaultInstance()).build()
+              : answer.build();
+        });
+    assertThat(client.ask("inbox", id)).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("post inventory", id, "order " + System.currentTimeMillis(), "coins"))
+        .isEqualTo("error UNKNOWN");
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
   }
 
   @Case

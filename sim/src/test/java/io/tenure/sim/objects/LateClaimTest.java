@@ -57,6 +57,18 @@ class LateClaimTest {
   @Test
   void norAreCopiesWithNoPosition() {
     sendUndated(claim.toBuilder().setWithdraw(true));
+    assertNoUndatedCopyIsGrantedAfterRestarts();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stray-grant: only a withdrawal with no position is stored",
+      withExceptions = AssertionError.class)
+  void evenIfTheirWithdrawalHadOne() {
+    assertNoUndatedCopyIsGrantedAfterRestarts();
+  }
+
+  private void assertNoUndatedCopyIsGrantedAfterRestarts() {
     restartEveryHost();
 
     for (int copy = 1; copy <= 2; copy++) {

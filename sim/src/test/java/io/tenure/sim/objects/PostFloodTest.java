@@ -7,6 +7,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Request;
 import java.time.Duration;
@@ -32,7 +33,10 @@ class PostFloodTest {
 
     assertThat(post("honest", stage.world.wallMillis() - 100)).isEqualTo("new");
     assertThat(post("first", earlier)).isEqualTo("repeat");
-    assertThat(answers).containsOnly("new", "UNKNOWN").filteredOn("new"::equals).hasSize(2048);
+    assertThat(answers)
+        .containsOnly("new", "UNKNOWN, as dated ahead")
+        .filteredOn("new"::equals)
+        .hasSize(2048);
   }
 
   @Test
@@ -122,6 +126,13 @@ class PostFloodTest {
     return stage
         .client("a")
         .raw(stage.group.hosts("a").getFirst(), Request.newBuilder().setPost(post))
-        .map(answer -> answer.hasPosted() ? "new" : answer.getFailure().getCode().name());
+        .map(answer -> answer.hasPosted() ? "new" : describe(answer.getFailure()));
+  }
+
+  private static String describe(Failure failure) {
+    return failure.getCode()
+        + (failure.getMessage().contains("2048 keys that are dated ahead")
+            ? ", as dated ahead"
+            : "");
   }
 }
