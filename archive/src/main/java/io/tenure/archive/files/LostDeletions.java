@@ -30,21 +30,32 @@ public record LostDeletions(Archive archive, Base base, String className) {
             .map(Bucket.Item::name)
             .filter(name -> name.contains(OWED))
             .toList();
-    var bases = new Bases(archive);
+    var failures = new ArrayList<IOException>();
     for (String note : notes) {
-      // A later base stands in for one that lacks a file.
-      Optional<Base> base =
-          bases.firstWhole(
-              bases.all().stream()
-                  .dropWhile(each -> !note.startsWith(Base.folder(each.beganMs()))));
-      if (base.isPresent()) {
-        String[] classAndTime = note.substring(note.lastIndexOf('/') + 1).split(OWED, 2);
-        if (base.get().runs().containsKey(classAndTime[0])) {
-          new LostDeletions(archive, base.get(), classAndTime[0])
-              .addSince(Long.parseLong(classAndTime[1]));
-        }
-        archive.bucket.delete(note);
+      try {
+        add(archive, note);
+      } catch (IOException failure) {
+        failures.add(failure); // Another note may not need that file.
       }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private static void add(Archive archive, String note) throws IOException {
+    var bases = new Bases(archive);
+    // A later base stands in for one that lacks a file.
+    Optional<Base> base =
+        bases.firstWhole(
+            bases.all().stream().dropWhile(each -> !note.startsWith(Base.folder(each.beganMs()))));
+    if (base.isPresent()) {
+      String[] classAndTime = note.substring(note.lastIndexOf('/') + 1).split(OWED, 2);
+      if (base.get().runs().containsKey(classAndTime[0])) {
+        new LostDeletions(archive, base.get(), classAndTime[0])
+            .addSince(Long.parseLong(classAndTime[1]));
+      }
+      archive.bucket.delete(note);
     }
   }
 

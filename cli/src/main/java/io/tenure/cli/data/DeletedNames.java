@@ -67,6 +67,18 @@ record DeletedNames(Path objects) {
     }
   }
 
+  /** An export may replace an earlier one's list, and no other file. */
+  static void requireReplaceable(Path export) {
+    try {
+      if (Files.exists(beside(export))) {
+        read(beside(export), _ -> {});
+      }
+    } catch (CommandFailure foreign) {
+      throw CommandFailure.badInput(
+          beside(export) + " exists already, and the export needs that name; name a new file");
+    }
+  }
+
   private static void read(Path file, Consumer<Line> each) {
     long number = 0;
     try (var lines = Files.newBufferedReader(file)) {

@@ -50,6 +50,7 @@ public final class ExportCommand implements Subcommand, Runnable {
     if (Files.exists(file)) {
       throw CommandFailure.badInput(file + " exists already; name a new file");
     }
+    DeletedNames.requireReplaceable(file);
     try {
       Path partial = newPartial(file);
       Path names = newPartial(DeletedNames.beside(partial));

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and imports of an inventory and a bag that a cut caught in a trade and in a letter. */
 class SavedTransfersTest {
@@ -158,6 +159,31 @@ class SavedTransfersTest {
     assertThat(Ran.at(lab.host("use/h1").http(), "import", "purse", file).status()).isOne();
     succeed("import", "inventory", file);
     succeed("import", "inventory", file);
+  }
+
+  @Test
+  void anExportDeletesNoOtherFile() throws IOException {
+    Path other =
+        Files.writeString(folder.resolve("players.deleted"), "{\"id\": \"a\", \"state\": \"\"}");
+    Ran ran = Ran.at(lab.host("use/h1").http(), "export", "purse", folder.resolve("players"));
+    assertThat(ran.err()).contains("exists already");
+    assertThat(other).exists();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "deleted-names-in-imports: an import raises no fence of a name that was deleted here",
+      withExceptions = AssertionError.class)
+  void aNameThatWasDeletedInBothClassesRefusesItsOldPost() throws IOException {
+    Path file = Files.writeString(folder.resolve("without-kim"), "");
+    Files.writeString(DeletedNames.beside(file), "{\"id\": \"kim\", \"postsAfterMs\": 9}");
+    try (var game = Tenure.connect(lab.host("use/h1").address())) {
+      game.activate("purse", "kim", Claim.FAIL.orCreate()).delete();
+      succeed("import", "purse", file);
+      game.activate("purse", "kim", Claim.FAIL.orCreate());
+      assertThatThrownBy(() -> game.post("purse", "kim", "k", Instant.ofEpochMilli(9), new byte[1]))
+          .hasMessageContaining("TOO_OLD");
+    }
   }
 
   @Test
