@@ -14,7 +14,7 @@ So the right side must lose. Each party probes the other's rack, and the one tha
 
 **Cost.** `HealthProbe` has a new field. A host of 0.4.0 passes no probe on, so nothing changes until the whole cluster runs 0.4.1. A new leader does not know the opponents, so it lets the host back once, and shards stall for 2 or 3 s again.
 
-**Left.** With one rack left out, saves are `RULES_UNMET`, as when it is lost. They could go on if every primary were in the third rack, which was not tried (`PartialCutTest.andSaved`).
+**Left.** With one rack left out, saves fail, as when it is lost. On real hosts they ended `UNAVAILABLE` or `UNKNOWN`, and not `RULES_UNMET`, which was not traced. They could go on if every primary were in the third rack, which was not tried (`PartialCutTest.andSaved`).
 On one shift of three, `inACutBetweenTwoRacks…` has three saves wait out an attempt of 5 s. They went to an excluded host just as their shard moved, and seem to have been passed on across the cut.
 
 **Test.** `PartialCutTest.whileTwoRacksOfThreeAreApartObjectsAreStillGranted`.
