@@ -30,7 +30,8 @@ class WaitOnALostRouteTest {
   }
 
   private void cut() {
-    var cut = stage.world.network().cut(stage.group.hosts("a").subList(0, 1), stage.group.hosts("b"));
+    var cut =
+        stage.world.network().cut(stage.group.hosts("a").subList(0, 1), stage.group.hosts("b"));
     stage.run(3);
     cut.heal();
   }
