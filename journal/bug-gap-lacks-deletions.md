@@ -12,4 +12,4 @@
 
 **Cost.** One more listing every 3 s. An archiver of 0.4.0 leaves the notes alone.
 
-**Test.** `SoundnessTest.aDeletionInAGapIsToldThoughTheArchiverDiedBeforeStoringIt`.
+**Test.** `SoundnessTest.aDeletionInAGapIsToldThoughTheArchiverDiedBeforeStoringIt`, and `OutageTest.aDeletionWithinThatGap…` with a real archiver.

@@ -12,6 +12,9 @@ import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.lab.Lab;
+import io.tenure.client.Claim;
+import io.tenure.client.Owned;
+import io.tenure.client.Tenure;
 import io.tenure.core.wire.FeedChange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,11 +49,18 @@ class OutageTest {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
     lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {});
     String host = " --host " + lab.host("use/h1").http();
-    archiver =
-        Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
-    awaitBaseWith(3);
+    Runnable archiving = () -> run(0, "archive " + folder.resolve("archive") + host);
+    try (var game = Tenure.connect(lab.host("jpn/h1").address())) {
+      Owned ann = game.activate("inventory", "ann", Claim.WAIT.orCreate());
+      archiver = Thread.startVirtualThread(archiving);
+      awaitBaseWith(3);
+      archiver.interrupt();
+      archiver.join();
+      ann.delete();
+    }
     run(0, "lab kill jpn/h1 --dir " + folder.resolve("lab"));
     killedMs = System.currentTimeMillis();
+    archiver = Thread.startVirtualThread(archiving);
     Await.until(() -> run(0, "config retire jpn" + host));
     baseTaken = awaitBaseWith(2);
   }
@@ -109,6 +119,12 @@ class OutageTest {
                       .isEqualTo(ended.lastBatch());
                 }));
     assertThat(new Bases(archive).all().getLast().precedes(late)).isFalse();
+  }
+
+  @Test
+  void aDeletionWithinThatGapReachesTheFeed() throws InterruptedException {
+    String tail = "history tail inventory --once --archive " + folder.resolve("archive");
+    Await.until(() -> assertThat(run(0, tail)).containsPattern("\"ann\".*\"kind\":\"delete\""));
   }
 
   /** Gives its time. */
