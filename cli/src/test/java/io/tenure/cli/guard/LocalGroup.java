@@ -35,24 +35,9 @@ final class LocalGroup implements AutoCloseable {
     this.operator = operator;
     for (String cluster : List.of("use", "use", "use", "deu")) {
       String name = "h" + (hosts.size() + 1);
-      var anyPort = new Address("127.0.0.1:0");
-      var spec =
-          new HostSpec(
-              null,
-              cluster,
-              name,
-              folder.resolve(name),
-              anyPort,
-              null,
-              anyPort,
-              hosts.stream().map(Host::address).toList(),
-              Map.of("rack", "r" + hosts.size()),
-              OptionalLong.empty(),
-              Settings.DEFAULTS,
-              hostCertificate,
-              false,
-              null);
-      hosts.add(Host.start(spec, bugs::add));
+      hosts.add(
+          start(
+              folder, cluster, name, hosts.stream().map(Host::address).toList(), hostCertificate));
     }
     var classes =
         Map.of("inventory", Map.of("survive", "rack"), "escrow", Map.of("survive", "cluster"));
@@ -63,6 +48,28 @@ final class LocalGroup implements AutoCloseable {
     for (int host : new int[] {0, 1, 2}) {
       until(() -> client(host).get("/health", Map.class));
     }
+  }
+
+  Host start(Path folder, String cluster, String name, List<Address> seeds, Path hostCertificate)
+      throws IOException {
+    var anyPort = new Address("127.0.0.1:0");
+    var spec =
+        new HostSpec(
+            null,
+            cluster,
+            name,
+            folder.resolve(name),
+            anyPort,
+            null,
+            anyPort,
+            seeds,
+            Map.of("rack", "r" + hosts.size()),
+            OptionalLong.empty(),
+            Settings.DEFAULTS,
+            hostCertificate,
+            false,
+            null);
+    return Host.start(spec, bugs::add);
   }
 
   HostClient client(int host) {

@@ -13,6 +13,7 @@ import io.tenure.client.Options;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.core.wire.LinkHello;
+import io.tenure.host.Host;
 import io.tenure.host.net.Endpoints;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Identity;
@@ -163,7 +164,7 @@ class TlsTest {
     for (String name : List.of("leaked", "fresh")) {
       tenure("certs", "game-server", "same", "--dir", folder, "--out", file(name));
     }
-    try (Socket open = connect("leaked", httpPort())) {
+    try (Socket open = connect("leaked", httpPort(group.hosts.getFirst()))) {
       assertThat(http("leaked", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
       ((SSLSocket) open).startHandshake();
       assertThat(tenure("certs", "revoke", file("leaked"), "--dir", folder).output())
@@ -375,9 +376,9 @@ class TlsTest {
   void aHostTakesUpAReplacedFileAndOutlivesABadOne() throws Exception {
     tenure("certs", "host", "all", "--dir", folder, "--out", file("renewed"));
     X509Certificate renewed = CertificateFile.open(file("renewed")).current().certificate();
-    assertThat(served()).isNotEqualTo(renewed);
+    assertThat(served(group.hosts.getFirst())).isNotEqualTo(renewed);
     Files.move(file("renewed"), file("host-all"), StandardCopyOption.ATOMIC_MOVE);
-    LocalGroup.until(() -> assertThat(served()).isEqualTo(renewed));
+    LocalGroup.until(() -> assertThat(served(group.hosts.getFirst())).isEqualTo(renewed));
 
     Path copy = Files.copy(file("host-all"), file("copy"));
     CertificateFile held = CertificateFile.open(copy);
@@ -385,6 +386,20 @@ class TlsTest {
       Files.writeString(copy, unfit);
       assertThatThrownBy(held::reload).hasMessageContaining("copy.pem");
       assertThat(held.current().certificate()).isEqualTo(renewed);
+    }
+  }
+
+  @Test
+  void aRenewalBindsARunningHostsCertificateAndThatIsRenewedInTurn() throws Exception {
+    Path own = Files.copy(file("host-all"), file("own"));
+    try (Host host = group.start(folder, "jpn", "h9", List.of(), own)) {
+      for (int renewal = 0; renewal < 2; renewal++) {
+        tenure("certs", "host", "jpn/h9", "--dir", folder, "--out", file("bound"));
+        X509Certificate bound = CertificateFile.open(file("bound")).current().certificate();
+        assertThat(served(host)).isNotEqualTo(bound);
+        Files.move(file("bound"), own, StandardCopyOption.ATOMIC_MOVE);
+        LocalGroup.until(() -> assertThat(served(host)).isEqualTo(bound));
+      }
     }
   }
 
@@ -444,8 +459,8 @@ class TlsTest {
     assertThat(data).doesNotExist();
   }
 
-  private static X509Certificate served() {
-    try (var socket = (SSLSocket) connect("operator-ann", httpPort())) {
+  private static X509Certificate served(Host host) {
+    try (var socket = (SSLSocket) connect("operator-ann", httpPort(host))) {
       return (X509Certificate) socket.getSession().getPeerCertificates()[0];
     } catch (IOException failed) {
       throw new UncheckedIOException(failed);
@@ -455,7 +470,7 @@ class TlsTest {
   }
 
   private static String http(String holder, String call, String headers) throws Exception {
-    try (Socket socket = connect(holder, httpPort())) {
+    try (Socket socket = connect(holder, httpPort(group.hosts.getFirst()))) {
       String request =
           call + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n" + headers + "\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
@@ -478,8 +493,9 @@ class TlsTest {
     return sockets.createSocket(to.getAddress(), to.getPort());
   }
 
-  private static InetSocketAddress httpPort() {
-    return new InetSocketAddress(URI.create(url()).getHost(), URI.create(url()).getPort());
+  private static InetSocketAddress httpPort(Host host) {
+    return new InetSocketAddress(
+        URI.create(host.httpUrl()).getHost(), URI.create(host.httpUrl()).getPort());
   }
 
   private static HostClient client(String holder, int host) {
