@@ -60,6 +60,8 @@ class LateExport(Stage):
         self.expect("EXPORT_OMITS_NOTHING", export.returncode or found == len(KEYS), found)
         again = partial(catalog.export, self, entrance, "inventory")
         self.service.demand("EXPORT_FINISHES", "after healing", again, now() + RECOVERY)
+        counts = [len(each.lines) for each in self.record.exports]
+        self.expect("EXPORT_OMITS_NOTHING", counts == [len(KEYS)], counts)
 
     def _left(self, page: str) -> str:
         whole = "hash=0&end=4294967296&cursor=0&rereads"

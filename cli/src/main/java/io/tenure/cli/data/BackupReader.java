@@ -128,7 +128,7 @@ final class BackupReader {
 
   private static End parse(InputStream in, ObjLongConsumer<Saved> each) {
     long line = 1;
-    try (JsonParser parser = Json.parser(MAPPER, in)) {
+    try (JsonParser parser = MAPPER.createParser(in)) {
       while (parser.nextToken() != null) {
         line = parser.currentTokenLocation().getLineNr();
         if (parser.isExpectedStartArrayToken()) {
@@ -148,8 +148,6 @@ final class BackupReader {
       return new End(Math.max(line, at), Json.explain(bad));
     } catch (Refusal bad) {
       return new End(line, bad.reason());
-    } catch (IOException unreadable) {
-      return new End(line, unreadable.toString());
     }
   }
 }

@@ -4,11 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.rpc.Refusal;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -16,7 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
@@ -84,25 +78,11 @@ public final class Json {
   }
 
   public static <T> T bind(ObjectMapper mapper, byte[] input, Class<T> type) {
-    ByteOrder utf16 = Utf16Reader.orderOf(input);
-    T value =
-        utf16 == null
-            ? mapper.readValue(input, type)
-            : mapper.readValue(new Utf16Reader(new ByteArrayInputStream(input), utf16), type);
+    T value = mapper.readValue(input, type);
     if (value == null) {
       throw MismatchedInputException.from(null, type, "null");
     }
     return value;
-  }
-
-  /** For a stream of values, in any encoding that {@link #bind} takes. */
-  public static JsonParser parser(ObjectMapper mapper, InputStream input) throws IOException {
-    byte[] head = input.readNBytes(Utf16Reader.HEAD_BYTES);
-    var whole = new SequenceInputStream(new ByteArrayInputStream(head), input);
-    ByteOrder utf16 = Utf16Reader.orderOf(head);
-    return utf16 == null
-        ? mapper.createParser(whole)
-        : mapper.createParser(new Utf16Reader(whole, utf16));
   }
 
   /** One line for a terminal or a log, with every control character escaped. */
