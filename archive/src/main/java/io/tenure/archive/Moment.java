@@ -17,7 +17,6 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.ClassSize;
 import io.tenure.core.backup.LostIds;
-import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Envelope;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ObjectRef;
@@ -33,7 +32,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -227,16 +225,12 @@ final class Moment {
         requireNonNull(saved.losses()).ids().stream()
             .filter(each -> series.containsKey(each.className()))
             .toList();
-    var era = new AtomicInteger(saved.era());
     try (var out = new MomentWriter(folder, lostIds)) {
       for (String className : series.keySet()) {
         walk(
             className,
             (number, _, change) -> causes.has(Requests.name(className, change.id()), number),
-            last -> {
-              era.accumulateAndGet(Epochs.eraOf(last.generation()), Math::max);
-              out.add(className, last);
-            });
+            last -> out.add(className, last));
       }
       List<ClassSize> parts = out.finishParts();
       var manifest =
@@ -244,7 +238,7 @@ final class Moment {
               BackupFolder.FORMAT_WITH_ENVELOPES,
               at.toString(),
               saved.version(),
-              era.get(),
+              saved.era(),
               saved.clusters(),
               saved.classes(),
               0,

@@ -171,7 +171,7 @@ public final class Restores {
   }
 
   private Restore describe(Begin begin) {
-    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup()).setEra(begin.era());
+    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup());
     Losses losses = begin.losses();
     if (losses != null) {
       restore.setTellsLosses(true);

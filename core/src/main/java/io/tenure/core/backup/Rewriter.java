@@ -102,46 +102,13 @@ final class Rewriter {
     if (bodyOf(object).wrapping() != Head.Wrapping.BARE) {
       Refusals.requireEnvelopes(configView);
     }
-    return lostErasureMs(table, id)
-        .then(
-            erasedMs ->
-                erasedMs > bodyOf(object).envelope().getErasedMs()
-                    ? eraseAgain(restore, table, home, id, erasedMs).map(_ -> false)
-                    : putUnlessBuried(restore, table, home, object));
-  }
-
-  /**
-   * What the directory has heard of an erasure whose tombstone may be lost. One from before the
-   * backup's era is left out, since an object that was made after a loss lacks its mark.
-   */
-  private Async<Long> lostErasureMs(int table, String id) {
-    return underWay().hasEra() && configView.losses().mayHaveTakenAny(table)
-        ? directory.erasedMs(table, id, underWay().getEra())
-        : Async.of(0L);
-  }
-
-  private Async<?> eraseAgain(long restore, int table, int home, String id, long erasedMs) {
-    return firstHomeIfMinted(id) == 0
-        ? rewriteName(table, home, id, erasure(restore, erasedMs))
-        : keepErased(restore, table, id, erasedMs);
-  }
-
-  private Async<ClusterAnswer> rewriteName(int table, int home, String id, Rewrite rewrite) {
-    return directory
-        .resolve(Directory.name(table, id), home)
-        .then(entry -> follow(table, entry.getFirstHome(), id, rewrite));
-  }
-
-  private static Rewrite erasure(long restore, long erasedMs) {
-    return Rewrite.newBuilder().setRestore(restore).setErasedMs(erasedMs).build();
-  }
-
-  private Async<Boolean> putUnlessBuried(long restore, int table, int home, SavedObject object) {
-    String id = object.getId();
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setObject(object).build();
     int first = firstHomeIfMinted(id);
     if (first == 0) {
-      return rewriteName(table, home, id, rewrite).map(Rewriter::isPut);
+      return directory
+          .resolve(Directory.name(table, id), home)
+          .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
+          .map(Rewriter::isPut);
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
     return endOfTrail(restore, table, first, id, 0)
@@ -164,12 +131,12 @@ final class Rewriter {
    * a broken trail hid the tombstone, the object has been put back, and is deleted again.
    */
   Async<Done> keepErased(long restore, int table, String id, Head tombstone) {
-    return keepErased(restore, table, id, Stamps.of(tombstone).getErasedMs());
-  }
-
-  private Async<Done> keepErased(long restore, int table, String id, long erasedMs) {
     int first = firstHomeIfMinted(id);
-    Rewrite erasure = erasure(restore, erasedMs);
+    Rewrite erasure =
+        Rewrite.newBuilder()
+            .setRestore(restore)
+            .setErasedMs(Stamps.of(tombstone).getErasedMs())
+            .build();
     return trace(restore, table, first, id)
         .then(
             head ->
@@ -214,7 +181,10 @@ final class Rewriter {
             .build();
     int first = firstHomeIfMinted(id);
     return first == 0
-        ? rewriteName(table, home, id, rewrite).map(made -> Done.DONE)
+        ? directory
+            .resolve(Directory.name(table, id), home)
+            .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
+            .map(made -> Done.DONE)
         : ask(table, first, id, rewrite).map(made -> Done.DONE);
   }
 
@@ -269,12 +239,8 @@ final class Rewriter {
   }
 
   private Async<Done> markErased(SeatRecord record, long erasedMs) {
-    Stamp was = Stamps.of(record.head());
-    Stamp marked = was.toBuilder().setErasedMs(Math.max(erasedMs, was.getErasedMs())).build();
-    Head.Builder tombstone =
-        head(Head.Kind.DELETED)
-            .setStamp(marked.toByteString())
-            .setPostsAfterMs(record.head().getPostsAfterMs());
+    Stamp marked = Stamps.of(record.head()).toBuilder().setErasedMs(erasedMs).build();
+    Head.Builder tombstone = head(Head.Kind.DELETED).setStamp(marked.toByteString());
     return record.change(Stamps.version(record, tombstone, Stamp.Cause.RESTORE), ByteString.EMPTY);
   }
 

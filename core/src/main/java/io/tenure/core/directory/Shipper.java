@@ -46,16 +46,14 @@ public final class Shipper {
     String name = key.id();
     Places places = places(key, list);
     if (Carrier.isChosen(entry)) {
-      return deliver(name, decision(entry), places);
+      return deliver(name, entry, places);
     }
     if (entry.getPromised() == 0) {
-      return entry.getErasedMs() == 0 ? Async.DONE : deliver(name, entry.toBuilder(), places);
+      return Async.DONE;
     }
     return directory
         .settle(name, entry.getPromised())
-        .then(
-            chosen ->
-                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, decision(chosen), places));
+        .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, chosen, places));
   }
 
   /**
@@ -99,10 +97,10 @@ public final class Shipper {
     return chosen.toBuilder().clearPromised().clearBallot().setDecided(true);
   }
 
-  private Async<Done> deliver(String name, DirectoryEntry.Builder news, Places places) {
+  private Async<Done> deliver(String name, DirectoryEntry chosen, Places places) {
     probe.count("directory_entry_shipped");
     var slot = new Slot(configView, rpc, name);
-    return tellEnough(slot, places, members -> slot.tellInBackground(members, news))
+    return tellEnough(slot, places, members -> slot.tellInBackground(members, decision(chosen)))
         .map(told -> Done.DONE);
   }
 

@@ -103,10 +103,10 @@ public final class ObjectService {
     var callers = new ClosableSessions(configView);
     var endedActivations = new EndedActivations(ports.probe(), configView);
     var grants = new Grants(configView, callers, records, owners, endedActivations);
+    var ownerCalls = new OwnerCalls(callers, records, waiters);
 
     directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
-    var ownerCalls = new OwnerCalls(callers, records, waiters, directory::noteErasure);
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
     var survey = new Survey(configView, rpc, records, owners, placements);

@@ -23,7 +23,6 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +32,12 @@ public final class OwnerCalls {
   private final ClosableSessions sessions;
   private final SeatRecords records;
   private final Waiters waiters;
-  private final Consumer<SeatRecord> onErased;
 
-  public OwnerCalls(
-      ClosableSessions sessions,
-      SeatRecords records,
-      Waiters waiters,
-      Consumer<SeatRecord> onErased) {
+  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters) {
 
     this.sessions = sessions;
     this.records = records;
     this.waiters = waiters;
-    this.onErased = onErased;
   }
 
   public Async<Written.Builder> write(ServedShard served, Write write) {
@@ -145,17 +138,6 @@ public final class OwnerCalls {
    * @param postsAfterMs for the next object of its name
    */
   public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs) {
-    return leaveTombstone(record, hold, postsAfterMs)
-        .map(
-            done -> {
-              if (hold.getErase()) {
-                onErased.accept(record);
-              }
-              return done;
-            });
-  }
-
-  private Async<Done> leaveTombstone(SeatRecord record, Hold hold, long postsAfterMs) {
     Head head = record.head();
     if (head.getKind() == Head.Kind.DELETED) {
       return Custody.secure(record);
