@@ -2,7 +2,9 @@
 
 import json
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from urllib.request import urlopen
 
 from suite.bench import Bench, Failed, Json, say, sleep_until
@@ -18,6 +20,7 @@ LOGGED = {
     "expiredSessions": "expires: it was not renewed",
     "elections": "leads its controller",
     "hostsMarkedDown": "is down: ",
+    "configurationsStored": "HeldConfiguration - configuration",
 }
 
 
@@ -42,18 +45,23 @@ def leases(bench: Bench) -> Json:
         before = _logged(lab)
         end = load.start() + seconds
         polled = lab.hosts()[::HOSTS_PER_POLLER]
-        with ThreadPoolExecutor(len(polled)) as pool:
+        with ThreadPoolExecutor(len(polled) + 2) as pool:
+            stall = pool.submit(_longest_stall, end)
+            reopened = pool.submit(_sessions_opened, polled[0], end)
             polls = [pool.submit(_poll, host, end) for host in polled]
             changes = _change(lab, end)
         answers = [answered for each in polls for answered in each.result()]
-        during = {what: count - before[what] for what, count in _logged(lab).items()}
+        logged = {what: when - before[what] for what, when in _logged(lab).items()}
+        during = {what: when.total() for what, when in logged.items()}
         # A load that is granted nothing has no report.
-        say(f"the hosts logged {during}")
+        say(f"the hosts logged {logged}")
         report = load.report()
     return {
         "hosts": hosts,
         **during,
-        "lostLeasesBeforeTheStart": before["lostLeases"],
+        "lostLeasesBeforeTheStart": before["lostLeases"].total(),
+        "reopenedSessions": reopened.result(),
+        "longestStallSeconds": round(stall.result(), 1),
         "lostHolds": report.evicted,
         "refused": report.refused,
         "grantedPerSecond": report.rate,
@@ -62,9 +70,33 @@ def leases(bench: Bench) -> Json:
     }
 
 
-def _logged(lab: Lab) -> dict[str, int]:
+def _logged(lab: Lab) -> dict[str, Counter[str]]:
+    """How many of each in each second."""
     logs = [log.read_text(errors="replace") for log in lab.folder.glob("hosts/*/*/host.log")]
-    return {what: sum(log.count(words) for log in logs) for what, words in LOGGED.items()}
+    lines = [line for log in logs for line in log.splitlines()]
+    return {
+        what: Counter(line[11:19] for line in lines if words in line)
+        for what, words in LOGGED.items()
+    }
+
+
+def _longest_stall(end: float) -> float:
+    """Of this process, and so at most of the whole machine, which no lease is meant to outlast."""
+    longest = 0.0
+    while (now := time.time()) < end:
+        time.sleep(0.05)
+        longest = max(longest, time.time() - now)
+    return longest
+
+
+def _sessions_opened(host: Host, end: float) -> int:
+    """A client that loses its session opens another. One whose opening was repeated does not."""
+    listings: list[set[str]] = []
+    while time.time() < end:
+        with suppress(OSError), urlopen(host.http + "/v1/sessions", timeout=10) as answer:
+            listings.append({each["session"] for each in json.load(answer)["sessions"]})
+        time.sleep(1)
+    return len(set().union(*listings) - listings[0])
 
 
 def _poll(host: Host, end: float) -> list[bool]:
