@@ -149,7 +149,7 @@ final class EraseCommand implements Callable<Integer> {
 
   private boolean isGone(HostClient named, ObjectName object) {
     try {
-      Pending.begin(out::progress, () -> named.get(object.path(), Map.class));
+      Pending.begin(out::progress, () -> named.get(object.path() + "?state=false", Map.class));
       return false;
     } catch (CommandFailure failure) {
       return failure.code() == ErrorCode.NOT_FOUND;

@@ -105,7 +105,7 @@ class OpenApiTest {
 
   @Test
   @ExpectedToFail(
-      value = "dot-ids-leave-the-path: without its dot, the path names the object 'look'",
+      value = "dot-ids-leave-the-path: without its dot, the path is refused",
       withExceptions = AssertionError.class)
   void aClientThatNormalizesPathsReachesAnIdThatIsADot() {
     String session = call("openSession", Map.of("label", "x")).get("session").asString();
@@ -113,6 +113,21 @@ class OpenApiTest {
     String path = URI.create("/v1/objects/inventory/./look").normalize().toString();
 
     assertThatCode(() -> group.client(0).get(path, JsonNode.class)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void suchALookGetsNoOtherObjectsAnswer() {
+    String path = URI.create("/v1/objects/inventory/./look").normalize().toString();
+    assertThatThrownBy(() -> group.client(0).get(path, JsonNode.class))
+        .hasMessageContainingAll("percent-encode", "?state=false");
+
+    String session = call("openSession", Map.of("label", "x")).get("session").asString();
+    call("activate", Map.of("session", session, "request", 1, "create", true), "inventory", "look");
+
+    assertThatThrownBy(() -> group.client(0).get(path, JsonNode.class))
+        .hasMessageContaining("percent-encode");
+    assertThat(group.client(0).get(path + "?state=false", JsonNode.class).get("id").asString())
+        .isEqualTo("look");
   }
 
   @Test

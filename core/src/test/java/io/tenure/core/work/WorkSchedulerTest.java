@@ -221,6 +221,16 @@ class WorkSchedulerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "slow-after-overload: its first second's writes fill the next two",
+      withExceptions = AssertionError.class)
+  void everySecondOfABurstHasGrants() {
+    offer(3, 5, this::claim);
+
+    assertThat(offer(5, 30, this::claim)).allMatch(each -> each > 1_000);
+  }
+
+  @Test
   void refusalsEndSoonAfterSlowDisksHaveRecovered() {
     offer(10, 8, this::claim);
     work.watch(() -> 20_000);

@@ -106,7 +106,7 @@ public final class CatalogRoutes implements RouteSet {
   public record Outcomes(List<Outcome> outcomes) {}
 
   private interface Loading {
-    Async<List<Async<RestoreOutcome>>> start(List<Importer.Line> lines);
+    Async<List<Async<RestoreOutcome>>> start(Importer importer, List<Importer.Line> lines);
   }
 
   @Override
@@ -144,10 +144,8 @@ public final class CatalogRoutes implements RouteSet {
                 load(
                     node,
                     batch,
-                    lines ->
-                        node.objects()
-                            .importer()
-                            .load(call.path("class"), lines, call.flag("verify"))))
+                    (importer, lines) ->
+                        importer.load(call.path("class"), lines, call.flag("verify"))))
         .describe(
             "importObjects", Outcomes.class, "Creates objects, and overwrites none", "verify");
     router.post(
@@ -156,9 +154,7 @@ public final class CatalogRoutes implements RouteSet {
         Batch.class,
         (call, batch) ->
             load(
-                node,
-                batch,
-                lines -> node.objects().importer().loadDeleted(call.path("class"), lines)));
+                node, batch, (importer, lines) -> importer.loadDeleted(call.path("class"), lines)));
   }
 
   /** One large state takes the thread for milliseconds, so such calls go behind owners' saves. */
@@ -169,6 +165,11 @@ public final class CatalogRoutes implements RouteSet {
   }
 
   private static Async<ObjectInfo> show(Node node, Call call) {
+    if (call.path("id").equals("look") && call.parameters().isEmpty()) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "this may be a look at the id '.', which HTTP libraries drop from a path: percent-encode it. To show the object 'look', add ?state=false");
+    }
     if (call.flag("listed")) {
       return node.objects()
           .inspector()
@@ -243,7 +244,7 @@ public final class CatalogRoutes implements RouteSet {
                         Work.BULK,
                         batch.bytes(),
                         WorkScheduler.NO_DEADLINE,
-                        () -> load(loading, batch.objects())))
+                        () -> load(node.objects().importer(), loading, batch.objects())))
         .map(outcomes -> explainMinted(node, batch, outcomes));
   }
 
@@ -261,7 +262,8 @@ public final class CatalogRoutes implements RouteSet {
             .toList());
   }
 
-  private static Async<List<Outcome>> load(Loading loading, List<Saved> objects) {
+  private static Async<List<Outcome>> load(
+      Importer importer, Loading loading, List<Saved> objects) {
     var lines = new ArrayList<Importer.Line>();
     var malformed = new TreeMap<Integer, Refusal>();
     for (int i = 0; i < objects.size(); i++) {
@@ -272,7 +274,7 @@ public final class CatalogRoutes implements RouteSet {
       }
     }
     return loading
-        .start(lines)
+        .start(importer, lines)
         .then(
             started -> {
               var all = new ArrayList<>(started);

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JacksonException;
 
 class WholeTextTest {
@@ -30,9 +29,6 @@ class WholeTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "utf16-changes-id: the parser replaces it",
-      withExceptions = AssertionError.class)
   void soItIsInUtf16() {
     for (ByteOrder order : List.of(ByteOrder.BIG_ENDIAN, ByteOrder.LITTLE_ENDIAN)) {
       assertThat(readUtf16(order, "é😀").key()).isEqualTo("é😀");
@@ -40,6 +36,15 @@ class WholeTextTest {
         assertThatThrownBy(() -> readUtf16(order, half)).hasMessageContaining("surrogate");
       }
     }
+  }
+
+  @Test
+  void aTrueReplacementCharacterNeedsUtf8() {
+    assertThatThrownBy(() -> readUtf16(ByteOrder.BIG_ENDIAN, "\uFFFD"))
+        .hasMessageContaining("use UTF-8");
+
+    byte[] utf8 = Json.write(new Body("\uFFFD", List.of()));
+    assertThat(Json.bind(Json.BOUNDED, utf8, Body.class).key()).isEqualTo("\uFFFD");
   }
 
   private static Body readUtf16(ByteOrder order, String key) {
