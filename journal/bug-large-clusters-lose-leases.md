@@ -40,5 +40,12 @@ It starts seven hosts a core, so 224 on 32 cores. For 180 s it offers 1,344 acti
 |---|---|---|---|---|
 | 0.4.0, three runs | 1,451; 70; 420 | 27; 11; 16 | 0; 0; 0 | 0; 0; 0 |
 | 2d87b52f, one run | 0 | 0 | 0 | 1 |
+| ab73a733, three runs | 109; 0; 0 | 14; 6; 1 | 0; 0; 0 | 2; 0; 1 |
 
-So one machine shows the lost leases, but not the wide run's lost holds. Whose sessions expired was not traced. A linter and some unit tests ran beside the start of 0.4.0's first run.
+So one machine shows the lost leases, but not the wide run's lost holds. A linter and some unit tests ran beside the start of 0.4.0's first run. A search of the sources, and light work such as checkouts, ran beside ab73a733's first, whose logs were not kept.
+The one expired session that was looked at was the load's. As no hold was lost, these are probably left by openings that were repeated. The run now counts the sessions that clients open anew, and tells when each lease was lost.
+
+**What is left.** From the leader's commit of a version until a host has stored it, that host's lease is not renewed, and 3.75 s can end it. All hosts store it at once, here on one saturated disk: in the last run, the last of them had it 4.5 s after the change was asked for.
+That may be what cost the 109 leases. It pauses a host's grants, and evicts nobody.
+The leader could renew such a host for one more lease, with no new standing, since a version is settled by the leases that were given. That was not built: a dead disk looks the same, and would then hold up every change for twice as long.
+`LeasesTest.orEight` shows it, and is expected to fail.

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is active, and when a version is settled. */
 class LeasesTest {
@@ -37,6 +38,29 @@ class LeasesTest {
       assertThat(outcome.now().summary()).isNotEmpty();
     }
     assertThat(rig.allActive("abcd")).isTrue();
+  }
+
+  @Test
+  void norOneWhoseHostTakesThreeSecondsToStoreIt() {
+    assertNoInterruption(ofSeconds(3));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "large-clusters-lose-leases: no lease is renewed until the version is on disk",
+      withExceptions = AssertionError.class)
+  void orEight() {
+    assertNoInterruption(ofSeconds(8));
+  }
+
+  private static void assertNoInterruption(Duration storing) {
+    Rig rig = Rig.of("abc", "d");
+    rig.follower("b").disk().latency(storing);
+
+    var _ = submit(rig.group("a"), add("d"));
+
+    assertThat(rig.world.runWithin(ofSeconds(30), () -> !rig.allActive("b"))).isFalse();
+    assertThat(rig.allActive("d")).isTrue();
   }
 
   @Test
