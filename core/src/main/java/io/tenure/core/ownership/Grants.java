@@ -130,6 +130,7 @@ public final class Grants {
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
     if (isRepeat(record.head(), claim)) {
+      record.countersignAtStandby();
       return repeat(record, claim).then(grant -> secured(record, grant));
     }
     requireOpen(record.served(), claim);
@@ -169,6 +170,7 @@ public final class Grants {
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
     ByteString state = record.body(Memory.Use.GRANTING);
+    record.countersignAtStandby();
     boolean stray = head.getOwned() && mayReplace(head, claim);
     Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(inheritsCreation(head, claim));
     rememberLast(record);

@@ -83,6 +83,7 @@ public record Mints(SeatRecords records, Grants grants) {
   }
 
   private Async<Grant.Builder> repeat(SeatRecord record, Mint call, Activate claim) {
+    record.countersignAtStandby();
     return grants
         .repeat(record, claim)
         .then(

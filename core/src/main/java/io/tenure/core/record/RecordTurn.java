@@ -194,7 +194,7 @@ final class RecordTurn<T> extends Async<T> implements Consumer<KeyLocks.Lock>, R
     if (round.isDone() || !Signature.isNeededFor(requireNonNull(outcome))) {
       answer();
     } else {
-      records.countersigns().hurry(round);
+      records.countersigns().hurry(signature.voters());
       round.always(this::answer);
     }
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -112,6 +113,18 @@ public final class SeatRecord {
 
   void await(Signature asked) {
     signature = asked;
+  }
+
+  /**
+   * Has a countersigned turn's answer wait for a standby too, if the record has any, to say that no
+   * heir has taken over. The voters cannot, as the whole cluster's clocks may have stood still.
+   */
+  public void countersignAtStandby() {
+    KeeperList list = list();
+    if (list.getMembersCount() > 1) {
+      rpc.requireStandby(list);
+      signature = requireNonNull(signature).and(openAtAStandby());
+    }
   }
 
   /** The state, which is counted until the turn ends. Throws {@code OVERLOADED} if it cannot be. */
@@ -334,12 +347,14 @@ public final class SeatRecord {
   }
 
   private Async<Done> askWhetherOpen() {
+    Async<?> open = openAtAStandby();
+    return served.confirm().then(here -> open).map(there -> Done.DONE);
+  }
+
+  private Async<?> openAtAStandby() {
     List<Async<ClusterAnswer>> standbys =
         askStandbys(request().setCheckOpen(Empty.getDefaultInstance()), list().getIndex());
-    return served
-        .confirm()
-        .then(here -> Async.first(Math.min(1, standbys.size()), standbys))
-        .map(there -> Done.DONE);
+    return Async.first(Math.min(1, standbys.size()), standbys);
   }
 
   /** Fails with the refusal, but only once the record that it rests on is {@link #confirm}ed. */

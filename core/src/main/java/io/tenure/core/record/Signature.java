@@ -6,12 +6,21 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 
 /**
- * The voters' word that a turn's answer waits for.
+ * The word that a turn's answer waits for: the voters', and for some grants a standby's too.
  *
+ * @param round completes once all have given it
  * @param ifUnsigned what a success becomes without it
  */
-record Signature(Async<Done> round, ErrorCode ifUnsigned) {
+record Signature(Async<Done> voters, Async<Done> round, ErrorCode ifUnsigned) {
   static final Signature NEEDLESS = new Signature(Async.DONE, ErrorCode.UNAVAILABLE);
+
+  Signature(Async<Done> voters, ErrorCode ifUnsigned) {
+    this(voters, voters, ifUnsigned);
+  }
+
+  Signature and(Async<?> standby) {
+    return new Signature(voters, round.then(_ -> standby).map(_ -> Done.DONE), ifUnsigned);
+  }
 
   /** Whether the outcome says what the object is. Other refusals are as true from a lost host. */
   static boolean isNeededFor(Async<?> outcome) {
