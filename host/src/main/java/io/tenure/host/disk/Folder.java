@@ -1,5 +1,6 @@
 package io.tenure.host.disk;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -92,6 +93,11 @@ final class Folder implements AutoCloseable {
    * to know that, so it leaves files that are {@linkplain #isRedated redated}.
    */
   SortedSet<Long> copiedAtMillis() throws IOException {
+    return copiedAtMillis(BasicFileAttributes::creationTime);
+  }
+
+  /** A test cannot set the kernel's clock back, so it moves the births ahead instead. */
+  SortedSet<Long> copiedAtMillis(Function<BasicFileAttributes, FileTime> birth) throws IOException {
     Path canary = files().resolve(CANARY);
     try {
       if (!Files.exists(canary)) {
@@ -105,12 +111,12 @@ final class Folder implements AutoCloseable {
       canary = root.resolve("FORMAT");
     }
     BasicFileAttributes made = attributes(canary);
-    var times = new ArrayList<>(List.of(made.creationTime(), made.lastModifiedTime()));
+    var times = new ArrayList<>(List.of(birth.apply(made), made.lastModifiedTime()));
     for (Path path : contents()) {
       BasicFileAttributes file = attributes(path);
       var changed = (FileTime) Files.getAttribute(path, "unix:ctime");
-      if (isRedated(file.creationTime(), file.lastModifiedTime(), changed)) {
-        times.add(file.creationTime());
+      if (isRedated(birth.apply(file), file.lastModifiedTime(), changed)) {
+        times.add(birth.apply(file));
       }
     }
     return times.stream()
@@ -122,7 +128,7 @@ final class Folder implements AutoCloseable {
    * Whether a program has dated the last write outside the file's life. A write under a clock that
    * was set back gives its time to the inode's last change too, which no program can choose.
    */
-  static boolean isRedated(FileTime born, FileTime written, FileTime changed) {
+  private static boolean isRedated(FileTime born, FileTime written, FileTime changed) {
     return Integer.signum(written.compareTo(born)) * Integer.signum(written.compareTo(changed)) > 0;
   }
 

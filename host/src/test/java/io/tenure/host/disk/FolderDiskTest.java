@@ -158,12 +158,31 @@ class FolderDiskTest {
   }
 
   @Test
-  void aWriteUnderAClockThatWasSetBackIsNoCopy() {
-    FileTime later = FileTime.fromMillis(7_200_000);
-    FileTime earlier = FileTime.fromMillis(3_600_000);
+  void aWriteUnderAClockThatWasSetBackIsNoCopy() throws Exception {
+    SortedSet<Long> made = copiesIfBornAnHourAhead();
+    try (FolderDisk disk = open()) {
+      await(done -> disk.open("log").write(0, ByteBuffer.allocate(1), done));
+    }
 
-    assertThat(Folder.isRedated(later, earlier, earlier)).isFalse();
-    assertThat(Folder.isRedated(later, earlier, later)).isTrue();
+    assertThat(copiesIfBornAnHourAhead()).isEqualTo(made);
+
+    Files.setLastModifiedTime(folder.resolve("files/log"), FileTime.fromMillis(made.getFirst()));
+    assertThat(copiesIfBornAnHourAhead()).isNotEqualTo(made);
+  }
+
+  /** It returns once the file system's coarse clock has moved on. */
+  private SortedSet<Long> copiesIfBornAnHourAhead() throws IOException {
+    try (Folder taken = Folder.take(folder)) {
+      SortedSet<Long> copies =
+          taken.copiedAtMillis(
+              file -> FileTime.from(file.creationTime().toInstant().plusSeconds(3600)));
+      Path clock = Files.writeString(folder.resolve("clock"), "tick");
+      long thenMs = Files.getLastModifiedTime(clock).toMillis();
+      while (Files.getLastModifiedTime(clock).toMillis() == thenMs) {
+        Files.writeString(clock, "tick");
+      }
+      return copies;
+    }
   }
 
   /** A copy over the canary dates it by that clock, and one that keeps times dates files ahead. */
