@@ -60,7 +60,8 @@ final class RuinedPins {
         .isLatest(mark.getVersion())
         .then(
             latest ->
-                latest && isDamaged(primary)
+                // One that a replica has mended meanwhile may have been raised since.
+                latest && primary.isDamaged(KEY)
                     ? primary.commit(new Change.Mark(KEY, mark.build().toByteString()))
                     : Async.DONE);
   }
@@ -80,15 +81,5 @@ final class RuinedPins {
 
   private boolean isOn(KeeperList list) {
     return list.getMembersList().stream().anyMatch(configView::isOurs);
-  }
-
-  /** One that a replica has mended meanwhile may have been raised since. */
-  private static boolean isDamaged(PrimaryHandle primary) {
-    try {
-      primary.head(KEY);
-      return false;
-    } catch (Refusal _) {
-      return true;
-    }
   }
 }

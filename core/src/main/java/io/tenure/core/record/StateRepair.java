@@ -1,5 +1,7 @@
 package io.tenure.core.record;
 
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Ruin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -62,11 +64,20 @@ public final class StateRepair {
     for (ShardEntry damaged : primary.headsOfDamaged()) {
       pass = pass.then(_ -> Async.attempt(() -> mend(primary, damaged)).recover(_ -> Async.DONE));
     }
-    pass.always(
+    pass.then(_ -> mendKeyless(primary)).always(
         () -> {
-          boolean stuck = primary.serving() && !primary.headsOfDamaged().isEmpty();
+          boolean stuck = primary.serving() && (primary.hasUnreadable() || !primary.headsOfDamaged().isEmpty());
           watch(primary, stuck ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : FIRST_PAUSE_NANOS);
         });
+  }
+
+  private Async<Done> mendKeyless(PrimaryHandle primary) {
+    ServedShard served = servedShards.at(primary.shard());
+    if (served == null || served.table() == ShardId.DIRECTORY) {
+      return Async.DONE;
+    }
+    List<Ruin> ruins = primary.ruins().stream().limit(KeylessCopies.MOST_AT_ONCE).toList();
+    return new KeylessCopies(ports.probe(), configView, servedShards, rpc, served, ruins).mend();
   }
 
   private Async<Done> mend(PrimaryHandle primary, ShardEntry damaged) {

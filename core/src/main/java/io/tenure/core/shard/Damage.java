@@ -65,7 +65,7 @@ public final class Damage {
   }
 
   /** Those that have lost their key. */
-  List<Ruin> keyless() {
+  public List<Ruin> keyless() {
     return Stream.concat(replica.disk().ruins().stream(), ruins.list().stream()).toList();
   }
 

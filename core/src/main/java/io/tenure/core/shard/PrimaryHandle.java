@@ -1,5 +1,6 @@
 package io.tenure.core.shard;
 
+import io.tenure.core.wire.Ruin;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -106,6 +107,18 @@ public interface PrimaryHandle {
 
   /** Whether this host knows of a record that has lost its key and head too. */
   boolean hasUnreadable();
+
+  /** The digests of such records' keys. */
+  List<Ruin> ruins();
+
+  default boolean isDamaged(ByteString key) {
+    try {
+      head(key);
+      return false;
+    } catch (Refusal _) {
+      return true;
+    }
+  }
 
   /** Runs the listener once, as soon as this host's copy has a damaged record. */
   void onDamage(Runnable listener);

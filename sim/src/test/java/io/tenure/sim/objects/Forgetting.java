@@ -69,6 +69,11 @@ record Forgetting(Stage stage) {
         .orElseThrow();
   }
 
+  /** Keeps standbys from finding the keys of their ruined copies, and so from mending them. */
+  SimNetwork.Fault hideNames() {
+    return drop(request -> request.hasPage() && request.getSubject() != 0);
+  }
+
   /** Keeps every handover from getting on, but for what claims ask for. */
   SimNetwork.Fault stallSweeps() {
     return drop(request -> request.getPriority() == ClusterRequest.Priority.SWEEP);

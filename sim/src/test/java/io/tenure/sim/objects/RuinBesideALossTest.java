@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import io.tenure.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,7 +72,7 @@ class RuinBesideALossTest {
   void theyOutliveAStandbysGivingUpADamagedRecordToo() {
     save();
     ruin("a", Key.Kind.HOME, ID);
-    ruin(leaving, Key.Kind.COPY, ID);
+    ruinCopyUnmended(ID);
     new Forgetting(stage).stallSweeps();
     giveUp(leaving);
 
@@ -85,7 +86,7 @@ class RuinBesideALossTest {
   void andIfThatWasAnotherRecordNeitherIsLost() {
     save();
     ruin("a", Key.Kind.HOME, ID);
-    ruin(leaving, Key.Kind.COPY, OTHERS.getFirst());
+    ruinCopyUnmended(OTHERS.getFirst());
     giveUp(leaving);
 
     giveUp("a");
@@ -121,7 +122,7 @@ class RuinBesideALossTest {
   @Test
   void anAbandonmentThatSuchACopyHoldsUpNamesTheWayOut() {
     save();
-    ruin(leaving, Key.Kind.COPY, ID);
+    ruinCopyUnmended(ID);
     stage.darken("a");
     stage.retire(staying, "a", staying);
     assertThatThrownBy(() -> stage.abandon(staying, "a"))
@@ -145,9 +146,6 @@ class RuinBesideALossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruin-holds-up-handover: a record with no key may be the latest copy of any object",
-      withExceptions = AssertionError.class)
   void norDoesItsDamagedKey() {
     save();
     ruin(leaving, Key.Kind.COPY, ID);
@@ -155,9 +153,54 @@ class RuinBesideALossTest {
     assertThatAllOutliveADarkHolder();
   }
 
+  @Test
+  void evenOnceTheStandbyHasReplacedItsDisks() {
+    save();
+    SimNetwork.Fault hidden = ruinCopyUnmended(ID);
+    for (Machine<Node> host : stage.group.hosts(leaving)) {
+      host.powerOff();
+      host.disk().wipe();
+      host.start();
+      stage.run(30);
+    }
+    hidden.heal();
+    stage.run(90);
+
+    assertThatAllOutliveADarkHolder();
+  }
+
+  @Test
+  void theMendedCopyHasASaveThatTheOtherStandbyMissed() {
+    saveALaterStatePastTheOtherStandby();
+    ruin(leaving, Key.Kind.COPY, ID);
+    retireTheHolderDark();
+
+    assertThat(shown(ID)).isEqualTo("a later state");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ruin-holds-up-handover: a record with no key may be the latest copy of any object",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatTheHolderCouldNotMendInTime() {
+    save();
+    ruinCopyUnmended(ID);
+
+    assertThatAllOutliveADarkHolder();
+  }
+
   /** To the clusters that are left, this run looks just like the one above. */
   @Test
   void butTheOtherStandbysOlderStateIsNeverGranted() {
+    saveALaterStatePastTheOtherStandby();
+    ruinCopyUnmended(ID);
+    retireTheHolderDark();
+
+    assertThat(OTHERS).map(this::shown).containsOnly("kept");
+    assertThat(shown(ID)).isIn("UNAVAILABLE", "UNKNOWN");
+  }
+
+  private void saveALaterStatePastTheOtherStandby() {
     save();
     stage
         .world
@@ -167,19 +210,16 @@ class RuinBesideALossTest {
                 flight.to().cluster().equals(staying)
                     && flight.body().toString().contains("a later state"));
     stage.put("a", "escrow", ID, "a later state");
-    ruin(leaving, Key.Kind.COPY, ID);
+  }
+
+  private void retireTheHolderDark() {
     stage.darken("a");
     stage.retire(staying, "a", staying);
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
-
-    assertThat(OTHERS).map(this::shown).containsOnly("kept");
-    assertThat(shown(ID)).isIn("UNAVAILABLE", "UNKNOWN");
   }
 
   private void assertThatAllOutliveADarkHolder() {
-    stage.darken("a");
-    stage.retire(staying, "a", staying);
-    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+    retireTheHolderDark();
 
     assertThat(OTHERS).map(this::shown).containsOnly("kept");
     assertThat(shown(ID)).isEqualTo("damaged at a keeper");
@@ -215,7 +255,7 @@ class RuinBesideALossTest {
   }
 
   private void loseTheHolderAndOneCopy() {
-    ruin(leaving, Key.Kind.COPY, ID);
+    ruinCopyUnmended(ID);
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.darken("a");
     stage.retire(staying, "a", staying);
@@ -238,6 +278,12 @@ class RuinBesideALossTest {
     stage.darken(leaving);
     stage.retire(staying, leaving, staying);
     stage.run(10);
+  }
+
+  private SimNetwork.Fault ruinCopyUnmended(String id) {
+    SimNetwork.Fault hidden = new Forgetting(stage).hideNames();
+    ruin(leaving, Key.Kind.COPY, id);
+    return hidden;
   }
 
   private void ruin(String cluster, Key.Kind kind, String id) {

@@ -237,6 +237,7 @@ class RuinedRecordTest {
   void aStandbyThatGaveUpItsCopyIsFilledAgain() {
     OTHERS.forEach(id -> stage.put("b", "escrow", id, "kept"));
     stage.put("b", "escrow", ID, "the latest state");
+    new Forgetting(stage).hideNames();
     ruin(key(Key.Kind.COPY));
 
     giveUp();

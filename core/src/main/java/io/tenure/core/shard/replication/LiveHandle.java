@@ -1,5 +1,6 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.wire.Ruin;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -287,13 +288,18 @@ final class LiveHandle implements PrimaryHandle {
   }
 
   @Override
+  public List<Ruin> ruins() {
+    return serving ? damage.keyless() : List.of();
+  }
+
+  @Override
   public void onDamage(Runnable listener) {
     damageListeners.add(listener);
     checkDamage();
   }
 
   void checkDamage() {
-    if (serving && !disk().damaged().isEmpty()) {
+    if (serving && !damage.positions().isEmpty()) {
       List<Runnable> due = List.copyOf(damageListeners);
       damageListeners.clear();
       due.forEach(Runnable::run);
