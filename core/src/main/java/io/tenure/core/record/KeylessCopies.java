@@ -1,10 +1,9 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.port.Probe;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;

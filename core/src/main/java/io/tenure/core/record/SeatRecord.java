@@ -1,6 +1,7 @@
 package io.tenure.core.record;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;

@@ -1,7 +1,5 @@
 package io.tenure.core.record;
 
-import io.tenure.core.shard.ShardId;
-import io.tenure.core.wire.Ruin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -10,11 +8,13 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
@@ -64,11 +64,16 @@ public final class StateRepair {
     for (ShardEntry damaged : primary.headsOfDamaged()) {
       pass = pass.then(_ -> Async.attempt(() -> mend(primary, damaged)).recover(_ -> Async.DONE));
     }
-    pass.then(_ -> mendKeyless(primary)).always(
-        () -> {
-          boolean stuck = primary.serving() && (primary.hasUnreadable() || !primary.headsOfDamaged().isEmpty());
-          watch(primary, stuck ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : FIRST_PAUSE_NANOS);
-        });
+    pass.then(_ -> mendKeyless(primary))
+        .always(
+            () -> {
+              boolean stuck =
+                  primary.serving()
+                      && (primary.hasUnreadable() || !primary.headsOfDamaged().isEmpty());
+              watch(
+                  primary,
+                  stuck ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : FIRST_PAUSE_NANOS);
+            });
   }
 
   private Async<Done> mendKeyless(PrimaryHandle primary) {

@@ -31,6 +31,10 @@ public final class Damage {
 
   /** Throws if the disk's answer for the key would be an outdated one. */
   public void requireKnown(ByteString key) {
+    // Only its key shows that a ruin was replaced, and every other replica may have the same ruin.
+    if (ruins.removeReplaced(replica.disk(), key)) {
+      replica.save();
+    }
     if (ruins.hide(replica.disk(), key)) {
       throw Store.damage();
     }

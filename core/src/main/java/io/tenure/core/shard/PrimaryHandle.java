@@ -1,11 +1,11 @@
 package io.tenure.core.shard;
 
-import io.tenure.core.wire.Ruin;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.store.Store;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Permit;
 import java.util.List;

@@ -54,6 +54,20 @@ final class Ruins {
     return removed;
   }
 
+  /** Removes the key's own, if the disk has a later record of it. */
+  boolean removeReplaced(Store.Replica disk, ByteString key) {
+    int before = ruins.size();
+    if (before > 0) {
+      long position = disk.position(key);
+      ruins =
+          List.copyOf(
+              ruins.stream()
+                  .filter(ruin -> position <= ruin.getPosition() || !Store.isKeyOf(ruin, key))
+                  .toList());
+    }
+    return ruins.size() < before;
+  }
+
   Ranges addTo(Ranges others) {
     Ranges all = others;
     for (Ruin ruin : ruins) {

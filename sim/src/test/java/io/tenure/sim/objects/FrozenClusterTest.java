@@ -9,7 +9,6 @@ import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is cut off and frozen with its clocks, and resumes after its heir has saved. */
 class FrozenClusterTest {
@@ -37,9 +36,6 @@ class FrozenClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "frozen-cluster-grants: an activation at home waits for no other cluster",
-      withExceptions = AssertionError.class)
   void norDoesAGrant() {
     assertThat(stage.shown("a", "escrow", "e")).isNotEqualTo("old");
   }

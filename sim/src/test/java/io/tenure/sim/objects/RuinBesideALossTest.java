@@ -1,11 +1,11 @@
 package io.tenure.sim.objects;
 
-import io.tenure.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.core.Node;
 import io.tenure.core.record.Key;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.world.Machine;
@@ -207,7 +207,8 @@ class RuinBesideALossTest {
         .network()
         .drop(
             flight ->
-                flight.to().cluster().equals(staying)
+                flight.from().cluster().equals("a")
+                    && flight.to().cluster().equals(staying)
                     && flight.body().toString().contains("a later state"));
     stage.put("a", "escrow", ID, "a later state");
   }

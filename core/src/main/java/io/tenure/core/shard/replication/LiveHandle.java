@@ -1,6 +1,5 @@
 package io.tenure.core.shard.replication;
 
-import io.tenure.core.wire.Ruin;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -13,6 +12,7 @@ import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.MemoryState;
+import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
