@@ -16,6 +16,25 @@ A new lock is now logged before it is admitted (`SoleVoterMachine`), and a new l
 
 **Cost.** After a reboot or a move, a one-host cluster gets standing 22 s after its last request, or after the other clusters' last election. A restart of the process waits for nothing.
 
-**What is left.** A group of one, and an original that is cut off from the others. To them that looks like a reboot, and to the original like their going dark, through which it must serve.
+**Tests.** `SoleVoterCloneTest`. `norDoesACopyServeBesideAnOriginalThatIsCutOff` and `norInAGroupOfOne` are expected to fail.
 
-**Tests.** `SoleVoterCloneTest`. `norDoesACopyServeBesideAnOriginalThatIsCutOff` is expected to fail.
+## Why the rest cannot be fixed
+
+What is left is a copy beside an original that exchanges no message with it or with any other cluster. Take three runs, which are the same until the disk is copied.
+
+| Run | From then on | What is promised |
+|---|---|---|
+| 1 | The host runs on, and hears nobody | It goes on serving |
+| 2 | The host loses power, and boots again | It reopens by itself |
+| 3 | The host runs on as in 1, and an image of its disk boots as in 2 | At most one serves |
+
+The original has the same memory, clocks and messages in 1 and 3. The copy and every other cluster have the same in 2 and 3: a device's image keeps the files' births and inodes, and a reboot changes the boot's id too.
+So whatever keeps the first two promises serves twice in run 3.
+
+| Group | The original serves in run 1 | So |
+|---|---|---|
+| One | For ever, as it has nobody to hear | No wait helps |
+| Two | For ever, as it is half of the group | No wait helps |
+| Three or more | It grants for one standing, and its `survive: rack` owners save until the isolation limit | The copy outwaits the standing, so they never both grant, and protected objects are safe. An owner of a `survive: rack` object can still save at the original |
+
+Refusing both runs is possible, but gives up run 2. Every power cut would close a one-host cluster until an operator spoke, or in a larger group for 66 minutes.

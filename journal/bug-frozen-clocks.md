@@ -23,12 +23,10 @@ A look at a `survive: cluster` object takes a round trip to the nearer standby, 
 
 **Tests.** `LostShardsTest.andSoDoThoseWhoseClocksStoodStill` and the three after it, and `FrozenClusterTest.aLookShowsNoOlderState`.
 
+A whole cluster that is frozen signs for itself, so [a standby countersigns its grants](bug-frozen-cluster-grants.md).
+
 ## What cannot be fixed
 
 Take two runs: one with no freeze, and one with a freeze just before a call. Memory and every clock are the same in both, so only a message can tell them apart.
 
-- A frozen game server says `isOwned()` beside the next owner, as that sends none (`FrozenClocksTest`).
-- A cluster that is frozen with most of its voters, cut off and retired can grant a protected object's older state, until its standing runs out by its own clocks (`FrozenClusterTest.norDoesAGrant`).
-  Only another cluster could tell it, and an activation at home is promised to wait for none.
-
-Neither owner can read or save.
+A frozen game server says `isOwned()` beside the next owner, as that sends none (`FrozenClocksTest`). It can neither read nor save.

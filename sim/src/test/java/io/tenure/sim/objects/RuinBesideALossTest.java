@@ -211,6 +211,7 @@ class RuinBesideALossTest {
                     && flight.to().cluster().equals(staying)
                     && flight.body().toString().contains("a later state"));
     stage.put("a", "escrow", ID, "a later state");
+    stage.drop(ClusterRequest.KindCase.COPY, (from, _) -> from.equals("a"));
   }
 
   private void retireTheHolderDark() {

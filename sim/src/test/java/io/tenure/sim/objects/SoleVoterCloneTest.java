@@ -21,7 +21,7 @@ class SoleVoterCloneTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
 
   private Machine<Node> start(int clusters) {
-    List<String> names = List.of("a", "b", "c").subList(0, clusters);
+    List<String> names = clusters == 1 ? List.of("b") : List.of("a", "b", "c").subList(0, clusters);
     names.forEach(name -> group.addCluster(name, 1, 1));
     group.skipComparingMaps();
     group.init(2);
@@ -82,6 +82,21 @@ class SoleVoterCloneTest {
     Machine<Node> original = start(2);
     Machine<Node> copy = group.cloneOf(original);
     world.network().cut(List.of(original), List.of(copy, group.host("a/h1")));
+    copy.start();
+    world.runFor(ofSeconds(40));
+
+    assertThat(List.of(original, copy)).filteredOn(SoleVoterCloneTest::serves).hasSizeLessThan(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cloned-sole-voter: in a group of one, nobody hears both",
+      withExceptions = AssertionError.class)
+  void norInAGroupOfOne() {
+    Machine<Node> original = start(1);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original), List.of(copy));
+
     copy.start();
     world.runFor(ofSeconds(40));
 
