@@ -8,7 +8,7 @@
 
 **Fix.** A standby countersigns each grant of a `survive: cluster` object, as it already did each read and look. An heir seals both standbys before it takes a record, so neither signs after that.
 It is asked beside the commit, in the record's turn, with a request that 0.4.0 answers. A creation already waits for a standby, and a move from another cluster asks one before it sets out.
-A move between two seats of one cluster now waits for its copy.
+A move between two seats of one cluster asks one if it finds its pointer already made.
 
 | Option | Why not |
 |---|---|

@@ -218,6 +218,10 @@ public final class Departures {
       return record.confirm().map(confirmed -> ClusterRpc.DONE);
     }
     if (head.getKind() == Head.Kind.MOVED) {
+      // A claim from another cluster has asked its own standby for room.
+      if (fetch.hasClaim() && configView.isOurs(fetch.getForSeat()) && head.getMovedTo() == fetch.getForSeat()) {
+        record.countersignAtStandby();
+      }
       return Async.of(pointer(record, record.head(), fetch).build());
     }
     if (!fetch.hasClaim()) {

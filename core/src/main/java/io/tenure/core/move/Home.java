@@ -133,10 +133,7 @@ record Home(
   private Async<Grant.Builder> install(SeatRecord record, Activate claim, Transfer transfer) {
     Async<Grant.Builder> grant;
     if (transfer.head().getKind() == Head.Kind.HELD) {
-      // Only on the way to another cluster has this claim heard from a standby.
-      if (!arrivals.holds(record.served().table(), transfer.from())) {
-        record.isStillCarried();
-      }
+      record.isStillCarried();
       grant = grants.install(record, transfer.head(), transfer.state(), claim);
     } else {
       grant = grants.create(record, transfer.head(), claim);

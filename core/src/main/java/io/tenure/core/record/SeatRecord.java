@@ -1,6 +1,6 @@
 package io.tenure.core.record;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
@@ -117,14 +117,15 @@ public final class SeatRecord {
   }
 
   /**
-   * Has a countersigned turn's answer wait for a standby too, if the record has any, to say that no
+   * Has the turn's answer wait for a standby, if the record has any, to say that no
    * heir has taken over. The voters cannot, as the whole cluster's clocks may have stood still.
+   * The copy of a change in this turn has shown as much.
    */
   public void countersignAtStandby() {
     KeeperList list = list();
-    if (list.getMembersCount() > 1) {
+    if (list.getMembersCount() > 1 && !changed) {
       rpc.requireStandby(list);
-      signature = requireNonNull(signature).and(openAtAStandby());
+      signature = requireNonNullElse(signature, Signature.NEEDLESS).and(openAtAStandby());
     }
   }
 

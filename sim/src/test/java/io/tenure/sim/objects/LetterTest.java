@@ -465,11 +465,12 @@ class LetterTest {
   @Test
   void oneAtAProtectedObjectAsksAStandbyAndHoldsNobodyUpMeanwhile() {
     stage.put("a", CLUSTER, "cat", "cap");
+    Holding cat = stage.hold("a", CLUSTER, "cat");
     long began = stage.world.nowNanos();
     var look = stage.client("a").look(CLUSTER, "cat");
     stage.world.runFor(Stage.ROUND_TRIP.dividedBy(4));
 
-    stage.hold("a", CLUSTER, "cat");
+    stage.await(stage.client("a").release(cat));
 
     assertThat(look.isDone()).isFalse();
     assertThat(stage.await(look).getState().toStringUtf8()).isEqualTo("cap");

@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -23,15 +24,17 @@ class PrefetchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"inventory", "escrow"})
-  void anAnnouncedRoamerWaitsForNoOtherCluster(String className) {
+  @CsvSource({"inventory, 0", "escrow, 1"})
+  void anAnnouncedRoamerWaitsForNoOtherClusterButAStandby(String className, int standby) {
     stage.put("a", className, "p", "sword");
     long began = stage.world.nowNanos();
     assertThat(stage.await(stage.client("b").prefetch(className, "p", false))).isTrue();
     assertNoTripSince(began);
     stage.run(1);
 
-    Holding holding = activateLocally("b", className, Claim.FAIL);
+    began = stage.world.nowNanos();
+    Holding holding = stage.await(stage.client("b").activate(className, "p", Claim.FAIL));
+    assertNoTripSince(began + standby * Stage.ROUND_TRIP.toNanos());
     assertThat(Stage.text(holding)).isEqualTo("sword");
     assertThat(holding.contents().getVersion()).isEqualTo(1);
   }

@@ -34,7 +34,7 @@ class TripsTest {
   void aNameTakesOneTripWhereverItIsAndOneToAStandbyAtEachEnd(String className, int standby) {
     for (String name : NAMES) {
       assertThat(visit("a", className, name)).as("new").isEqualTo(1 + standby);
-      assertThat(visit("a", className, name)).as("local").isZero();
+      assertThat(visit("a", className, name)).as("local").isEqualTo(standby);
       assertThat(visit("b", className, name)).as("at its first home").isEqualTo(1 + 2L * standby);
       assertThat(visit("a", className, name)).as("by a pointer").isEqualTo(1 + 2L * standby);
       assertThat(visit("c", className, name)).as("by a hint").isEqualTo(1 + 2L * standby);

@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,15 +21,15 @@ class WriteAndReleaseTest {
   private final Stage stage = Stage.of("a", "b", "c");
 
   @ParameterizedTest
-  @ValueSource(strings = {"inventory", "escrow"})
-  void aWaiterIsGrantedTheLastStateAtOnce(String className) {
+  @CsvSource({"inventory, 0", "escrow, 1"})
+  void aWaiterIsGrantedTheLastStateAtOnce(String className, int standby) {
     Holding owner = stage.hold("a", className, "p");
     SimClient neighbour = stage.group.client("a");
     Async<Holding> next = neighbour.activate(className, "p", Claim.WAIT);
     stage.run(1);
 
     stage.await(stage.client("a").writeAndRelease(owner, ByteString.copyFromUtf8("sword")));
-    stage.world.runFor(Duration.ofMillis(30));
+    stage.world.runFor(Stage.ROUND_TRIP.multipliedBy(standby).plusMillis(30));
 
     assertThat(owner.isOwned()).isFalse();
     assertThat(Stage.text(next.now())).isEqualTo("sword");
