@@ -219,7 +219,9 @@ public final class Departures {
     }
     if (head.getKind() == Head.Kind.MOVED) {
       // A claim from another cluster has asked its own standby for room.
-      if (fetch.hasClaim() && configView.isOurs(fetch.getForSeat()) && head.getMovedTo() == fetch.getForSeat()) {
+      if (fetch.hasClaim()
+          && configView.isOurs(fetch.getForSeat())
+          && head.getMovedTo() == fetch.getForSeat()) {
         record.countersignAtStandby();
       }
       return Async.of(pointer(record, record.head(), fetch).build());

@@ -117,9 +117,9 @@ public final class SeatRecord {
   }
 
   /**
-   * Has the turn's answer wait for a standby, if the record has any, to say that no
-   * heir has taken over. The voters cannot, as the whole cluster's clocks may have stood still.
-   * The copy of a change in this turn has shown as much.
+   * Has the turn's answer wait for a standby, if the record has any, to say that no heir has taken
+   * over. The voters cannot, as the whole cluster's clocks may have stood still. The copy of a
+   * change in this turn has shown as much.
    */
   public void countersignAtStandby() {
     KeeperList list = list();

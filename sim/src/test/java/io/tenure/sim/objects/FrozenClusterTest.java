@@ -1,13 +1,13 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.Response;
-import io.tenure.protocol.wire.Activate;
-import io.tenure.protocol.wire.Hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,6 +1,5 @@
 package io.tenure.sim.objects;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,10 +11,9 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteAndReleaseTest {
   private final Stage stage = Stage.of("a", "b", "c");
