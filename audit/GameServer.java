@@ -27,20 +27,21 @@ import java.util.stream.Collectors;
  * ARGUMENT…}, and a line out is {@code NUMBER OUTCOME VALUE…}, with tabs between. A grant is named
  * by the number of the line that asked for it.
  */
-final class GameServer {
+final class GameServer implements AutoCloseable {
   private record Grant(Owned owned, List<Loss> losses) {}
 
   private final Map<String, Grant> grants = new ConcurrentHashMap<>();
   private final PrintStream out = new PrintStream(System.out, true, UTF_8);
-  private final Tenure tenure;
+  private final List<Tenure> clients = new CopyOnWriteArrayList<>();
+  private final List<String> arguments;
 
-  private GameServer(Tenure tenure) {
-    this.tenure = tenure;
+  private GameServer(List<String> arguments) {
+    this.arguments = arguments;
   }
 
   public static void main(String[] args) throws IOException {
-    try (var tenure = connect(args[0], args[1], List.of(args).subList(2, args.length))) {
-      var server = new GameServer(tenure);
+    try (var server = new GameServer(List.of(args))) {
+      server.addClient();
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()
           .forEach(line -> Thread.startVirtualThread(() -> server.answer(line.split("\t"))));
@@ -54,21 +55,36 @@ final class GameServer {
         : Tenure.connect(options, CertificateFile.open(Path.of(certificate.getFirst())).context());
   }
 
+  private void addClient() throws IOException {
+    var certificate = arguments.subList(2, arguments.size());
+    clients.add(connect(arguments.get(0), arguments.get(1), certificate));
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(Tenure::close);
+  }
+
   private void answer(String[] words) {
     String answer;
     try {
       answer = "OK\t" + obey(words);
     } catch (TenureException refusal) {
       answer = refusal.code() + "\t" + refusal.getMessage();
-    } catch (RuntimeException bug) {
+    } catch (IOException | RuntimeException bug) {
       answer = "EXCEPTION\t" + bug;
     }
     out.println(words[0] + "\t" + answer.replace('\n', ' '));
   }
 
-  private String obey(String[] words) {
+  private String obey(String[] words) throws IOException {
+    var tenure = clients.getLast();
     return switch (words[1]) {
       case "connected" -> "";
+      case "add-client" -> {
+        addClient();
+        yield "";
+      }
       case "mint" ->
           keep(
               words[0],
@@ -78,7 +94,7 @@ final class GameServer {
       case "prefetch" -> String.valueOf(tenure.prefetch(words[2], words[3]));
       case "activate" -> keep(words[0], tenure.activate(words[2], words[3], claim(words)));
       case "close" -> {
-        tenure.close();
+        close();
         yield "";
       }
       default -> use(grants.get(words[2]), words);

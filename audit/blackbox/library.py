@@ -78,6 +78,12 @@ class LibraryClient:
         self._process.kill()
         self._process.wait()
 
+    def add_client(self) -> None:
+        """In Java only. Later claims are made by a new client, with a session of its own."""
+        outcome, *said = self._ask(next(self._numbers), "add-client")
+        if outcome != OK:
+            raise LabError(f"{self.label} has no new client: {outcome} {said}")
+
     def close(self) -> None:
         self._ask(next(self._numbers), "close")
 

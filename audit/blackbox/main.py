@@ -30,7 +30,7 @@ from .drills.ledger import Ledger, LedgerOfRecovery
 from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.market import Market
-from .drills.minute import Minute
+from .drills.minute import Minute, MinuteStayingRetired, MinuteUnaided
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
@@ -91,6 +91,8 @@ PARTS: dict[str, type[Stage]] = {
     "stale-survivor-writes": StaleSurvivorOfWrites,
     "forgotten-votes": ForgottenVotes,
     "minute": Minute,
+    "minute-retired": MinuteStayingRetired,
+    "minute-unaided": MinuteUnaided,
     "late-export": LateExport,
     "late-restore": LateRestore,
     "refounded": Refounded,

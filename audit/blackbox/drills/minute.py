@@ -1,4 +1,4 @@
-"""The hosts of a retired cluster restart in turn, and its old leader is elected again."""
+"""The hosts of a retired cluster restart in turn, while an owner has yet to save."""
 
 import time
 from functools import partial
@@ -11,28 +11,28 @@ from ..judge.leases import lease_end
 from ..lab import Host
 from ..record import now
 from ..service import RECOVERY
-from ..session import held
+from ..session import Session, held
 from ..stage import Stage
 
 RETIRED, HEIR = "a", "b"
 KEY = "escrow/last"
 SAVE_AT, MINUTE = 45, 59  # Seconds after the retirement.
+PROMISE = "A retired cluster's owners have a minute to save"
+RULES = ["LEASE_LASTS_THE_MINUTE", "LAST_SAVE_IS_TAKEN", "GRANT_SEES_EVERYTHING"]
 
 
 class Minute(Stage):
+    """The cluster is added again, and its old leader is elected again."""
+
     topology = group.plain(dict.fromkeys((RETIRED, HEIR, "c"), 3)) | {"shards": 4}
     del topology["rtt"]
-    promises: ClassVar = {
-        "A retired cluster's owners have a minute to save": [
-            "ELECTED_AGAIN",
-            "LEASE_LASTS_THE_MINUTE",
-            "LAST_SAVE_IS_TAKEN",
-            "GRANT_SEES_EVERYTHING",
-        ]
-    }
+    promises: ClassVar = {PROMISE: ["ELECTED_AGAIN", *RULES]}
+    added_again = True
+    aided = True  # Whether the old leader is made the only candidate.
+    restarts_after = 4  # Seconds.
 
     def play(self) -> None:
-        owner = steps.opened(self, RETIRED)
+        owner, spare = steps.opened(self, RETIRED), steps.opened(self, RETIRED)
         grant = steps.claim(owner, KEY, RECOVERY, create=True)
         first = owner.save(holding := held(grant))
         self.expect("FULL_SERVICE", first.ok and grant.needs_standing, grant, first)
@@ -41,11 +41,15 @@ class Minute(Stage):
             for _ in range(6):
                 renewals.repeat(partial(owner.renew, 1), 0.3)
             self.change(partial(self.operators.retire, HEIR, RETIRED, HEIR))
-            self.change(partial(self.operators.add, HEIR, RETIRED))
-            time.sleep(4)
+            if self.added_again:
+                self.change(partial(self.operators.add, HEIR, RETIRED))
+            time.sleep(self.restarts_after)
             (leader,) = self.lab.leader(RETIRED)
             others = [host for host in self.lab.of(RETIRED) if host is not leader]
-            self._restart_as_only_candidate(leader, others)
+            if self.aided:
+                self._restart_as_only_candidate(leader, others, spare)
+            else:
+                restart(self.lab, self.record, [leader])
             for host in others:
                 time.sleep(8)
                 restart(self.lab, self.record, [host])
@@ -56,20 +60,19 @@ class Minute(Stage):
         self.expect(
             "LEASE_LASTS_THE_MINUTE", end > min(now(), retired + MINUTE), end - retired, "s"
         )
-        owner.close()
+        together(Session.close, (owner, spare))
         reader = steps.opened(self, HEIR)
         self.expect("FULL_SERVICE", (claim := steps.claim(reader, KEY, RECOVERY)).ok, claim)
         reader.close()
 
-    def _restart_as_only_candidate(self, leader: Host, others: list[Host]) -> None:
+    def _restart_as_only_candidate(self, leader: Host, others: list[Host], spare: Session) -> None:
         """The other voters lack the last entry of its log, and cannot hear each other."""
         self.lab.game_server.call(leader.url, "GET", "/health")  # Connects ahead of the cut.
         for host in others:
             self.lab.cut_at(host, (others[:1], others[1:]), (others[1:], others[:1]))
         self.lab.cut_at(leader, ([leader], others))
-        self.lab.game_server.call(
-            leader.url, "POST", "/v1/sessions", {"label": "entry"}, timeout=0.5
-        )
+        # A retired cluster opens no session, but closing one makes an entry too.
+        self.lab.game_server.call(leader.url, "DELETE", f"/v1/sessions/{spare.id}", timeout=0.5)
         restart(self.lab, self.record, [leader])
 
         def another() -> str:
@@ -79,3 +82,13 @@ class Minute(Stage):
         failure = until(another, now() + 5)
         together(self.lab.cut_at, others)
         self.expect("ELECTED_AGAIN", not failure, failure)
+
+
+class MinuteStayingRetired(Minute):
+    added_again = False
+    restarts_after = 21  # Until then the cluster's own standing would do.
+
+
+class MinuteUnaided(Minute):
+    promises: ClassVar = {PROMISE: RULES}
+    aided = False

@@ -12,7 +12,7 @@ from .. import group, steps
 from ..crew import Crew, together
 from ..library import LibraryClient
 from ..mail import MailSession, Part
-from ..record import Record, Restoration, now
+from ..record import Call, Record, Restoration, now
 from ..service import RECOVERY
 from ..session import Holding, held
 from ..stage import Stage
@@ -20,8 +20,7 @@ from ..stage import Stage
 HOME = "use"
 KINDS = ("inventory", "mail")
 PAIRS = 16
-SESSIONS = 40
-LIBRARIES = 12
+SESSIONS = 40  # Old ones on HTTP, and as many in the Java client.
 HAUNTING = 20  # Seconds in which the old clients could do harm.
 
 
@@ -43,30 +42,33 @@ class Refounded(Stage):
     def play(self) -> None:
         with ExitStack() as running:
             # First, so that their sessions are numbered like the new group's first ones.
-            libraries = [
-                running.enter_context(LibraryClient(self.lab, Record(), HOME, f"old{n}"))
-                for n in range(LIBRARIES)
-            ]
-            grants = [old.activate(f"inventory/{old.label}") for old in libraries]
+            old_java, old_grants = self._java_owners(running, "old")
             olds = [steps.opened(self, HOME, record=Record()) for _ in range(SESSIONS)]
             start, folder = now(), self.lab.folder.with_name("backup")
             keys = self._back_up_amid_atomic_writes(folder)
             end = now()
-            with ExitStack() as away:
-                for library in libraries:
-                    away.enter_context(library.paused())
+            with old_java.paused():
                 together(MailSession.go_silent, olds)
                 steps.found_again(self)
                 steps.require(self, self.lab.hosts[0], "restore", str(folder), "--revive-erased")
+                new_java, new_grants = self._java_owners(running, "new")
+                rival = steps.opened(self, HOME, record=Record())
                 news = [steps.opened(self, HOME, record=Record()) for _ in range(2 * SESSIONS)]
                 holdings = [steps.create(new, f"inventory/{new.label}") for new in news]
-            together(partial(self._haunt, holdings[0].key), olds)
-            time.sleep(HAUNTING)
-            for library, grant in zip(libraries, grants, strict=True):
-                write = library.write(grant, 1)
-                self.expect("OLD_SESSION_IS_REFUSED", grant.ok and not write.ok, grant, write)
-                library.close()
-        rival = steps.opened(self, HOME, record=Record())
+            with Crew() as crew:
+                for grant in new_grants:
+                    crew.repeat(partial(self._contest, rival, new_java, grant), 0.5)
+                together(partial(self._haunt, holdings[0].key), olds)
+                time.sleep(HAUNTING)
+                for grant in old_grants:
+                    glance, write = old_java.glance(grant), old_java.write(grant, 1)
+                    refused = not glance.owned and not write.ok
+                    self.expect("OLD_SESSION_IS_REFUSED", refused, glance, write)
+                old_java.close()
+            for grant in new_grants:
+                self._contest(rival, new_java, grant)
+                write = new_java.write(grant, 1)
+                self.expect("NEW_OWNER_IS_UNDISTURBED", write.ok, write)
         for new, holding in zip(news, holdings, strict=True):
             claim, save = rival.activate(holding.key), new.save(holding)
             self.expect(
@@ -76,6 +78,22 @@ class Refounded(Stage):
         inboxes = tuple(rival.do("inbox", held(grant)) for grant in restored)
         self.record.restorations.append(Restoration(start, end, restored, False, inboxes))
         together(MailSession.close, [rival, *news])
+
+    def _java_owners(self, running: ExitStack, label: str) -> tuple[LibraryClient, list[Call]]:
+        """One process, in which each of many clients holds an object."""
+        java = running.enter_context(LibraryClient(self.lab, Record(), HOME, label))
+        grants = []
+        for n in range(SESSIONS):
+            java.add_client()
+            grants.append(java.activate(f"inventory/{label}{n}"))
+        if refused := [grant for grant in grants if not grant.ok]:
+            raise LabError(f"not granted: {refused[0]}")
+        return java, grants
+
+    def _contest(self, rival: MailSession, owner: LibraryClient, grant: Call) -> None:
+        claim, glance = rival.activate(grant.key), owner.glance(grant)
+        kept = claim.outcome == "OWNED" and glance.owned and not glance.losses
+        self.expect("NEW_OWNER_IS_UNDISTURBED", kept, claim, glance)
 
     def _haunt(self, key: str, old: MailSession) -> None:
         renewal, claim = old.renew(5)[0], old.activate(key, 1)

@@ -4,10 +4,8 @@ import time
 from typing import ClassVar
 
 from .. import disks, group, steps
-from ..crew import together, until
+from ..crew import together
 from ..record import Tampering, now
-from ..service import RECOVERY
-from ..session import Session
 from ..stage import Stage
 
 HOME, KEY = "use", "inventory/held"
@@ -21,9 +19,10 @@ class SoleVoter(Stage):
         "classes": {"inventory": {"replicas": 1, "survive": "rack"}},
     }
     promises: ClassVar = {
-        "A voter that has forgotten a session grants none of its objects": [
+        "A voter that loses a block forgets no session": [
             "LOG_BEGINS_AGAIN",
             "HELD_IS_REFUSED",
+            "OWNER_SAVES_ON",
         ]
     }
 
@@ -37,18 +36,17 @@ class SoleVoter(Stage):
                 steps.opened(self, HOME).close()
         self.expect("LOG_BEGINS_AGAIN", checkpoint.stat().st_ino != before)
         *bystanders, owner = (steps.opened(self, HOME) for _ in range(13))
-        steps.create(owner, KEY)
+        holding = steps.create(owner, KEY)
         time.sleep(3)
         start = now()
         self.lab.kill([host])
         disks.overwrite(checkpoint.with_suffix(".log"), 0, bytes(4096))
         self.record.tamperings.append(Tampering(str(host), start, now()))
         self.lab.start(host)
-        rivals = [Session(self.lab, self.record, HOME, "rival") for _ in range(RIVALS)]
-        self.record.note(until(lambda: rivals[0].open().message, now() + RECOVERY) or "it opens")
-        opened = [rival for rival in rivals if rival.live or rival.open().ok]
-        claims = together(lambda rival: steps.claim(rival, KEY, 15), opened)
-        # A cluster that waits for an operator opens no session. Any other must know the owner.
-        self.expect("HELD_IS_REFUSED", all(claim.outcome == "OWNED" for claim in claims), *claims)
+        # The log's mark has a copy of that block, so no operator is needed.
+        rivals = [steps.opened(self, HOME) for _ in range(RIVALS)]
+        for claim in together(lambda rival: steps.claim(rival, KEY, 15), rivals):
+            self.expect("HELD_IS_REFUSED", claim.outcome == "OWNED", claim)
+        self.expect("OWNER_SAVES_ON", (save := owner.save(holding)).ok, save)
         for session in (owner, *bystanders, *rivals):
             session.close()
