@@ -16,7 +16,7 @@ from ..stage import Stage
 
 RETIRED, HEIR = "a", "b"
 KEY = "escrow/last"
-SAVE_AT, MINUTE = 45, 59  # Seconds after the retirement.
+MINUTE = 59  # Seconds after the retirement.
 PROMISE = "A retired cluster's owners have a minute to save"
 RULES = ["LEASE_LASTS_THE_MINUTE", "LAST_SAVE_IS_TAKEN", "GRANT_SEES_EVERYTHING"]
 
@@ -29,7 +29,7 @@ class Minute(Stage):
     promises: ClassVar = {PROMISE: ["ELECTED_AGAIN", *RULES]}
     added_again = True
     aided = True  # Whether the old leader is made the only candidate.
-    restarts_after = 4  # Seconds.
+    restarts_after, save_at = 4, 45  # Seconds.
 
     def play(self) -> None:
         owner, spare = steps.opened(self, RETIRED), steps.opened(self, RETIRED)
@@ -53,7 +53,7 @@ class Minute(Stage):
             for host in others:
                 time.sleep(8)
                 restart(self.lab, self.record, [host])
-            time.sleep(max(0, retired + SAVE_AT - now()))
+            time.sleep(max(0, retired + self.save_at - now()))
             self.expect("LAST_SAVE_IS_TAKEN", (save := owner.save(holding)).ok, save)
         calls = (call for call in self.record.calls if call.session == owner.label and not call.key)
         end = lease_end(grant, sorted(calls, key=lambda call: call.end))
@@ -86,7 +86,7 @@ class Minute(Stage):
 
 class MinuteStayingRetired(Minute):
     added_again = False
-    restarts_after = 21  # Until then the cluster's own standing would do.
+    restarts_after, save_at = 21, 54  # For 20 s the cluster's own standing would do.
 
 
 class MinuteUnaided(Minute):

@@ -10,6 +10,7 @@ from typing import ClassVar
 
 from .. import group, steps
 from ..crew import Crew, together
+from ..lab import LabError
 from ..library import LibraryClient
 from ..mail import MailSession, Part
 from ..record import Call, Record, Restoration, now
