@@ -8,7 +8,7 @@ from .. import group, steps
 from ..crew import Crew, together, until
 from ..faults import restart
 from ..judge.leases import lease_end
-from ..lab import Host
+from ..lab import Host, LabError
 from ..record import now
 from ..service import RECOVERY
 from ..session import Session, held
@@ -17,6 +17,7 @@ from ..stage import Stage
 RETIRED, HEIR = "a", "b"
 KEY = "escrow/last"
 MINUTE = 59  # Seconds after the retirement.
+REJOINING = 3  # Seconds. A save needs all three hosts.
 PROMISE = "A retired cluster's owners have a minute to save"
 RULES = ["LEASE_LASTS_THE_MINUTE", "LAST_SAVE_IS_TAKEN", "GRANT_SEES_EVERYTHING"]
 
@@ -53,7 +54,9 @@ class Minute(Stage):
             for host in others:
                 time.sleep(8)
                 restart(self.lab, self.record, [host])
-            time.sleep(max(0, retired + self.save_at - now()))
+            time.sleep(max(REJOINING, retired + self.save_at - now()))
+            if now() > retired + MINUTE - 2:
+                raise LabError("three restarts do not fit in the minute on this machine")
             self.expect("LAST_SAVE_IS_TAKEN", (save := owner.save(holding)).ok, save)
         calls = (call for call in self.record.calls if call.session == owner.label and not call.key)
         end = lease_end(grant, sorted(calls, key=lambda call: call.end))
