@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -43,6 +44,48 @@ class PutBackUnnoticedTest {
     assertThat(stage.get("b", className, "p")).isEqualTo("old");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void protectedObjectsAreKeptIfTheirStandbysWerePutBackToo(int size) {
+    List<String> clusters = List.of("a", "b", "c", "d", "e").subList(0, size);
+    Stage stage = withOldState(clusters, "escrow");
+    undo(stage, () -> stage.put("a", "escrow", "since", "sword"));
+
+    recover(stage, clusters);
+
+    stage.awaitHandover("a");
+    assertThat(clusters).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+    assertThat(stage.shown("b", "escrow", "since")).isEqualTo("LOST");
+  }
+
+  @Test
+  void noEraThatWasBegunSinceIsUsedAgain() {
+    assertEpochsRiseAfterUndoing(RecoveryOption.GATHER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "put-back-reuses-era: the same disks skip the same eras",
+      withExceptions = AssertionError.class)
+  void evenIfTheSnapshotWasPutBackBefore() {
+    assertEpochsRiseAfterUndoing(RecoveryOption.PUT_BACK);
+  }
+
+  /** Two worlds of one seed stand for the two histories, as no configuration may go back in one. */
+  private static void assertEpochsRiseAfterUndoing(RecoveryOption undone) {
+    Stage first = withOldState(List.of("a"), "inventory");
+    first.await(first.group.node("a").controller().recover(List.of(), false, undone));
+    first.run(40);
+    first.await(first.group.node("a").aftermath().questions().keepOlder("test"));
+    first.run(10);
+    Stage second = withOldState(List.of("a"), "inventory");
+
+    recover(second, "a");
+
+    assertThat(second.hold("a", "inventory", "a").epoch())
+        .isGreaterThan(first.hold("a", "inventory", "a").epoch());
+  }
+
   @Test
   void soIsOneThatWasSavedOverItsTombstone() {
     Stage stage = putBackAndRecover(1, "inventory", List.of("deleted"));
@@ -70,13 +113,7 @@ class PutBackUnnoticedTest {
         .filter(id -> id.startsWith("deleted"))
         .forEach(id -> stage.await(stage.client("a").delete(stage.hold("a", className, id))));
     stage.run(5);
-    List<Machine<Node>> hosts = stage.group.hosts();
-    List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
-    savedSince.forEach(id -> stage.put("a", className, id, "sword"));
-    hosts.forEach(Machine::powerOff);
-    hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
-    hosts.forEach(Machine::start);
-    stage.run(15);
+    undo(stage, () -> savedSince.forEach(id -> stage.put("a", className, id, "sword")));
 
     for (String cluster : clusters) {
       recover(stage, cluster);
@@ -89,11 +126,37 @@ class PutBackUnnoticedTest {
     return stage;
   }
 
+  /** Puts every disk back to before the work. */
+  private static void undo(Stage stage, Runnable work) {
+    List<Machine<Node>> hosts = stage.group.hosts();
+    List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
+    work.run();
+    hosts.forEach(Machine::powerOff);
+    hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
+    hosts.forEach(Machine::start);
+    stage.run(15);
+  }
+
+  private static Stage withOldState(List<String> clusters, String className) {
+    var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, clusters);
+    clusters.forEach(each -> stage.put(each, className, each, "old"));
+    stage.run(5);
+    return stage;
+  }
+
   private static void recover(Stage stage, String cluster) {
-    Node asked = stage.group.node(cluster);
-    stage.await(asked.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
-    stage.run(40);
-    stage.await(asked.aftermath().questions().keepOlder("test"));
-    stage.run(10);
+    recover(stage, List.of(cluster));
+  }
+
+  private static void recover(Stage stage, List<String> clusters) {
+    List<Node> asked = clusters.stream().map(stage.group::node).toList();
+    for (Node each : asked) {
+      stage.await(each.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
+      stage.run(40);
+    }
+    for (Node each : asked) {
+      stage.await(each.aftermath().questions().keepOlder("test"));
+      stage.run(10);
+    }
   }
 }

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */
 final class Rebuilding {
+  /** A group that is put back whole may have begun so many since its snapshot, and reuses none. */
+  private static final int FORGOTTEN_ERAS = 16;
+
   private Rebuilding() {}
 
   /**
@@ -34,6 +37,10 @@ final class Rebuilding {
         next,
         new ConfigChange.GiveUp(
             change.cluster(), facts.getClusterId(), change.shardCount(), directory));
+    if (change.putBack()) {
+      // Each cluster skips its share, since any one that was not put back knows the true era.
+      Abandonment.skipEras(next, Math.ceilDiv(FORGOTTEN_ERAS, Seats.joined(next).size()));
+    }
     Rebuild.Builder recorded = facts.toBuilder().setVersion(next.getVersion());
     if (facts.getSpreadTablesCount() > 0 && mayHaveStoodIn(next, facts.getClusterId())) {
       doubtEveryEntry(next);
@@ -96,28 +103,49 @@ final class Rebuilding {
     }
     inherited.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
     for (Rebuild.Builder rebuild : rebuilds) {
-      List<Integer> doubted = List.copyOf(rebuild.getOlderTablesList());
-      rebuild.setTrustedIn(next.getVersion()).clearOlderTables();
-      for (int table : doubted) {
+      rebuild.setTrustedIn(next.getVersion());
+      for (int table : rebuild.getOlderTablesList()) {
         List<KeeperList> lists = listsOf(next, table, rebuild);
-        if (keepsSomeAlone(lists)) {
+        if (hasNoLaterCopies(next, table, lists)) {
           rebuild.addKeptTables(table);
-        } else if (!lists.isEmpty()) {
-          rebuild.addOlderTables(table);
         }
       }
+      doubtOnly(
+          rebuild,
+          table ->
+              !rebuild.getKeptTablesList().contains(table)
+                  && !listsOf(next, table, rebuild).isEmpty());
     }
     for (int table : rebuilds.isEmpty() ? List.<Integer>of() : change.putBack()) {
       Rebuild.Builder last = rebuilds.getLast();
-      if (!last.getKeptTablesList().contains(table) && keepsSomeAlone(listsOf(next, table, last))) {
+      if (!last.getKeptTablesList().contains(table) && hasNoLaterCopies(next, table, listsOf(next, table, last))) {
         last.addKeptTables(table);
       }
     }
     return "keep the older copies of " + change.cluster();
   }
 
-  private static boolean keepsSomeAlone(List<KeeperList> lists) {
-    return lists.stream().anyMatch(list -> list.getMembersCount() == 1);
+  /** Whether some of the records have no standby, or every joined keeper's may be as old. */
+  private static boolean hasNoLaterCopies(
+      Configuration.Builder next, int table, List<KeeperList> lists) {
+    return lists.stream().anyMatch(list -> list.getMembersCount() == 1)
+        || (!lists.isEmpty()
+            && lists.stream()
+                .flatMap(list -> list.getMembersList().stream())
+                .map(member -> Seats.byId(next, member).getClusterId())
+                .distinct()
+                .filter(cluster -> Seats.of(next, cluster) != null)
+                .allMatch(cluster -> hasOlderCopies(next, table, cluster)));
+  }
+
+  /** Whether a rebuild has doubted its copies of the table, which are yet to be handed over. */
+  private static boolean hasOlderCopies(Configuration.Builder next, int table, long cluster) {
+    return rebuildsOf(next, cluster).stream()
+        .filter(
+            each ->
+                each.getOlderTablesList().contains(table)
+                    || each.getKeptTablesList().contains(table))
+        .anyMatch(each -> !listsOf(next, table, each).isEmpty());
   }
 
   private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {
