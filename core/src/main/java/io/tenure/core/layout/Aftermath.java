@@ -206,7 +206,12 @@ public final class Aftermath {
         .setKnownVersion(Math.max(0, pending.getKnownVersion() - 1))
         .addAllPartialTables(partialTables(pending));
     var change =
-        new ConfigChange.Rebuilt(cluster, controller.shardCount(), facts.build(), stillDoubted(), pending.getRolledBack());
+        new ConfigChange.Rebuilt(
+            cluster,
+            controller.shardCount(),
+            facts.build(),
+            stillDoubted(),
+            pending.getRolledBack());
     return group
         .operator()
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));

@@ -83,7 +83,8 @@ public sealed interface ConfigChange {
    * @param facts all but the version
    * @param stillDoubted the tables with a shard that an earlier rebuild has left in doubt
    */
-  record Rebuilt(String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted, boolean putBack)
+  record Rebuilt(
+      String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted, boolean putBack)
       implements ConfigChange {
     @Override
     public List<String> clusters() {

@@ -118,7 +118,8 @@ final class Rebuilding {
     }
     for (int table : rebuilds.isEmpty() ? List.<Integer>of() : change.putBack()) {
       Rebuild.Builder last = rebuilds.getLast();
-      if (!last.getKeptTablesList().contains(table) && hasNoLaterCopies(next, table, listsOf(next, table, last))) {
+      if (!last.getKeptTablesList().contains(table)
+          && hasNoLaterCopies(next, table, listsOf(next, table, last))) {
         last.addKeptTables(table);
       }
     }
