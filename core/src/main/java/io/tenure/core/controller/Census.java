@@ -130,6 +130,7 @@ final class Census {
       }
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getResumeWithoutCount() > 0) {
+      identity.declareCurrent();
       consensus.resumeWithout(query.getResumeWithoutList());
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {

@@ -273,6 +273,11 @@ public final class ClusterController implements Controller {
   }
 
   @Override
+  public boolean diskIsDeclaredCurrent() {
+    return identity.isDeclaredCurrent();
+  }
+
+  @Override
   public void reportUnsureTables(Supplier<Async<List<Integer>>> tables) {
     census.reportUnsureTables(tables);
   }

@@ -74,6 +74,9 @@ public interface Controller extends VoterContacts {
    */
   void reportUnsureTables(Supplier<Async<List<Integer>>> tables);
 
+  /** Whether an operator has told this process that its disk was not put back. */
+  boolean diskIsDeclaredCurrent();
+
   /** Gives what {@code cluster recover} shows beside the roster. */
   void reportRebuildFacts(Supplier<RebuildFacts> facts);
 

@@ -43,6 +43,8 @@ final class Identity {
   private HostIdentity stored;
   private Async<Done> joined = Async.DONE;
   private Runnable listener = () -> {};
+  private boolean declaredCurrent;
+  private boolean startedWithLosses;
 
   /** Refuses another host's folder, and one that can no longer say whose it is. */
   Identity(Ports ports, Messenger messenger) {
@@ -143,7 +145,18 @@ final class Identity {
     return stored.getForgotBefore();
   }
 
+  /** An operator says that the disk was not put back. That holds for this process alone. */
+  void declareCurrent() {
+    declaredCurrent = true;
+  }
+
+  /** The word does not cover a folder that was found copied or damaged. */
+  boolean isDeclaredCurrent() {
+    return declaredCurrent && !startedWithLosses;
+  }
+
   Async<Done> noteLostReplicas() {
+    startedWithLosses = true;
     return save(stored.toBuilder().setForgotBefore(UNDATED));
   }
 

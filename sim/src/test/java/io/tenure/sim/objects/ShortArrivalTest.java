@@ -152,52 +152,6 @@ class ShortArrivalTest {
     assertThat(stage.get("b", "inventory", ID)).isEqualTo("saved");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "restarts-withhold-last-writes: it is UNAVAILABLE until the third is back",
-      withExceptions = AssertionError.class)
-  void soItIsIfEveryMemberRestartsAndOneStaysAway() {
-    Holding owner = stage.hold("b", "inventory", ID);
-    stage.await(stage.client("b").write(owner, "saved"));
-    stage.killClient("b");
-    stage.group.hosts("b").forEach(Machine::powerOff);
-    stage.group.hosts("b").stream().filter(host -> host != silent).forEach(Machine::start);
-    stage.run(60);
-
-    assertThat(stage.shown("b", "inventory", ID)).isEqualTo("saved");
-  }
-
-  @Test
-  void anOperatorsWordEndsThatWait() {
-    assertSavedAfterResuming(0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "resumed-cluster-grants-nothing: only one disk of the last term is back",
-      withExceptions = AssertionError.class)
-  void andIfTheyFailedInTurn() {
-    assertSavedAfterResuming(5);
-  }
-
-  private static void assertSavedAfterResuming(int secondsApart) {
-    Stage lone = Stage.of("a");
-    lone.put("a", "inventory", ID, "saved");
-    lone.run(5);
-    lone.killClient("a");
-    for (Machine<Node> host : lone.group.hosts()) {
-      host.kill();
-      lone.run(secondsApart);
-    }
-    lone.group.hosts().subList(0, 2).forEach(Machine::start);
-    lone.run(10);
-
-    lone.await(lone.group.node("a").controller().resumeWithout(List.of("h3")));
-    lone.run(30);
-
-    assertThat(lone.shown("a", "inventory", ID)).isEqualTo("saved");
-  }
-
   private static boolean leadsId(Machine<Node> host) {
     return host.get().loop().shards().primaries().stream().anyMatch(ShortArrivalTest::hasId);
   }

@@ -73,7 +73,7 @@ public final class DiskService {
     return source.offer(request, PAGE_BYTES);
   }
 
-  public DiskReports reports(DiskInquiry inquiry) {
+  public DiskReports reports(DiskInquiry inquiry, boolean declaredCurrent) {
     DiskReports.Builder reports = DiskReports.newBuilder().setIncarnation(self.incarnation());
     for (long shard : inquiry.getShardsList()) {
       Replica replica = replicas.find(shard);
@@ -84,6 +84,7 @@ public final class DiskService {
                 .setTerm(replica.term())
                 .setLast(replica.disk().last())
                 .addAllGaps(replica.coverage().gaps().list())
+                .setDeclaredCurrent(declaredCurrent)
                 .setInDoubt(replica.inDoubt()));
       }
     }

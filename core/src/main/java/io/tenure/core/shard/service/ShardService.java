@@ -131,8 +131,8 @@ public final class ShardService implements Shards {
     ports.scheduler().every(TICK_NANOS, primaries::tick);
   }
 
-  DiskReports reports(DiskInquiry inquiry) {
-    return disks.reports(inquiry);
+  DiskReports reports(DiskInquiry inquiry, boolean declaredCurrent) {
+    return disks.reports(inquiry, declaredCurrent);
   }
 
   List<Integer> unsureTables() {

@@ -152,7 +152,7 @@ final class Succession {
   /**
    * The primary when every reachable member has restarted. Any one disk may have been rolled back,
    * so it takes the later of two that reached the open term, or else everyone's answer. A disk in
-   * doubt is not one of the two, though it may be the latest.
+   * doubt is not one of the two, though it may be the latest. One that an operator has declared current is as good as two.
    *
    * @param asked the hosts that may have the latest disk
    * @param answers by host; a host without the shard reports term 0
@@ -179,7 +179,12 @@ final class Succession {
             .filter(answer -> answer.getValue().getTerm() >= Math.max(1, open))
             .toList();
     boolean everyone = answers.keySet().containsAll(asked);
-    long sound = reached.stream().filter(answer -> !answer.getValue().getInDoubt()).count();
+    int sound =
+        reached.stream()
+            .map(Map.Entry::getValue)
+            .filter(disk -> !disk.getInDoubt())
+            .mapToInt(disk -> disk.getDeclaredCurrent() ? 2 : 1)
+            .sum();
     // Two disks may have been rolled back as well as one, so none that can answer is passed over.
     boolean moreToCome =
         asked.stream().anyMatch(host -> !answers.containsKey(host) && hosts.usable(host) != null);

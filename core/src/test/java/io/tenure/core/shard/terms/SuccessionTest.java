@@ -102,6 +102,16 @@ class SuccessionTest implements Succession.Hosts {
   }
 
   @Test
+  void oneThatIsDeclaredCurrentIsEnoughIfItIsSoundAndOfTheOpenTerm() {
+    runs.remove("b");
+    runs.remove("c");
+    DiskReport declared = disk(OPEN, 9).toBuilder().setDeclaredCurrent(true).build();
+    assertThat(latest(Map.of("a", declared))).isEqualTo("a");
+    assertThat(latest(Map.of("a", declared.toBuilder().setInDoubt(true).build()))).isNull();
+    assertThat(latest(Map.of("a", declared.toBuilder().setTerm(OPEN - 1).build()))).isNull();
+  }
+
+  @Test
   void afterARecoveryNoMemberIsTrustedAndEveryDiskIsAsked() {
     runs.remove("c");
     shard.setRecovering(true);
