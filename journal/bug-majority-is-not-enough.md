@@ -15,4 +15,4 @@
 
 **Cost.** It still takes a person.
 
-**Test.** `ClusterCommandTest.twoHostsOfThreeReopen…`, on real hosts.
+**Test.** `ClusterCommandTest.twoHostsOfThreeReopen…`, on real hosts. `AbsentVoterTest.theOtherTwoReopen` asks for that with no person, and is expected to fail.

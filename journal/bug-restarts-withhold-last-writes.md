@@ -14,10 +14,10 @@ On later code that case passed 80 seeds with the frame and without, so it was mo
 
 **What is left.** Take two runs that lose power just after the two returning members have synced [the word](bug-rebuild-revives-dropped-write.md) for a write. In one the third had synced it too, and the write was acknowledged.
 In the other it had not, and would drop the write in a rebuild, so it must not be shown. The two disks are the same in both. Only a third sync in a row before each acknowledgement would tell them apart.
-That was not tried: [slow disks](bug-slow-syncs-stop-saves.md) already take saves near a client's limit.
+That was not tried: [slow disks](bug-slow-syncs-stop-saves.md) already take saves near a client's limit. `--resume-without` does not help, as it speaks only of the disks that are back.
 
-**A wrong guess.** The first test, `ShortArrivalTest.soItIsIfEveryMemberRestartsAndOneStaysAway`, fails before it reaches the shard. Its three hosts are the controller's voters too, and with one away
-they open no session: "this host gives no lease until its cluster is in touch with the others". Release 0.3.0 does the same. That test is still expected to fail.
+**A wrong guess.** The first test, on a whole cluster, failed before it reaches the shard. Its three hosts are the controller's voters too, and with one away
+they open no session: "this host gives no lease until its cluster is in touch with the others". Release 0.3.0 does the same. That is [a bug of its own](bug-majority-is-not-enough.md).
 
 **Cost.** Nothing more is written. A restart decodes the ledger, about 35 bytes for each change that it replays; that was not timed.
 

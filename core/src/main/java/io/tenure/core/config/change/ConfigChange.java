@@ -82,6 +82,7 @@ public sealed interface ConfigChange {
    *
    * @param facts all but the version
    * @param stillDoubted the tables with a shard that an earlier rebuild has left in doubt
+   * @param putBack its disks are from an earlier time
    */
   record Rebuilt(
       String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted, boolean putBack)

@@ -122,7 +122,8 @@ public final class ShardControl {
         (_, asked) ->
             controller
                 .catchUp(asked.getPosition())
-                .then(_ -> toLoop.ask(() -> Async.of(service.reports(asked)))));
+                .map(_ -> controller.diskIsDeclaredCurrent())
+                .then(current -> toLoop.ask(() -> Async.of(service.reports(asked, current)))));
     return service;
   }
 

@@ -1,0 +1,14 @@
+# A group that was put back lost every protected object
+
+**Found by** a model tester, on real hosts.
+
+**How it showed.** Three clusters were put back by the runbook. Every `survive: rack` object came back, and every protected one was `LOST`, though all nine disks had it.
+
+**Cause.** `--keep-older` left protected classes to `config give-up`, so that they would come from their standbys with every write. But the standbys were put back too, and gave theirs up in turn.
+The first suspect, `spread_tables`, was innocent. The earlier test let each cluster finish its handover before the next had the word, so it never met this.
+
+**Fix.** `--keep-older` keeps a protected class too if every joined cluster that shares a list with this one has doubted or kept copies of it. The runbook gives `--put-back` everywhere before any `--keep-older`.
+
+**Not taken.** Keeping it whenever a give-up would write a list off, as with two clusters of three. Their older copies could then be served for the third's objects, of which no operator has spoken.
+
+**Test.** `PutBackUnnoticedTest.protectedObjectsAreKept…`.

@@ -1,0 +1,16 @@
+# A group that was put back used an era again
+
+**Narrowed.** **Found by** a model tester, on real hosts.
+
+**How it showed.** A whole group was put back to before a restore. Its grants then had lower epochs than before, so the feed's reader dropped later saves, and a moment lacked a live player.
+
+**Cause.** `--put-back` began the era after the snapshot's, which the forgotten restore had used.
+
+**Fix.** A group that is put back whole skips 16 eras more. Each cluster skips its share, since none can tell whether the others will be put back, and any one that is not knows the true era.
+
+**Cost.** A lone cluster's put-back uses 17 of the 511 eras, and that of one cluster in fourteen uses three. None skips more than a quarter of those that are left.
+
+**What is left.** More than 16 eras since the snapshot, and a snapshot that is put back twice with work in between. The disks, messages and words are the same both times.
+Only a clock or chance could differ, and nine bits can hold neither.
+
+**Tests.** `PutBackUnnoticedTest.noEraThatWasBegunSince…`. `evenIfTheSnapshotWasPutBackBefore` is expected to fail.
