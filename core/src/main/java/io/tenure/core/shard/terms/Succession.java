@@ -152,7 +152,8 @@ final class Succession {
   /**
    * The primary when every reachable member has restarted. Any one disk may have been rolled back,
    * so it takes the later of two that reached the open term, or else everyone's answer. A disk in
-   * doubt is not one of the two, though it may be the latest. One that an operator has declared current is as good as two.
+   * doubt is not one of the two, though it may be the latest. One that an operator has declared
+   * current is as good as two.
    *
    * @param asked the hosts that may have the latest disk
    * @param answers by host; a host without the shard reports term 0
