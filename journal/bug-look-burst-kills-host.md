@@ -13,7 +13,7 @@ their way to JSON, was wrong. Reading and larger bursts then showed more of the 
 - Look-ups and pages with states took the shard loop ahead of saves, for over 30 s in a burst of 8,000.
 
 **Fix.** A state is counted in `Memory` from its read until it is in a socket's buffer. Looks, reads, parties and unread
-answers get two thirds of the room at most. An answer with no room is `OVERLOADED`, or `UNKNOWN` if its call changed
+answers [leave room for saves](bug-looks-starve-reads.md). An answer with no room is `OVERLOADED`, or `UNKNOWN` if its call changed
 something. A caller that keeps room and reads nothing for 30 s is cut off. Look-ups and pages with states queue like
 claims.
 

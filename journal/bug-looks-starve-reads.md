@@ -1,9 +1,25 @@
-# Looks that wait for a dark standby crowd out reads
+# Looks that waited for a dark standby crowded out reads
 
-**Open. Found by** a model tester. It came with the fix by which a standby confirms a look at a protected object. That stays, since it prevents a wrong answer.
+**Found by** a model tester. It came with the fix by which a standby confirms a look at a protected object.
 
 **How it showed.** A group of two was cut during 50 looks a second at a protected object of 500 kB. Of 128 reads by the owner of an unprotected object of that size, 14 were `OVERLOADED`. Release 0.4.0 refused none.
 
-**Cause,** by reading. `Reception.look` holds the state in the memory that reads share, for the 5.5 s that it waits.
+**Cause.** `Reception.look` held the state in the 32 MiB that reads share, for the 5 s that it waited.
 
-**Not tried.** Give such looks only part of that memory. There is no test yet.
+**Fix.** Such looks have 32 MiB of their own. In a heap of under 336 MiB the two kinds still meet in the bound on all states.
+
+**Built, and not kept:** confirm first, and read the state in a second turn, so that nothing is held meanwhile. It passed the simulator and the tester's case.
+But the second turns ran as their confirmations came, past the scheduler that puts owners first. Beside 8,000 looks at a state of 4 MiB on a real host, saves took over 8 s in six runs of six.
+
+**The room for looks.** [An earlier fix](bug-look-burst-kills-host.md) left looks, reads and unread answers two thirds of the room for states, where 0.4.0 gave them all.
+They have all of it again. Saves borrow what those take from the room for open calls, up to a quarter of that, so the two rooms together are as large as before.
+
+| Eight owners save 500 kB beside those looks, in 512 MiB | Refused for memory |
+|---|---|
+| Two thirds | 0 of 395 |
+| All, and nothing is lent | 66 of 335, with the second turns |
+| All, and saves borrow | 0 of 1,904 |
+
+**Tests.** `ProtectedLookTest.andMeanwhileTakesNoRoomFromReads` and `MemoryTest.looksMayHaveAllTheRoom…`.
+
+**A lead.** In 256 MiB that burst slows saves to 0.6 s in about half of the runs, with either room, and one in fifty is then shed. States are read, find no room as answers, and are dropped, so the collector takes a third of the time. Charging each to the scheduler's slice did not end that.

@@ -44,7 +44,8 @@ record Reception(
   }
 
   /**
-   * What it has seen is confirmed after its turn, so that the owner does not wait for a standby.
+   * What it has seen is confirmed after its turn, so that the owner does not wait for a standby. A
+   * dark one keeps it waiting for seconds, so it then takes none of the room of reads.
    */
   private Async<ClusterAnswer> look(Place place, EraFence fence) {
     TransferStep look = TransferStep.newBuilder().setLook(Empty.getDefaultInstance()).build();
@@ -54,7 +55,8 @@ record Reception(
             place,
             record -> {
               fence.check();
-              record.permit(Memory.Use.SHOWING);
+              boolean hasStandbys = record.list().getMembersCount() > 1;
+              record.permit(hasStandbys ? Memory.Use.AWAITING_STANDBY : Memory.Use.SHOWING);
               var draft = new Draft(record);
               record.countStateUntil(answered);
               ClusterAnswer seen = answer(draft, look);

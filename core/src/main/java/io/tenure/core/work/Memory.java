@@ -90,6 +90,7 @@ public final class Memory {
     REPEATING(16, "states that may have to be sent again"),
     GATHERING(48, "grants that wait for the rest of their party"),
     SHOWING(32, "states being looked at or read by their owners"),
+    AWAITING_STANDBY(32, "states whose looks wait for a standby"),
     SENDING(32, "answers on their way to a connection"),
     UNREAD(128, "answers that are not yet read");
 
@@ -102,8 +103,8 @@ public final class Memory {
     }
 
     /** Whether callers can fill it at little cost to themselves, or keep it filled. */
-    private boolean yieldsToSaves() {
-      return this == GATHERING || this == SHOWING || this == UNREAD;
+    private boolean isCheapToFill() {
+      return this == GATHERING || this == SHOWING || this == AWAITING_STANDBY || this == UNREAD;
     }
   }
 
@@ -116,6 +117,7 @@ public final class Memory {
   private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
   private long callsBytes;
   private long statesBytes;
+  private long cheapBytes;
 
   public Memory(Probe probe, long heapBytes) {
     this.probe = probe;
@@ -221,7 +223,7 @@ public final class Memory {
   /** The same, for a call that will {@linkplain #closeCall say} when it ends. */
   public void openCall(Work kind, Use use, int stateBytes) {
     int bytes = callBytes(stateBytes);
-    if (callsBytes + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
+    if (callsBytes + lentBytes() + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
       throw refusal("this host has as many calls open as its memory allows");
     }
     if (isLarge(stateBytes)) {
@@ -293,13 +295,26 @@ public final class Memory {
 
   private boolean fits(Use use, int bytes, long ownBytes) {
     long held = statesByUse.getOrDefault(use, 0L);
-    long limit = use.yieldsToSaves() ? statesLimit / 3 * 2 : statesLimit;
+    long limit = use.isCheapToFill() ? statesLimit : statesLimit + lendableBytes();
     return held == ownBytes || (held + bytes <= use.mostBytes && statesBytes + bytes <= limit);
+  }
+
+  /**
+   * What looks and unread answers take of the room for states, saves may borrow from the calls. It
+   * is less than the third that only owners have there, so their small calls go on too.
+   */
+  private long lendableBytes() {
+    return Math.min(cheapBytes, callsLimit / 4);
+  }
+
+  private long lentBytes() {
+    return Math.clamp(statesBytes - statesLimit, 0, lendableBytes());
   }
 
   void count(Use use, long bytes) {
     statesByUse.merge(use, bytes, Long::sum);
     statesBytes += bytes;
+    cheapBytes += use.isCheapToFill() ? bytes : 0;
   }
 
   private Refusal refusal(String reason) {

@@ -51,6 +51,29 @@ class MemoryTest {
     assertThat(memory.passingBytes()).isZero();
   }
 
+  @Test
+  void looksMayHaveAllTheRoomForStatesAndSavesAndSmallCallsStillGoOn() {
+    long usable = HEAP - 16 * MIB;
+
+    assertThat(fill(Use.SHOWING)).isBetween(usable * 19 / 100, usable * 20 / 100);
+    assertThat(fill(Use.WRITING)).isBetween(usable * 3 / 100, usable * 4 / 100);
+    assertThat(fill(Work.CLAIM)).isNotEmpty();
+    assertThat(fill(Work.OWNER)).isNotEmpty();
+    assertThat(memory.passingBytes()).isLessThanOrEqualTo(usable * 35 / 100);
+  }
+
+  private long fill(Use use) {
+    long before = memory.statesBytes();
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                memory.hold(use, 64 << 10, Async::new);
+              }
+            })
+        .isInstanceOf(Refusal.class);
+    return memory.statesBytes() - before;
+  }
+
   private List<Async<Done>> fill(Work kind) {
     var calls = new ArrayList<Async<Done>>();
     try {
