@@ -3,13 +3,11 @@ package io.tenure.sim.objects;
 import static io.tenure.sim.objects.Exchanges.RACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Failure;
-import io.tenure.protocol.wire.Post;
-import io.tenure.protocol.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +43,8 @@ class PostFloodTest {
     List<String> answers = flood(2304, ordered + 1);
     assertThat(post("honest", ordered)).isEqualTo("new");
 
-    answers.addAll(flood(1792, ordered + 1));
-    assertThat(answers).containsOnly("new");
+    answers.addAll(flood(2048, stage.world.wallMillis()));
+    assertThat(answers).hasSize(4352).containsOnly("new");
     stage.run(15);
     assertThat(post("later", stage.world.wallMillis())).isEqualTo("new");
     assertThat(post("honest", ordered)).isEqualTo("TOO_OLD");
@@ -116,17 +114,12 @@ class PostFloodTest {
     return stage.await(Async.all(Stream.generate(() -> send(issuedAtMs)).limit(256).toList()));
   }
 
-  /** One attempt. */
   private Async<String> send(long issuedAtMs) {
-    var post =
-        Post.newBuilder()
-            .setTo(Requests.name(RACK, "bob"))
-            .setKey("k" + keys++)
-            .setIssuedAtMs(issuedAtMs);
     return stage
         .client("a")
-        .raw(stage.group.hosts("a").getFirst(), Request.newBuilder().setPost(post))
-        .map(answer -> answer.hasPosted() ? "new" : describe(answer.getFailure()));
+        .post(RACK, "bob", "k" + keys++, issuedAtMs, ByteString.EMPTY)
+        .map(posted -> posted.getRepeat() ? "repeat" : "new")
+        .recover(refusal -> Async.of(describe(refusal.failure())));
   }
 
   private static String describe(Failure failure) {
