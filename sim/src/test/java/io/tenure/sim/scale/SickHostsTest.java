@@ -6,6 +6,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.Verdict;
@@ -251,6 +252,44 @@ class SickHostsTest {
     caughtUp.run();
     assertThat(leader()).isEqualTo(second).isNotEqualTo(first);
     assertThat(verdicts()).containsOnlyKeys(first.name());
+  }
+
+  /** The verdict on a process that has restarted since is still in the log. */
+  @Test
+  void aHostThatIsElectedWhileItIsSetAsideGivesUpItsOffice() {
+    start(8, 4);
+    Machine<Node> first = leader();
+    List<String> voters = first.get().roster().voters();
+    Machine<Node> sick =
+        group.hosts().stream()
+            .filter(host -> voters.contains(host.name()) && !host.equals(first))
+            .findFirst()
+            .orElseThrow();
+    Sickness.DISK.afflict(sick);
+    playUntil(() -> verdicts().get(sick.name()) == Kind.SLOW_DISK);
+    var rigged =
+        world
+            .network()
+            .drop(
+                flight ->
+                    flight.body() instanceof RaftEnvelope raft
+                        && (raft.hasVoteRequest() || raft.hasPreVoteRequest())
+                        && !flight.from().equals(sick));
+    var leaderless = world.network().drop(flight -> flight.body() instanceof RaftEnvelope);
+    world.runUntil(() -> !first.get().controller().leading());
+    leaderless.heal();
+    world.runUntil(() -> sick.get().controller().leading());
+    rigged.heal();
+    Machine<Node> other =
+        group.hosts().stream()
+            .filter(host -> !voters.contains(host.name()))
+            .findFirst()
+            .orElseThrow();
+    other.kill();
+    world.runFor(Duration.ofSeconds(4));
+    other.start();
+
+    world.runUntil(Duration.ofSeconds(20), () -> !sick.get().controller().leading());
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tenure.core.wire.Verdict;
 import io.tenure.core.wire.Verdicts;
 import io.tenure.protocol.wire.Empty;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,10 +44,13 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   /** Null unless there is one against the process that the roster has. */
   @Nullable Verdict of(String name) {
     Verdict verdict = byHost.get(name);
-    Roster.Host host = verdict == null ? null : roster.host(name);
-    return verdict != null && host != null && host.peer().incarnation() == verdict.getIncarnation()
-        ? verdict
-        : null;
+    return verdict != null && stands(verdict) ? verdict : null;
+  }
+
+  /** A verdict lapses with its process, which takes no commit. */
+  private boolean stands(Verdict verdict) {
+    Roster.Host host = roster.host(verdict.getHost());
+    return host != null && host.peer().incarnation() == verdict.getIncarnation();
   }
 
   /** On the leader. */
@@ -64,7 +68,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
 
   /** Whether a successor would know every verdict that can be handed on. */
   boolean saved() {
-    return standing().equals(committed);
+    return standing(byHost.values()).equals(standing(committed.getVerdictsList()));
   }
 
   void onChange(Runnable listener) {
@@ -125,7 +129,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
     if (!committing && controller.leading() && !saved()) {
       committing = true;
       commit
-          .apply(standing())
+          .apply(standing(byHost.values()))
           .always(() -> scheduler.after(Lateness.TICK_NANOS, this::commitAgain));
     }
   }
@@ -135,10 +139,9 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
     commitChanges();
   }
 
-  private Verdicts standing() {
+  private Verdicts standing(Collection<Verdict> verdicts) {
     return Verdicts.newBuilder()
-        .addAllVerdicts(
-            byHost.values().stream().filter(each -> of(each.getHost()) != null).toList())
+        .addAllVerdicts(verdicts.stream().filter(this::stands).toList())
         .build();
   }
 }
