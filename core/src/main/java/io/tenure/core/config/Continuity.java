@@ -8,16 +8,21 @@ import java.util.Objects;
 
 /**
  * Whether a standing that is over still says anything of the cluster's disks. This host may have
- * been out of touch since, while a majority of the voters worked on and was then put back.
+ * been out of touch since, while a majority of the voters worked on and was then put back. A voter
+ * that was in touch within a standing knows as much as one whose standing runs.
  */
 final class Continuity {
+  private final Parts parts;
   private final Controller controller;
   private final Roster roster;
   private List<Peer> voters = List.of();
+  private long inTouchUntilNanos;
 
-  Continuity(Controller controller, Roster roster) {
-    this.controller = controller;
+  Continuity(Parts parts, Roster roster) {
+    this.parts = parts;
     this.roster = roster;
+    controller = parts.controller();
+    inTouchUntilNanos = parts.nowNanos();
   }
 
   void standingRuns() {
@@ -30,16 +35,18 @@ final class Continuity {
   }
 
   /** Restarts that the other voters have worked through must not add up to a majority. */
-  void leaderAnswered() {
+  void leaderAnswered(long askedNanos) {
     if (mayVouchToOthers()) {
       standingRuns();
+      inTouchUntilNanos = askedNanos + parts.settings().standing().toNanos();
     }
   }
 
-  /** False if this process has seen no standing run, or most voters have restarted since. */
+  /** False if this process has seen no standing run, or lost touch while most voters restarted. */
   boolean isUnbroken() {
     return !voters.isEmpty()
-        && voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2;
+        && (inTouchUntilNanos - parts.nowNanos() > 0
+            || voters.stream().filter(this::hasRestarted).count() <= voters.size() / 2);
   }
 
   /** Only a voter that hears its leader is sure to know of every restart. */

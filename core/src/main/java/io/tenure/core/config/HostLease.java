@@ -80,7 +80,7 @@ final class HostLease {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
-    continuity = new Continuity(parts.controller(), roster);
+    continuity = new Continuity(parts, roster);
     pastStanding =
         new PastStanding(
             parts,
@@ -273,7 +273,7 @@ final class HostLease {
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
-    continuity.leaderAnswered();
+    continuity.leaderAnswered(sentNanos);
     deadlinesMoved();
     pastStanding.learn();
     logChange();

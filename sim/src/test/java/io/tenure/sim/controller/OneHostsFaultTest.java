@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of one host's links, or its restart, stops nothing that the other hosts could do. */
@@ -114,6 +116,29 @@ class OneHostsFaultTest {
             host ->
                 assertThat(host.get().group().savingLeftNanos())
                     .isBetween(left - slack, left + slack));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoOwnersIfAllVotersButOneRestartAtOnce(boolean leaderRunsOn) {
+    Holding held = world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()));
+    world.network().cut(group.site("a"), group.site("b", "c"));
+    run(60);
+    List<String> voters = leader().get().roster().voters();
+    Machine<Node> runsOn =
+        group.hosts("a").stream()
+            .filter(host -> voters.contains(host.name()) && host.equals(leader()) == leaderRunsOn)
+            .findFirst()
+            .orElseThrow();
+    var others = group.hosts("a").stream().filter(host -> !host.equals(runsOn)).toList();
+
+    others.forEach(Machine::kill);
+    run(2);
+    others.forEach(Machine::start);
+    run(60);
+
+    world.await(game.write(held, "sword"));
+    assertThat(group.hosts("a")).allMatch(host -> host.get().group().maySave());
   }
 
   @Test
