@@ -287,15 +287,16 @@ class PlacesTest {
 
   /** The leaver's empty sweep finishes a list of two again. One of three needs a ballot. */
   @ParameterizedTest
-  @CsvSource({"ab", "abc"})
-  void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd(String keepers) {
+  @CsvSource({"ab, false", "abc, false", "ab, true", "abc, true"})
+  void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd(
+      String keepers, boolean reboots) {
     var rig = new Rig(keepers, "z");
     rig.retire("b", "a");
     rig.awaitRest("z");
     var news = rig.drop(call -> call.is(Step.LEARN));
     assertThat(rig.homeOf("z", NAME, 1)).isEqualTo(1);
 
-    rig.forgetGossip();
+    rig.forgetGossip(reboots);
     news.heal();
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(1);
@@ -304,8 +305,8 @@ class PlacesTest {
 
   /** Of four, with one silent, the old list has no quorum without the keeper that closed it. */
   @ParameterizedTest
-  @CsvSource({"ab", "abcd"})
-  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers) {
+  @CsvSource({"ab, false", "abcd, false", "ab, true", "abcd, true"})
+  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers, boolean reboots) {
     var rig = new Rig(keepers, "z");
     // A bare promise, which takes a ballot in the old list each time that it is shipped.
     var votes = rig.drop(call -> call.is(Step.ACCEPT));
@@ -316,7 +317,7 @@ class PlacesTest {
     rig.world.runUntil(() -> rig.entries("a") == 0);
 
     rig.drop(call -> call.from().equals("d") || call.to().equals("d"));
-    rig.forgetGossip();
+    rig.forgetGossip(reboots);
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(2);
     rig.awaitRest("a");

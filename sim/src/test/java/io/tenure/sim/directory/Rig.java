@@ -137,13 +137,18 @@ final class Rig {
         .drop(flight -> flight.to().cluster().equals(cluster) && hasFacts(flight.body()));
   }
 
-  /** Every host loses what gossip has brought it, as in a power cut before it is saved. */
-  void forgetGossip() {
-    group.hosts().forEach(Machine::powerOff);
+  /**
+   * Every host loses what gossip has brought it, as in a crash before it is saved.
+   *
+   * @param reboots whether the machines do. Each is a sole voter, whose last run is then outwaited
+   */
+  void forgetGossip(boolean reboots) {
+    group.hosts().forEach(reboots ? Machine::powerOff : Machine::kill);
     group.hosts().forEach(host -> assertThat(host.disk().corrupt("gossip")).isTrue());
     group.hosts().forEach(Machine::start);
-    // Each is a sole voter, whose run before the reboot is outwaited.
-    world.runUntil(Duration.ofSeconds(30), () -> host("b").get().group().active());
+    if (reboots) {
+      world.runFor(Duration.ofNanos(Settings.outwaitNanos(Settings.DEFAULTS.standing())));
+    }
     run(10);
   }
 

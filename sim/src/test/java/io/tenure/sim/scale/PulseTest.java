@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.ShardBatch;
@@ -28,9 +31,6 @@ import org.junit.jupiter.api.Test;
 class PulseTest {
   private static final int OWNERS = 180;
 
-  /** A grant's signature may have to wait so long for a relay's next round. */
-  private static final long RELAYS_REST_NANOS = ofMillis(2).toNanos();
-
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private final SimClient game;
@@ -46,7 +46,10 @@ class PulseTest {
 
   @Test
   void aCrowdsSavesLeaveAllHostsTogetherAndNoClaimWaitsForThat() {
+    var measured = new Async<Done>();
+    keepRelaysBusyUntil(measured);
     long[] alone = {slowestGrant(), slowestTakeover()};
+    measured.complete(Done.DONE);
     Holding held = world.await(claim("lone"));
     assertThat(slowest(() -> took(game.write(held, "s")))).isLessThan(Pulse.PERIOD_NANOS);
 
@@ -65,8 +68,8 @@ class PulseTest {
     // The others have joined the question that confirms an earlier save of their shard.
     assertThat(phases.stream().filter(phase -> phase == 0))
         .hasSizeGreaterThan(phases.size() * 3 / 4);
-    assertThat(slowestGrant()).isLessThan(alone[0] + RELAYS_REST_NANOS + Pulse.PERIOD_NANOS / 4);
-    assertThat(slowestTakeover()).isLessThan(alone[1] + RELAYS_REST_NANOS + Pulse.PERIOD_NANOS / 2);
+    assertThat(slowestGrant()).isLessThan(alone[0] + Pulse.PERIOD_NANOS / 4);
+    assertThat(slowestTakeover()).isLessThan(alone[1] + Pulse.PERIOD_NANOS / 2);
     group.check();
   }
 
@@ -107,6 +110,20 @@ class PulseTest {
     group.check();
   }
 
+  /** A grant waits for its relay's next round beside any other work, with or without a pulse. */
+  private void keepRelaysBusyUntil(Async<Done> over) {
+    if (!over.isDone()) {
+      Machine<Node> host = group.hosts().getLast();
+      host.submit(() -> host.get().controller().relays().forEach(relay -> ask(host.get(), relay)));
+      world.after(ofMillis(1), () -> keepRelaysBusyUntil(over));
+    }
+  }
+
+  private static void ask(Node from, Address relay) {
+    var question = CountersignByRelay.getDefaultInstance();
+    var _ = from.messenger().call(relay, question, CountersignByRelay.class, Pulse.PERIOD_NANOS);
+  }
+
   private void gather() {
     for (int owner = 0; owner < OWNERS; owner++) {
       claim("p" + owner).whenDone(this::keepSaving, _ -> {});
@@ -144,9 +161,10 @@ class PulseTest {
     world.await(other.activate("inventory", "passed", Claim.FAIL.orCreate()).then(other::release));
     return slowest(
         () -> {
-          var _ =
-              game.writeAndRelease(
-                  world.await(claim("passed")), ByteString.copyFromUtf8("at " + world.nowNanos()));
+          Holding last = world.await(claim("passed"));
+          // A grant ends with its relay's round, and the save should meet any moment of the next.
+          world.runFor(Duration.ofNanos(world.random().nextLong(Pulse.PERIOD_NANOS)));
+          var _ = game.writeAndRelease(last, ByteString.copyFromUtf8("at " + world.nowNanos()));
           world.runFor(Duration.ofNanos(500_000));
           Async<Holding> grant = other.activate("inventory", "passed", Claim.WAIT);
           long nanos = took(grant);

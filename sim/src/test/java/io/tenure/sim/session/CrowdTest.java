@@ -57,10 +57,11 @@ class CrowdTest {
     group.check();
   }
 
-  /** A renewal that happens to meet a save takes a second connection to its host. */
+  /** A renewal that happens to meet a save takes one more connection, for up to a minute. */
   private void assertKeepsToThreeHosts() {
     assertThat(group.connectedHosts()).isEqualTo(3);
-    assertThat(group.connections()).isLessThanOrEqualTo(2 * 3);
+    assertThat(group.connections()).isLessThanOrEqualTo(3 + 1);
+    world.runUntil(ofSeconds(60), () -> group.connections() == 3);
   }
 
   @Test
