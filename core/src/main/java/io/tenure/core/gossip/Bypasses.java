@@ -1,58 +1,62 @@
 package io.tenure.core.gossip;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.google.protobuf.Message;
 import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.PathProbe;
+import io.tenure.core.wire.RelayedPacket;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends calls through a neighbour, a host of this cluster, to a peer that answers the neighbour and
- * not this host. So one host's lost route does not cut off the shards or the controller that it
- * leads.
+ * Sends messages through a neighbour, a host of this cluster, to a peer that answers the neighbour
+ * and not this host. So a lost route stops neither a shard nor the controller's work with other
+ * clusters.
  *
- * <p>It covers calls to other clusters, and those that are passed on to a primary. Replication and
- * the controller keep to their own links, since their silence is how a sick host is found.
+ * <p>It covers all that goes to other clusters, and all that concerns shards. The controller and
+ * the judge of health keep to their own links, since they must know who reaches whom.
  */
 public final class Bypasses implements Messenger.Paths {
   private static final Logger LOG = LoggerFactory.getLogger(Bypasses.class);
   private static final long PROBE_NANOS = SECONDS.toNanos(1);
+
+  /** Two of these open a bypass, well before a silent replica counts as stuck. */
+  private static final long STEP_NANOS = PROBE_NANOS / 2;
+
+  /** For other clusters' hosts, which may never be called again. */
   private static final long KEPT_UNUSED_NANOS = SECONDS.toNanos(60);
 
-  private static final class Bypass {
-    final Address via;
+  /** The way to a peer that is in doubt or bypassed. */
+  private static final class Route {
+    @Nullable Address via;
     long usedNanos;
-
-    Bypass(Address via, long usedNanos) {
-      this.via = via;
-      this.usedNanos = usedNanos;
-    }
+    boolean provedDirect;
   }
 
   private final Ports ports;
   private final Messenger messenger;
   private final Supplier<Hosts> roster;
-  private final Map<Address, Bypass> bypasses = new HashMap<>();
-  private final Set<Address> underReview = new HashSet<>();
+  private final Map<Address, Route> underReview = new HashMap<>();
   private final Map<Address, Roster.Host> neighbours = new HashMap<>();
   private @Nullable Hosts neighboursOf;
-  private long neighboursTried;
 
   public Bypasses(Ports ports, Messenger messenger, Supplier<Hosts> roster) {
     this.ports = ports;
@@ -65,94 +69,143 @@ public final class Bypasses implements Messenger.Paths {
   }
 
   @Override
-  public @Nullable Address via(Address to, Message request) {
-    Bypass bypass = bypasses.isEmpty() ? null : bypasses.get(to);
-    if (bypass == null || !covers(to, request.getClass())) {
+  public @Nullable Address via(Address to, Class<? extends Message> type) {
+    Route route = underReview.isEmpty() ? null : underReview.get(to);
+    if (route == null || route.via == null || !covers(to, type)) {
       return null;
     }
     ports.probe().count("call_bypassed");
-    bypass.usedNanos = now();
-    return bypass.via;
+    route.usedNanos = now();
+    return route.via;
   }
 
   @Override
-  public void unanswered(Address to, Class<? extends Message> request) {
-    if (covers(to, request) && underReview.add(to)) {
-      review(to, nextNeighbour(to));
+  public void unanswered(Address to, Class<? extends Message> type) {
+    if (covers(to, type)) {
+      var _ = doubt(to);
     }
   }
 
-  private boolean covers(Address to, Class<? extends Message> request) {
+  /** A batch's acknowledgement goes back the same way, and need not wait for a second review. */
+  @Override
+  public void cameThrough(Address from, Address via) {
+    if (neighbour(from) != null && neighbour(via) != null) {
+      Route route = doubt(from);
+      if (route.via == null && !route.provedDirect) {
+        note(from, route, via);
+      }
+    }
+  }
+
+  private boolean covers(Address to, Class<? extends Message> type) {
+    if (type == PathProbe.class
+        || type == RelayedPacket.class
+        || to.equals(ports.self().address())) {
+      return false;
+    }
+    Roster.Host own = neighbour(to);
+    return own == null || (own.up() && Side.handling(type) == Side.SHARDS);
+  }
+
+  private Roster.@Nullable Host neighbour(Address address) {
     if (!roster.get().equals(neighboursOf)) {
       neighboursOf = roster.get();
       neighbours.clear();
       neighboursOf.hosts().forEach(host -> neighbours.put(host.peer().address(), host));
     }
-    Roster.Host own = neighbours.get(to);
-    return request != PathProbe.class
-        && (own == null
-            || (own.up() && (request == ClusterRequest.class || request == ForwardedCall.class)));
+    return neighbours.get(address);
   }
 
-  /** Tries both ways at once, as a peer that is merely slow or busy is so by either. */
-  private void review(Address to, @Nullable Address via) {
-    if (via == null) {
+  private Route doubt(Address to) {
+    Route route = underReview.get(to);
+    if (route == null) {
+      route = new Route();
+      underReview.put(to, route);
+      review(to, route);
+    }
+    return route;
+  }
+
+  /** Most peers that are late have a sound route, so no neighbour is troubled at first. */
+  private void review(Address to, Route route) {
+    probe(to, null, STEP_NANOS)
+        .whenDone(
+            _ -> {
+              route.via = null;
+              route.provedDirect = true;
+              ports.scheduler().after(STEP_NANOS, () -> underReview.remove(to));
+            },
+            _ -> compareWays(to, route));
+  }
+
+  /** Tries all ways at once, as a peer that is merely slow or busy is so by any. */
+  private void compareWays(Address to, Route route) {
+    List<Address> ways =
+        Stream.concat(Stream.ofNullable(route.via), drawNeighbours(to)).distinct().toList();
+    if (ways.isEmpty()) {
       underReview.remove(to);
       return;
     }
-    long began = now();
-    Async<Boolean> direct = answers(to, null);
-    Async<Boolean> around = answers(to, via);
-    Async.all(List.of(direct, around))
-        .always(
-            () -> {
-              boolean needed = around.now() && !direct.now();
-              note(to, needed ? via : null);
-              ports
-                  .scheduler()
-                  .after(Math.max(0, began + PROBE_NANOS - now()), () -> reviewAgain(to));
-            });
+    Async<PathProbe> direct = probe(to, null, PROBE_NANOS + STEP_NANOS);
+    List<Async<Address>> around =
+        ways.stream().map(via -> probe(to, via, PROBE_NANOS).map(_ -> via)).toList();
+    Runnable choose =
+        () -> {
+          Optional<Address> way =
+              around.stream().filter(Async::succeeded).map(Async::now).findFirst();
+          note(to, route, direct.succeeded() ? null : way.orElse(null));
+          reviewAgain(to, route);
+        };
+    Async.first(1, around)
+        .always(() -> ports.scheduler().after(STEP_NANOS + messenger.allowanceNanos(), choose));
   }
 
-  private void note(Address to, @Nullable Address via) {
-    if (via == null) {
-      bypasses.remove(to);
-    } else if (bypasses.putIfAbsent(to, new Bypass(via, now())) == null) {
+  private void note(Address to, Route route, @Nullable Address via) {
+    if (route.via == null && via != null) {
       LOG.warn("{} answers only through {}; check this host's network", to, via);
+      route.usedNanos = now();
+      doubtRackOf(to);
+    }
+    route.via = via;
+  }
+
+  /** Or each would be found only by a call that waits, whenever a shard moves there. */
+  private void doubtRackOf(Address bypassed) {
+    Roster.Host lost = neighbour(bypassed);
+    for (Roster.Host host : roster.get().hosts()) {
+      if (lost != null && host.up() && host.rack().equals(lost.rack())) {
+        var _ = doubt(host.peer().address());
+      }
     }
   }
 
-  private void reviewAgain(Address to) {
-    Bypass bypass = bypasses.get(to);
-    if (bypass != null && now() - bypass.usedNanos < KEPT_UNUSED_NANOS) {
-      review(to, bypass.via);
+  private void reviewAgain(Address to, Route route) {
+    boolean wanted = neighbour(to) != null || now() - route.usedNanos < KEPT_UNUSED_NANOS;
+    if (route.via != null && wanted) {
+      review(to, route);
     } else {
-      bypasses.remove(to);
       underReview.remove(to);
     }
   }
 
-  private Async<Boolean> answers(Address to, @Nullable Address via) {
-    return messenger
-        .call(to, via, PathProbe.getDefaultInstance(), PathProbe.class, PROBE_NANOS)
-        .handle(_ -> Async.of(true), _ -> Async.of(false));
+  /**
+   * One of a third rack, one of the peer's and one of this host's. They are in that order since a
+   * rack's hosts may share the route that was lost.
+   */
+  private Stream<Address> drawNeighbours(Address to) {
+    List<Address> ends = List.of(to, ports.self().address());
+    List<String> racks =
+        ends.stream().map(this::neighbour).filter(Objects::nonNull).map(Roster.Host::rack).toList();
+    return roster.get().hosts().stream()
+        .filter(host -> host.up() && !ends.contains(host.peer().address()))
+        .collect(groupingBy(host -> racks.indexOf(host.rack()), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .map(hosts -> hosts.get(ports.random().nextInt(hosts.size())).peer().address());
   }
 
-  /** Each in turn, and other racks first, as a rack's hosts may share the route that was lost. */
-  private @Nullable Address nextNeighbour(Address to) {
-    Address self = ports.self().address();
-    Roster.Host own = neighbours.get(self);
-    List<Roster.Host> up =
-        roster.get().hosts().stream()
-            .filter(host -> host.up() && !List.of(self, to).contains(host.peer().address()))
-            .toList();
-    List<Roster.Host> apart =
-        up.stream().filter(host -> own == null || !host.rack().equals(own.rack())).toList();
-    List<Roster.Host> choice = apart.isEmpty() ? up : apart;
-    long turn = ports.self().incarnation() + neighboursTried++;
-    return choice.isEmpty()
-        ? null
-        : choice.get(Math.floorMod(turn, choice.size())).peer().address();
+  private Async<PathProbe> probe(Address to, @Nullable Address via, long timeoutNanos) {
+    return messenger.call(to, via, PathProbe.getDefaultInstance(), PathProbe.class, timeoutNanos);
   }
 
   private long now() {

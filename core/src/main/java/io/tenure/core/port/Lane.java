@@ -22,6 +22,7 @@ import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
+import io.tenure.core.wire.PathProbe;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ReachQuery;
@@ -79,6 +80,7 @@ public enum Lane {
           LargeAnswer.class,
           PeerComplaint.class,
           ContactProbe.class,
+          PathProbe.class,
           HealthProbe.class,
           HealthProbeReply.class);
 

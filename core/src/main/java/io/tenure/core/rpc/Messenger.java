@@ -1,5 +1,7 @@
 package io.tenure.core.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
@@ -49,20 +51,29 @@ public final class Messenger {
   /** That is a link of 8 Mbit/s. */
   private static final long NANOS_PER_BYTE = 1_000;
 
+  /** After so long a silence, the route to a peer is in doubt. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** How often an open call's route is looked at. */
+  private static final long ROUTE_CHECK_NANOS = MILLISECONDS.toNanos(500);
+
   /** Who may send a message. */
   public enum Scope {
     CLUSTER,
     GROUP
   }
 
-  /** Chooses the way that a call takes. Its answer comes back the same way. */
+  /** Chooses the way that a message takes. A call's answer comes back the same way. */
   public interface Paths {
     /** The host to go through; null to go directly. */
-    default @Nullable Address via(Address to, Message request) {
+    default @Nullable Address via(Address to, Class<? extends Message> type) {
       return null;
     }
 
-    default void unanswered(Address to, Class<? extends Message> request) {}
+    default void unanswered(Address to, Class<? extends Message> type) {}
+
+    /** A one-way message has come through a third host. */
+    default void cameThrough(Address from, Address via) {}
   }
 
   /** Decides which packets of other clusters are turned away. */
@@ -91,15 +102,20 @@ public final class Messenger {
 
     final Class<? extends Message> type;
     final Async<Message> reply = new Async<>();
-    Scheduler.Timer deadline;
+    final Lane lane;
+    final long dueNanos;
+    Scheduler.Timer timer;
+    int routeChecks;
 
     /** What is added once the deadline has come. */
     long moreNanos;
 
-    Call(Address to, Address firstHop, Message request, Scheduler.Timer deadline) {
+    Call(Address to, Address firstHop, Message request, long dueNanos, Scheduler.Timer timer) {
       this.to = to;
       this.firstHop = firstHop;
-      this.deadline = deadline;
+      this.dueNanos = dueNanos;
+      this.timer = timer;
+      lane = Lane.of(request);
       type = request.getClass();
       moreNanos = travelNanos(request.getSerializedSize());
     }
@@ -241,24 +257,33 @@ public final class Messenger {
 
   public void send(Address to, Message body) {
     if (fits(body)) {
-      transmit(to, null, 0, body);
+      transmit(to, paths.via(to, body.getClass()), 0, body);
     }
   }
 
   /** Sends one way, to a host of this cluster. The bytes are the caller's again on return. */
   public void sendFlat(Address to, byte[] bytes, int offset, int length) {
     var stamps = head.stamp(0, Flat.getDefaultInstance());
-    if (length > Network.MAX_FLAT_BYTES || to.equals(ports.self().address())) {
+    if (length > Network.MAX_FLAT_BYTES
+        || to.equals(ports.self().address())
+        || paths.via(to, Flat.class) != null) {
       send(to, stamps.withFlat(bytes, offset, length).body());
     } else {
       ports.network().sendFlat(to, stamps, bytes, offset, length);
     }
   }
 
+  /** A message has had no answer for so long, which may be the fault of its route. */
+  public void noteSilence(Address to, Class<? extends Message> type, long nanos) {
+    if (nanos >= OVERDUE_NANOS + allowanceNanos()) {
+      paths.unanswered(to, type);
+    }
+  }
+
   /** Asks once. With no reply in time, or a broken connection, the result is {@code UNKNOWN}. */
   public <R extends Message> Async<R> call(
       Address to, Message request, Class<R> replyType, long timeoutNanos) {
-    return call(to, paths.via(to, request), request, replyType, timeoutNanos);
+    return call(to, paths.via(to, request.getClass()), request, replyType, timeoutNanos);
   }
 
   /** The same, through another host unless {@code via} is null. */
@@ -272,9 +297,9 @@ public final class Messenger {
     }
     expect(replyType);
     long id = side.callId(head.calls.incrementAndGet());
-    Lane lane = Lane.of(request);
-    Scheduler.Timer deadline = ports.scheduler().after(timeoutNanos, () -> due(id, lane));
-    var call = new Call(to, via == null ? to : via, request, deadline);
+    Scheduler.Timer timer = await(id, timeoutNanos);
+    long dueNanos = ports.scheduler().nowNanos() + timeoutNanos;
+    var call = new Call(to, via == null ? to : via, request, dueNanos, timer);
     calls.put(id, call);
     transmit(to, via, id, request);
     return call.reply.map(
@@ -333,10 +358,34 @@ public final class Messenger {
     }
   }
 
-  private void due(long id, Lane lane) {
+  private Scheduler.Timer await(long id, long leftNanos) {
+    return leftNanos > ROUTE_CHECK_NANOS
+        ? ports.scheduler().after(ROUTE_CHECK_NANOS, () -> checkRoute(id))
+        : ports.scheduler().after(leftNanos, () -> due(id));
+  }
+
+  /** No answer will come by a route that is bypassed, however long the call may rightly take. */
+  private void checkRoute(long id) {
     Call call = calls.get(id);
-    long grace = Math.max(graceNanos.getAsLong() * lane.graces(), head.delayNanos);
-    if (call != null && grace > 0) {
+    if (call == null) {
+      return;
+    }
+    Address via = paths.via(call.to, call.type);
+    if (via != null && !via.equals(call.firstHop)) {
+      giveUp(id);
+    } else {
+      noteSilence(call.to, call.type, ++call.routeChecks * ROUTE_CHECK_NANOS);
+      call.timer = await(id, Math.max(0, call.dueNanos - ports.scheduler().nowNanos()));
+    }
+  }
+
+  private void due(long id) {
+    Call call = calls.get(id);
+    if (call == null) {
+      return;
+    }
+    long grace = Math.max(graceNanos.getAsLong() * call.lane.graces(), head.delayNanos);
+    if (grace > 0) {
       ports.probe().count("call_given_grace");
       call.moreNanos += grace;
     }
@@ -348,7 +397,7 @@ public final class Messenger {
     if (call == null || call.moreNanos == 0) {
       giveUp(id);
     } else {
-      call.deadline = ports.scheduler().after(call.moreNanos, () -> waitOrGiveUp(id));
+      call.timer = ports.scheduler().after(call.moreNanos, () -> waitOrGiveUp(id));
       call.moreNanos = 0;
     }
   }
@@ -356,7 +405,7 @@ public final class Messenger {
   private void giveUp(long id) {
     Call call = calls.remove(id);
     if (call != null) {
-      call.deadline.cancel();
+      call.timer.cancel();
       paths.unanswered(call.to, call.type);
       call.reply.refuse(new Refusal(ErrorCode.UNKNOWN, call.to + " did not answer"));
     }
@@ -397,7 +446,11 @@ public final class Messenger {
     }
     Packet packet = Relays.unwrap(envelope, head.parsers.get(envelope.getTypeId()));
     if (packet != null) {
-      dispatch(new Origin(Relays.sender(envelope), lastHop.address()), packet);
+      Peer sender = Relays.sender(envelope);
+      if (packet.call() == 0) {
+        paths.cameThrough(sender.address(), lastHop.address());
+      }
+      dispatch(new Origin(sender, lastHop.address()), packet);
     }
   }
 
@@ -432,7 +485,7 @@ public final class Messenger {
       if (call != null
           && (from.address().equals(call.to) || ports.network().mayBeAt(from, call.to))) {
         calls.remove(-packet.call());
-        call.deadline.cancel();
+        call.timer.cancel();
         call.reply.complete(packet.body());
       }
       return;

@@ -9,7 +9,6 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Some hosts lose their routes to some others, and every other link works. */
 class PartialCutTest {
@@ -142,7 +140,7 @@ class PartialCutTest {
     assertSavesGoOn(0);
   }
 
-  /** No host can stand in, so the shards must go on without one side. */
+  /** No host can stand in for either side. */
   @ParameterizedTest
   @CsvSource({"3, BOTH", "3, OUT", "9, BOTH", "9, IN"})
   void whileTwoRacksOfThreeAreApartObjectsAreStillGranted(int hosts, Way way) {
@@ -168,9 +166,6 @@ class PartialCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "racks-apart-stop-saves: one side is left out, though the third rack reaches both",
-      withExceptions = Refusal.class)
   void andSaved() {
     start(3, 3);
     List<Machine<Node>> one = rackApartFrom(leader());

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
 import io.tenure.core.rpc.Async;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Claimants wait for another cluster's objects, and one of their hosts is briefly cut from it. */
+/** Claimants wait for another cluster's objects, and one of their hosts is cut from it. */
 class WaitOnALostRouteTest {
   private static final List<String> IDS = IntStream.range(0, 16).mapToObj(n -> "p" + n).toList();
 
@@ -17,21 +17,32 @@ class WaitOnALostRouteTest {
 
   @Test
   void waitsThatBeginAfterTheCutEndSoonAfterTheRelease() {
-
     assertGrantedSoon(this::cut, () -> {});
   }
 
   @Test
-  @ExpectedToFail(
-      value = "wait-sleeps-on-lost-route: a fetch that was lost is awaited for the whole wait",
-      withExceptions = AssertionError.class)
   void soDoThoseThatBeganBefore() {
     assertGrantedSoon(() -> {}, this::cut);
   }
 
+  @Test
+  void evenIfTheCutLasts() {
+    assertGrantedSoon(() -> {}, this::cutForGood);
+  }
+
+  @Test
+  void orIsBetweenTwoHostsOfTheOwnersCluster() {
+    var hosts = stage.group.hosts("b");
+    assertGrantedSoon(
+        () -> {}, () -> stage.world.network().cut(hosts.subList(1, 2), hosts.subList(2, 3)));
+  }
+
+  private SimNetwork.Fault cutForGood() {
+    return stage.world.network().cut(stage.group.hosts("a").subList(0, 1), stage.group.hosts("b"));
+  }
+
   private void cut() {
-    var cut =
-        stage.world.network().cut(stage.group.hosts("a").subList(0, 1), stage.group.hosts("b"));
+    SimNetwork.Fault cut = cutForGood();
     stage.run(3);
     cut.heal();
   }

@@ -8,7 +8,6 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardMapMachine;
@@ -55,14 +54,12 @@ public final class Judge {
   private final SlowHosts slowHosts;
   private final SecondOpinion secondOpinion;
   private final Disputes disputes;
-  private final Separations separations;
   private final Testimony slow;
   private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
   private final Map<String, Long> crowdAccusedAtNanos = new HashMap<>();
-  private @Nullable ReachSurvey survey;
   private boolean reviewing;
 
   public Judge(
@@ -78,7 +75,6 @@ public final class Judge {
     slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
     disputes = new Disputes(ports.scheduler());
-    separations = new Separations(quarantine, prober);
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
@@ -89,7 +85,7 @@ public final class Judge {
             host -> !quiet.witnesses(host).isEmpty(),
             () -> quarantine.count(quarantine::usable) > map.mostReplicas());
 
-    new Probation(ports, controller, quarantine, verdicts, prober, separations).listen();
+    new Probation(ports, controller, quarantine, verdicts, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
     controller.onLeadership(
@@ -224,9 +220,6 @@ public final class Judge {
     suspected.keep(now() - SlowHosts.LAPSE_NANOS, quarantine::well, quarantine::well);
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
     stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
-    if (stuck.isEmpty()) {
-      survey = null;
-    }
     if (controller.leading()) {
       stuck.accused().stream().findFirst().ifPresent(this::weighStuck);
       if (crowded()) {
@@ -292,50 +285,15 @@ public final class Judge {
   }
 
   private void weighStuck(String host) {
-    ReachSurvey reach = survey(host);
-    String factor = atFault(host, reach);
+    String factor = disputes.commonFactor(stuck, host);
     long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
-    long patience = Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace;
-    boolean surveying =
-        reach != null
-            && reach.missedByAccused() + reach.missedByWitness() > 0
-            && now() - reach.beganNanos() < patience;
     Peer process = quarantine.running(factor);
-    if (process != null && stuck.keptUpNanos(host, 1) >= patience && !surveying) {
+    if (process != null
+        && stuck.keptUpNanos(host, 1)
+            >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
       disputes.settle(stuck, factor);
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
-      if (reach != null && !quarantine.usable(factor)) {
-        separations.add(process, stuck.opponents(factor));
-      }
     }
-  }
-
-  /** With the host's earliest witness. Null while some host may be too old to pass a probe on. */
-  private @Nullable ReachSurvey survey(String host) {
-    String first = stuck.witnesses(host).iterator().next();
-    if (survey == null || !survey.accused().equals(host) || !survey.witness().equals(first)) {
-      Roster.Host accused = roster.host(host);
-      Roster.Host witness = roster.host(first);
-      survey =
-          accused != null && witness != null && controller.clusterRuns(Release.V0_4_1)
-              ? ReachSurvey.begin(prober, quarantine.up(), accused, witness, now())
-              : null;
-    }
-    return survey;
-  }
-
-  /** Only so many may be excluded, so of two racks that are apart, all must be from one. */
-  private String atFault(String host, @Nullable ReachSurvey reach) {
-    if (reach == null || reach.missedByAccused() + reach.missedByWitness() == 0) {
-      return disputes.commonFactor(stuck, host);
-    }
-    if (reach.missedByAccused() != reach.missedByWitness()) {
-      return reach.missedByAccused() > reach.missedByWitness() ? host : reach.witness();
-    }
-    return Stream.of(host, reach.witness())
-        .filter(separations.rackMates()::contains)
-        .findFirst()
-        .orElseGet(() -> disputes.commonFactor(stuck, host));
   }
 
   private boolean stallsAgain(String host) {

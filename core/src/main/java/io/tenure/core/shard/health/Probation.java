@@ -69,7 +69,6 @@ final class Probation {
   private final Quarantine quarantine;
   private final VerdictMachine verdicts;
   private final Prober prober;
-  private final Separations separations;
   private final Map<Peer, Trial> onTrial = new LinkedHashMap<>();
   private final Map<String, Release> releases = new HashMap<>();
   private final AnswerTimes healthy = new AnswerTimes();
@@ -81,14 +80,12 @@ final class Probation {
       Controller controller,
       Quarantine quarantine,
       VerdictMachine verdicts,
-      Prober prober,
-      Separations separations) {
+      Prober prober) {
     this.ports = ports;
     this.controller = controller;
     this.quarantine = quarantine;
     this.verdicts = verdicts;
     this.prober = prober;
-    this.separations = separations;
     healthyProbedAtNanos = now() - REST_NANOS;
   }
 
@@ -211,7 +208,6 @@ final class Probation {
     private void probeNow() {
       if (!isDue(process)) {
         onTrial.remove(process);
-        separations.forget(process);
         return;
       }
       probeAHealthyHost();
@@ -223,10 +219,6 @@ final class Probation {
     private void weigh(Answer answer) {
       Verdict verdict = verdicts.of(process.name());
       if (verdict == null || !isDue(process)) {
-        return;
-      }
-      if (separations.isApart(process)) {
-        startAgain();
         return;
       }
       answeredNanos = now();

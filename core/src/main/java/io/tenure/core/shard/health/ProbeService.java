@@ -1,6 +1,5 @@
 package io.tenure.core.shard.health;
 
-import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -32,25 +31,12 @@ public final class ProbeService {
   }
 
   /** A probe passes through the shard loop, as a host is of no use if that stands still. */
-  public void serve(Messenger messenger, Roster roster, Hop toLoop, BooleanSupplier sheds) {
+  public void serve(Messenger messenger, Hop toLoop, BooleanSupplier sheds) {
     messenger.serve(
         HealthProbe.class,
         Messenger.Scope.CLUSTER,
         (_, probe) ->
-            passOn(probe, messenger, roster)
-                .then(_ -> toLoop.ask(() -> Async.of(sheds.getAsBoolean())))
-                .then(is -> answer(probe, is)));
-  }
-
-  private static Async<?> passOn(HealthProbe probe, Messenger messenger, Roster roster) {
-    Roster.Host next = roster.host(probe.getOnwardTo());
-    return next == null
-        ? Async.DONE
-        : messenger.call(
-            next.peer().address(),
-            HealthProbe.getDefaultInstance(),
-            HealthProbeReply.class,
-            Prober.LONGEST_ROUND_TRIP_NANOS);
+            toLoop.ask(() -> Async.of(sheds.getAsBoolean())).then(is -> answer(probe, is)));
   }
 
   private Async<HealthProbeReply> answer(HealthProbe probe, boolean sheds) {

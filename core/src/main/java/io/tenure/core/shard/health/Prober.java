@@ -22,7 +22,7 @@ final class Prober {
   private static final long CALL_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** With a longer one the voters keep no leader. */
-  static final long LONGEST_ROUND_TRIP_NANOS = LEADER_TIMEOUT_NANOS;
+  private static final long LONGEST_ROUND_TRIP_NANOS = LEADER_TIMEOUT_NANOS;
 
   enum Finding {
     ANSWERS,
@@ -99,13 +99,6 @@ final class Prober {
   Async<HealthProbeReply> call(Peer process, int syncs, long timeoutNanos) {
     HealthProbe probe = HealthProbe.newBuilder().setSyncs(syncs).build();
     return messenger.call(process.address(), probe, HealthProbeReply.class, timeoutNanos);
-  }
-
-  /** Refused unless the one gets an answer from the other. */
-  Async<HealthProbeReply> between(Peer from, Peer to) {
-    HealthProbe probe = HealthProbe.newBuilder().setOnwardTo(to.name()).build();
-    return messenger.call(
-        from.address(), probe, HealthProbeReply.class, 2 * LONGEST_ROUND_TRIP_NANOS);
   }
 
   private void await(Async<Finding> finding, long waitedNanos, LongSupplier patienceNanos) {

@@ -5,6 +5,7 @@ import io.tenure.core.port.Prefetcher;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.PeerTimer;
 import io.tenure.core.wire.RunRemark;
+import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.StillSyncing;
@@ -217,6 +218,9 @@ final class Link {
   /** Repeats what is unanswered, less and less often. */
   void tick() {
     dropRetired();
+    if (address != null) {
+      messenger.noteSilence(address, ShardBatch.class, timer.stuckNanos());
+    }
     for (Flight flight : flights) {
       int ticks = ++flight.ticks;
       if (ticks == 2 || ticks == 4 || ticks % 8 == 0) {

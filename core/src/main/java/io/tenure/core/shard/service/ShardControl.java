@@ -37,7 +37,6 @@ import java.util.stream.Collectors;
 public final class ShardControl {
   private final Ports ports;
   private final Messenger messenger;
-  private final Roster roster;
   private final Controller controller;
   private final Views views;
   private final ShardMapMachine map;
@@ -53,7 +52,6 @@ public final class ShardControl {
       ViewPublisher publisher) {
     this.ports = ports;
     this.messenger = messenger;
-    this.roster = roster;
     this.controller = controller;
     map = new ShardMapMachine(controller);
     map.onChange(
@@ -114,7 +112,7 @@ public final class ShardControl {
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
-    new ProbeService(ports).serve(messenger, roster, toLoop, work::isShedding);
+    new ProbeService(ports).serve(messenger, toLoop, work::isShedding);
     controller.reportUnsureTables(() -> toLoop.ask(() -> Async.of(service.unsureTables())));
     messenger.serve(
         DiskInquiry.class,

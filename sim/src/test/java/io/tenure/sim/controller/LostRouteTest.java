@@ -1,0 +1,191 @@
+package io.tenure.sim.controller;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Holding;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.RelayedPacket;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** With no rack to spare, a shard can save only if its replicas get around a lost route. */
+class LostRouteTest {
+  /** Each digit is the size of a rack. Try others with {@code -Dsim.racks=122,333,2222}. */
+  private static final String LAYOUTS = System.getProperty("sim.racks", "111");
+
+  /** The hosts are numbered from 0, rack by rack. */
+  record Cut(String racks, List<Integer> from, List<Integer> to, boolean bothWays) {}
+
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private SimClient game;
+  private List<Holding> held;
+
+  /** Between any two hosts or racks. */
+  static List<Cut> everyCut() {
+    var cuts = new ArrayList<Cut>();
+    for (String racks : LAYOUTS.split(",", -1)) {
+      List<List<Integer>> sides = hostsAndRacks(racks);
+      for (List<Integer> from : sides) {
+        for (List<Integer> to : sides) {
+          if (Collections.disjoint(from, to)) {
+            cuts.add(new Cut(racks, from, to, false));
+            if (from.getFirst() < to.getFirst()) {
+              cuts.add(new Cut(racks, from, to, true));
+            }
+          }
+        }
+      }
+    }
+    return cuts;
+  }
+
+  private static List<List<Integer>> hostsAndRacks(String racks) {
+    var sides = new LinkedHashSet<List<Integer>>();
+    int first = 0;
+    for (int size : racks.chars().map(digit -> digit - '0').toArray()) {
+      List<Integer> rack = IntStream.range(first, first + size).boxed().toList();
+      rack.forEach(host -> sides.add(List.of(host)));
+      sides.add(rack);
+      first += size;
+    }
+    return List.copyOf(sides);
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyCut")
+  void savesGoOn(Cut cut) {
+    start(cut.racks());
+    List<Machine<Node>> from = cut.from().stream().map(group.hosts()::get).toList();
+    List<Machine<Node>> to = cut.to().stream().map(group.hosts()::get).toList();
+    world.network().cutOneWay(from, to);
+    if (cut.bothWays()) {
+      world.network().cutOneWay(to, from);
+    }
+    if (Stream.concat(from.stream(), to.stream()).anyMatch(LostRouteTest::leads)) {
+      // It takes the far side to be down, until it has given way.
+      for (long end = world.nowNanos() + ofSeconds(15).toNanos(); world.nowNanos() < end; ) {
+        var _ = saveAll(ofSeconds(15));
+      }
+    }
+
+    assertSaves(20, ofSeconds(3));
+    world.network().heal();
+    assertSaves(5, ofSeconds(3));
+  }
+
+  @Test
+  void soTheyDoIfAHostThatIsAloneInItsRackLosesOneLink() {
+    savesGoOn(new Cut("221", List.of(2), List.of(4), true));
+  }
+
+  @Test
+  void orTwoRacksAreApart() {
+    savesGoOn(new Cut("333", List.of(3, 4, 5), List.of(6, 7, 8), true));
+  }
+
+  @Test
+  void orTheHostBetweenThemDies() {
+    start("311");
+    List<Machine<Node>> hosts = group.hosts();
+    Machine<Node> between = hosts.get(1);
+    assertThat(hosts.getFirst()).matches(LostRouteTest::leads);
+    var onlyWay =
+        world
+            .network()
+            .drop(
+                flight ->
+                    flight.body() instanceof RelayedPacket relayed
+                        && !relayed.getPassedOn()
+                        && !flight.to().equals(between));
+    world.network().cut(hosts.subList(3, 4), hosts.subList(4, 5));
+    for (long end = world.nowNanos() + ofSeconds(40).toNanos(); world.nowNanos() < end; ) {
+      var _ = saveAll(ofSeconds(15));
+    }
+    onlyWay.heal();
+    assertSaves(2, ofMillis(100));
+
+    between.powerOff();
+
+    assertSaves(10, ofSeconds(8));
+  }
+
+  @Test
+  void aMendedRouteIsUsedAgain() {
+    savesGoOn(new Cut("111", List.of(1), List.of(2), true));
+    long bypassed = world.probe("call_bypassed");
+
+    assertSaves(5, ofMillis(100));
+
+    assertThat(world.probe("call_bypassed")).isPositive().isEqualTo(bypassed);
+  }
+
+  @Test
+  void aHostThatOnlyStandsStillIsNotBypassed() {
+    start("111");
+    for (int millis = 300; millis < 2_500; millis += 100) {
+      group.hosts().getLast().pause();
+      world.after(ofMillis(millis), group.hosts().getLast()::resume);
+      var _ = saveAll(ofSeconds(15));
+      world.runFor(ofSeconds(5));
+    }
+
+    assertThat(world.probe("call_bypassed")).isZero();
+  }
+
+  @AfterEach
+  void noPromiseIsBroken() {
+    assertThat(held).allMatch(Holding::isOwned);
+    group.check("a");
+  }
+
+  private static boolean leads(Machine<Node> host) {
+    return host.get().controller().leading();
+  }
+
+  private void start(String racks) {
+    for (int rack = 0; rack < racks.length(); rack++) {
+      for (int left = racks.charAt(rack) - '0'; left > 0; left--) {
+        group.addHost("a", Map.of("rack", "r" + rack));
+      }
+    }
+    group.init(16);
+    group.found(List.of("a"), List.of(SimGroup.INVENTORY));
+    game = group.client("a");
+    held = IntStream.range(0, 32).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
+    world.runFor(ofSeconds(5));
+  }
+
+  private void assertSaves(int seconds, Duration eachWithin) {
+    long began = world.nowNanos();
+    while (world.nowNanos() - began < ofSeconds(seconds).toNanos()) {
+      Duration sent = Duration.ofNanos(world.nowNanos() - began);
+      assertThat(saveAll(eachWithin)).as("sent after %s", sent).allMatch(Async::succeeded);
+    }
+  }
+
+  private List<? extends Async<?>> saveAll(Duration limit) {
+    var saves = held.stream().map(each -> game.write(each, "sword")).toList();
+    world.pollWithin(limit, () -> saves.stream().allMatch(Async::isDone));
+    world.runFor(ofMillis(250));
+    return saves;
+  }
+}
