@@ -17,7 +17,7 @@ That made a new bug, which a model tester found: restarts added up over a whole 
 
 `ColdStartTest.aHostThatRanOnVouches…` kept the voters off for longer than a standing, which now looks like this bug. It restarts them at once instead, and `onceItsStandingIsOver…` is the old case with its new outcome.
 
-**Cost.** If most voters restart together, and the standing runs out while no other cluster answers, the owners lose their sessions even though some host ran on. A group of two then takes `--current`.
+**Cost.** If most voters restart together and stay away for a standing, while no other cluster answers, the owners lose their sessions even though some host ran on. A group of two then takes `--current`.
 
 **What is left.** Disks from when the cluster was alone, and a put-back that is over within one standing, while no cluster that knows better is in reach. Both are [`rolled-back-disks`](bug-rolled-back-disks.md).
 
