@@ -11,6 +11,6 @@ A revocation that was cut short was passed over, so an operator took it to be in
 
 **Not taken.** Closing every connection when the file changes is simpler, but a renewal would then break off the calls under way.
 
-**Cost.** A read a second. A running native or Python client has no log, so it keeps its last good file in silence; `certs show` checks one. Python reads only revocations again, and no new key or authority.
+**Cost.** A read a second. A running native or Python client has no log, so it keeps its last good file in silence; `certs show` checks one.
 
 **Tests.** `TlsTest.aClientStopsUsingAHost…`, and the conformance suite's `leavesAHostThatIsRevokedWhileItIsConnected`.

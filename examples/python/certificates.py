@@ -55,6 +55,7 @@ def context_from(file: Path) -> ssl.SSLContext:
             mended.write_bytes(pem.replace(b"----------BEGIN", b"-----\n-----BEGIN"))
             return context_from(mended)
     context = ssl.create_default_context(cafile=file)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # The authority need not be a root.
     context.load_cert_chain(file)
     return context
 
@@ -65,18 +66,23 @@ class Tls:
     def __init__(self, source: str | Path | ssl.SSLContext) -> None:
         self._file: Path | None = None
         self._revoked: set[int] = set()
+        self._pem: bytes | None = None
         self._reader: threading.Thread | None = None
         if isinstance(source, ssl.SSLContext):
             if source.cert_store_stats()["crl"]:
                 raise ValueError("a context may ignore revocations; pass the file's path as `tls`")
-            self.context = source
+            self._context = source
         else:
             self._file = Path(source)
-            self._revoked = revoked_in(self._file)
-            self.context = context_from(self._file)
+            self._take_up(self._file)
+
+    def context(self) -> ssl.SSLContext:
+        """For a new connection, with the key and the authorities that the file has by now."""
+        self._read()
+        return self._context
 
     def is_revoked(self, serial: int) -> bool:
-        """It takes up new revocations, and goes by the known ones while the file is unfit."""
+        """It takes up a changed file, and goes by the last good one while that is unfit."""
         self._read()
         return serial in self._revoked
 
@@ -92,4 +98,9 @@ class Tls:
     def _read(self) -> None:
         if self._file:
             with contextlib.suppress(OSError, ValueError):
-                self._revoked.update(revoked_in(self._file))
+                self._take_up(self._file)
+
+    def _take_up(self, file: Path) -> None:
+        if (pem := file.read_bytes()) != self._pem:
+            self._revoked.update(revoked_in(file))
+            self._context, self._pem = context_from(file), pem

@@ -246,7 +246,7 @@ class Link:
                     reader, writer = await asyncio.open_connection(
                         str(ip),
                         int(number),
-                        ssl=self._tls.context if self._tls else None,
+                        ssl=self._tls.context() if self._tls else None,
                         server_hostname=host if self._tls else None,
                     )
             except OSError as error:

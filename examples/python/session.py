@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
 import client_pb2 as wire
@@ -106,8 +106,16 @@ class Slot:
 
 
 class Session:
-    def __init__(self, hosts: Hosts, lease: wire.Lease, sent_at: float, timeout: float) -> None:
+    def __init__(
+        self,
+        hosts: Hosts,
+        lease: wire.Lease,
+        sent_at: float,
+        timeout: float,
+        orphaned: Callable[[Name], None],
+    ) -> None:
         self.hosts, self.timeout = hosts, timeout
+        self._orphaned = orphaned  # Told of a mint that this session ended too soon to undo.
         self.id, self.mint_prefix = lease.session, lease.mint_prefix
         self.requests = itertools.count(1)
         self.slots: dict[Name, Slot] = {}
@@ -168,7 +176,7 @@ class Session:
         self._ended |= failure.code == wire.SESSION_EXPIRED
 
     async def finish_mints(self) -> None:
-        """Only this session can delete the object of a mint that was cancelled."""
+        """Only this client can delete the object of a mint that was cancelled."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self.timeout):
                 for slot in [slot for slot in self.slots.values() if slot.unclaimed]:
@@ -213,6 +221,7 @@ class Session:
         return slot.ungranted and not slot.revoked_epoch and self.valid()
 
     async def _free(self, name: Name, slot: Slot, undo: wire.Activate | None) -> None:
+        may_be_minted = slot.unclaimed and bool(undo or slot.grant)
         if undo:
             found = await self._try(wire.Request(activate=undo), name)
             slot.grant = found.grant if found.HasField("grant") else None
@@ -221,6 +230,8 @@ class Session:
             hold = self.hold(name, slot.grant.epoch)
             end = wire.Request(delete=hold) if slot.unclaimed else wire.Request(release=hold)
             await self._try(end, name)
+        if may_be_minted and not self.valid():
+            self._orphaned(name)
         del self.slots[name]
         slot.vacated.set()
         slot.settled.set()

@@ -165,6 +165,7 @@ class Tenure:
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
         self._renewals: asyncio.Task[None] | None = None
+        self._deletions: set[asyncio.Task[None]] = set()
         self._closed = False
 
     async def __aenter__(self) -> Self:
@@ -183,7 +184,11 @@ class Tenure:
         try:
             if self._session:
                 await self._session.finish_mints()
+            if self._deletions:
+                await asyncio.wait(self._deletions, timeout=self._timeout)
         finally:
+            for deletion in self._deletions:
+                deletion.cancel()
             await self._end_session()
             self._hosts.close()
 
@@ -296,6 +301,15 @@ class Tenure:
             slot.wanted.set()
         return Owned(session, name, slot, grant)
 
+    def _orphaned(self, name: Name) -> None:
+        deletion = asyncio.create_task(self._delete(name))
+        self._deletions.add(deletion)
+        deletion.add_done_callback(self._deletions.discard)
+
+    async def _delete(self, name: Name) -> None:
+        with contextlib.suppress(TenureError):
+            await (await self.activate(*name, wire.WAIT)).delete()
+
     async def _live_session(self) -> Session:
         """Each caller waits for one timeout at most, however many others wait."""
         async with self._in_time(time.monotonic(), "no session could be opened"):
@@ -342,7 +356,7 @@ class Tenure:
             code = self._hosts.code_for_no_session() if error.code in PASSING else error.code
             why = self._hosts.trouble()
             raise TenureError(code, f"no session could be opened ({why})") from error
-        return Session(self._hosts, lease, sent_at, self._timeout)
+        return Session(self._hosts, lease, sent_at, self._timeout, self._orphaned)
 
     async def _end_session(self) -> None:
         if self._session and self._renewals:

@@ -27,6 +27,7 @@ class FakeHost:
         self.blank = False  # It has yet to join its cluster.
         self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
         self.expired: set[int] = set()
+        self.deleted = asyncio.Event()
         self.calls: list[wire.Request] = []  # All but pings.
         self.writers: list[asyncio.StreamWriter] = []
         self._dead: list[asyncio.StreamWriter] = []
@@ -71,6 +72,10 @@ class FakeHost:
                 return wire.Response(id=request.id, lease=lease)
             case "write" if request.write.hold.session in self.expired:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
+            case "activate" if request.activate.withdraw and self.expired:
+                return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
+            case "delete":
+                self.deleted.set()
             case "activate" | "mint":
                 return wire.Response(id=request.id, grant=wire.Grant(epoch=1))
             case "routes":
@@ -367,6 +372,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             mint.cancel()
         kinds = [call.WhichOneof("call") for call in host.calls]
         self.assertIn("delete", kinds[: kinds.index("close_session")])
+
+    async def test_so_it_is_if_its_session_ends(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 1
+        async with Tenure(host.address) as tenure, asyncio.timeout(10):
+            mint = asyncio.create_task(tenure.mint("c"))
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            host.expired.add(1)
+            mint.cancel()
+            await host.deleted.wait()
+        self.assertEqual(host.count("open_session"), 2)
 
     async def test_a_closed_client_opens_no_session(self) -> None:
         host = self.hosts[0]

@@ -66,13 +66,15 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   /// attempt for that name may have been granted.
   void session_ended(const ObjectName& name, bool unknown);
 
+  /// For the object of a mint whose session ended before the game learned its id.
+  void delete_orphan(const ObjectName& name);
+
   void grant(const std::shared_ptr<Holding>& holding);
   void fail(Failure why);
 
  private:
   void enter(Session& session);
   void note_possible_grant();
-  void delete_orphan(const ObjectName& name);
 
   Context& context_;
   SessionKeeper& keeper_;

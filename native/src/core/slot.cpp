@@ -54,38 +54,49 @@ std::shared_ptr<Holding> Slot::hold(Grant grant, Demand demand) {
   return holding;
 }
 
-void Slot::let_go(uint64_t epoch, bool erase) {
+void Slot::let_go(uint64_t epoch, const ClaimantPtr& mint) {
   auto request = std::make_shared<Request>();
-  prove(epoch, erase ? *request->mutable_delete_() : *request->mutable_release());
-  tidy(request, erase,
-       [self = shared_from_this()](const Response&, const Failure&) { self->vacate(); });
+  prove(epoch, mint ? *request->mutable_delete_() : *request->mutable_release());
+  tidy(request, mint,
+       [self = shared_from_this(), mint](const Response&, const Failure&) { self->tidied(mint); });
 }
 
 void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant) {
   withdrawer_ = claimant;
-  tidy(std::move(withdrawal), claimant->mints(),
-       [self = shared_from_this(), claimant](const Response& verdict, const Failure& last) {
+  const ClaimantPtr mint = claimant->mints() ? claimant : nullptr;
+  tidy(std::move(withdrawal), mint,
+       [self = shared_from_this(), claimant, mint](const Response& verdict, const Failure& last) {
          self->withdrawer_.reset();
          // A session that has lapsed may have missed a revocation.
          claimant->withdrawn(last.code() == STALE_EPOCH && self->session_->valid());
          if (!verdict.has_grant()) {
-           self->vacate();
+           self->tidied(mint);
            return;
          }
          if (verdict.grant().created()) self->untold_ = Creation{verdict.grant().epoch(), claimant};
          // Nobody learned a minted id, so nobody else could ever delete its object.
-         self->let_go(verdict.grant().epoch(), claimant->mints());
+         self->let_go(verdict.grant().epoch(), mint);
        });
 }
 
 // Makes a call that nobody waits for, to free an object that the session may own by accident.
-void Slot::tidy(std::shared_ptr<Request> request, bool undoes_mint, FixedCall::Finish finish) {
+void Slot::tidy(std::shared_ptr<Request> request, const ClaimantPtr& mint,
+                FixedCall::Finish finish) {
   clear();
   leaving_ = true;
   watch_expiries();
-  if (!session_->valid()) return;
-  if (undoes_mint) finish = context().saves.track(std::move(finish));
+  if (!session_->valid()) {
+    if (mint) tidied(mint);
+    return;
+  }
+  if (mint) finish = context().saves.track(std::move(finish));
   call(std::move(request), context().now() + kTidyingEffort, std::move(finish))->start();
+}
+
+void Slot::tidied(const ClaimantPtr& mint) {
+  const auto self = shared_from_this();
+  vacate();
+  if (mint && !session_->valid()) mint->delete_orphan(name_);
 }
 
 void Slot::vacate() {

@@ -31,7 +31,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
   void begin(const ClaimantPtr& claimant, uint64_t request);
   std::shared_ptr<Holding> hold(Grant grant, Demand demand);
   /// Releases a grant in the background, and then vacates the slot.
-  void release(uint64_t epoch) { let_go(epoch, false); }
+  void release(uint64_t epoch) { let_go(epoch, nullptr); }
   /// The same for an activation that ended unknown, and for any grant that it already has.
   void withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant);
   void vacate();
@@ -67,8 +67,10 @@ class Slot : public std::enable_shared_from_this<Slot> {
   bool vacant() const { return !activation_ && !holding_ && !leaving_; }
   bool held() const { return holding_ && holding_->ownership().is_owned(); }
   bool holds(uint64_t epoch) const { return holding_ && holding_->ownership().epoch == epoch; }
-  void let_go(uint64_t epoch, bool erase);
-  void tidy(std::shared_ptr<Request> request, bool undoes_mint, FixedCall::Finish finish);
+  /// `mint` is the claimant whose object is to be deleted, if any.
+  void let_go(uint64_t epoch, const ClaimantPtr& mint);
+  void tidy(std::shared_ptr<Request> request, const ClaimantPtr& mint, FixedCall::Finish finish);
+  void tidied(const ClaimantPtr& mint);
   void clear();
 
   bool is_queued(const ClaimantPtr& claimant) const;

@@ -82,6 +82,20 @@ TEST(Claims, AMintIsNotMadeAgainInAnotherSession) {
   EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
 }
 
+TEST(Claims, AMintIsUndoneInTheNextSessionIfItsOwnEndsDuringTheWithdrawal) {
+  Rig rig;
+  rig.lose_answers(Request::kMint);
+  rig.lose_answers(Request::kActivate);
+  const Result& minted = rig.claim(Rig::creating(std::nullopt));
+  rig.run(20s);
+  ASSERT_EQ(minted.code(), "UNKNOWN");
+  ASSERT_TRUE(rig.cluster.objects["~g1-101-1"].exists);
+  rig.cluster.sessions.clear();
+  rig.handlers.clear();
+  rig.run(10s);
+  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+}
+
 TEST(Claims, OneThatMayHaveCreatedItsObjectInAnEarlierSessionIsUnknown) {
   Rig rig;
   rig.lose_answers(Request::kActivate);

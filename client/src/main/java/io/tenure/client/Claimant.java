@@ -169,7 +169,7 @@ final class Claimant implements Callback<Session> {
   void sessionEnded(ObjectName name, boolean unknown) {
     if (unknown && mints()) {
       // Another try would have another id, and so make a second object.
-      deleteOrphan(name);
+      deleteOrphan(context, keeper, name);
       failed(Failures.of(ErrorCode.UNKNOWN, "the session ended while the object was being minted"));
     } else {
       mayHaveCreated |= unknown && (claim.create() || claim.acceptLoss());
@@ -177,7 +177,8 @@ final class Claimant implements Callback<Session> {
     }
   }
 
-  private void deleteOrphan(ObjectName name) {
+  /** For the object of a mint whose session ended before the application learned its id. */
+  static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
     Callback<Holding> delete =
         Callback.of(
             orphan -> orphan.delete(Callback.of(deleted -> {}, leftBehind -> {})), absent -> {});

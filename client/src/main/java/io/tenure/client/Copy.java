@@ -30,7 +30,7 @@ final class Copy<T> {
   private long savedChanges;
 
   /** The application's own changes: those made, those that may be saved, and those it knows are. */
-  private long plays;
+  private volatile long plays;
 
   private long playsWritten;
   private long playsConfirmed;
@@ -137,6 +137,12 @@ final class Copy<T> {
       apply(now -> take.apply(now, letter));
       taken.put(letter.getId(), letter);
     }
+  }
+
+  /** It takes no lock, since the client's own thread asks. */
+  boolean wasPlayedSinceUnknownSave() {
+    Snapshot unknown = unsettled;
+    return unknown != null && plays > unknown.playCount;
   }
 
   synchronized boolean hasTakenLetters() {

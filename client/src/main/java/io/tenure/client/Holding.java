@@ -18,6 +18,7 @@ import io.tenure.protocol.wire.Transaction;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,8 @@ public final class Holding {
 
   /** The application has made no call since it was told that a write's outcome is unknown. */
   private boolean unattended;
+
+  private BooleanSupplier inUse = () -> false;
 
   private boolean wanted;
   private long wantedAt;
@@ -267,9 +270,14 @@ public final class Holding {
    * object is kept from others only while there is a sign that the application still uses it.
    */
   void giveWayIfUnattended() {
-    if (unattended && !inTimeToSave) {
+    if (unattended && !inTimeToSave && !inUse.getAsBoolean()) {
       lose(Loss.WRITE_UNKNOWN);
     }
+  }
+
+  /** For a sign of that other than a call. */
+  void inUseWhile(BooleanSupplier sign) {
+    inUse = sign;
   }
 
   /** The cluster repeats its notice while a claimant waits. One on this client asks only once. */

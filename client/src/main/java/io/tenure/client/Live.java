@@ -93,6 +93,7 @@ public final class Live<T> implements AutoCloseable {
     this.owned = owned;
     copy = new Copy<>(owned, codec);
     turns = new Turns(owned::runStep);
+    owned.inUseWhile(copy::wasPlayedSinceUnknownSave);
     owned.onLost(lost::complete).onWantedBy(this::wanted);
   }
 

@@ -9,6 +9,7 @@ import io.tenure.protocol.wire.Letter;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,10 @@ public final class Owned implements AutoCloseable {
     bridge.tryRun(
         () -> holding.onWantedBy(claim -> bridge.tellWanted(() -> listener.accept(claim))));
     return this;
+  }
+
+  void inUseWhile(BooleanSupplier sign) {
+    bridge.tryRun(() -> holding.inUseWhile(sign));
   }
 
   /** Sets what runs, once and on a thread that may block, if ownership ends unasked. */

@@ -241,6 +241,8 @@ final class Slot {
     List.copyOf(queue).forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
+    } else if (call.undoesMint) {
+      vacate();
     }
   }
 
@@ -249,6 +251,7 @@ final class Slot {
   }
 
   void vacate() {
+    boolean orphaned = undoesMint() && !session.valid();
     clear();
     leaving = null;
     // One that is out of time would be sent with none for an answer, and end unknown.
@@ -263,6 +266,9 @@ final class Slot {
       resubmit();
     }
     late.forEach(each -> each.failed(tooLate()));
+    if (orphaned) {
+      Claimant.deleteOrphan(session.context(), session.keeper(), name);
+    }
   }
 
   private void clear() {

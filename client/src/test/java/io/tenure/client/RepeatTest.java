@@ -232,6 +232,26 @@ class RepeatTest {
     assertThat(rig.closedSessions).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMintIsUndoneInTheNextSessionIfItsOwnEnds(boolean withdrawn) {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(CallCase.MINT).refuse(ErrorCode.UNKNOWN);
+    rig.next(CallCase.MINT).refuse(ErrorCode.RULES_UNMET);
+    Rig.Sent withdrawal = rig.next(ACTIVATE);
+    if (withdrawn) {
+      withdrawal.grant(1);
+    }
+
+    (withdrawn ? rig.next(CallCase.DELETE) : withdrawal).refuse(ErrorCode.SESSION_EXPIRED);
+
+    Rig.Sent claim = rig.next(ACTIVATE);
+    assertThat(claim.request().getActivate().getId())
+        .isEqualTo(withdrawal.request().getActivate().getId());
+    claim.grant(2);
+    assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
   @Test
   void aWaitOnTheSameClientThatBeganBeforeAnUnknownWriteGetsTheObject() {
     Holding holding = rig.hold("p", 1);

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -279,6 +280,67 @@ abstract class Conformance {
         }
       }
     }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void takesUpANewAuthorityWhileItRuns(@TempDir Path old) throws IOException {
+    Path next = old.resolve("next");
+    certs(old, "authority");
+    certs(next, "authority");
+    Path own = old.resolve("own.pem");
+    try (var after = frontUnder(next)) {
+      var before = frontUnder(old);
+      var seeds = List.of(before.address(), after.address());
+      try (var game = new Candidate(command, seeds, Map.of("ADAPTER_TLS", own.toString()))) {
+        try (before) {
+          until(
+              () ->
+                  assertThat(game.ask("activate", "inventory", id, "fail", "create"))
+                      .isEqualTo("ok 0"));
+          Files.copy(next.resolve("own.pem"), own, StandardCopyOption.REPLACE_EXISTING);
+        }
+        until(
+            () ->
+                assertThat(game.ask("activate", "inventory", id + "-2", "fail", "create"))
+                    .isEqualTo("ok 0"));
+      }
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void trustsAnAuthorityThatIsNoRoot(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String rootFile = folder.resolve("root.pem").toString();
+    String authority = folder.resolve("authority.pem").toString();
+    certs(folder, "authority");
+    succeeds(
+        "openssl",
+        "req",
+        "-x509",
+        "-nodes",
+        "-subj",
+        "/CN=root",
+        "-keyout",
+        rootFile,
+        "-out",
+        rootFile);
+    String uses = Files.writeString(folder.resolve("uses"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign").toString();
+    succeeds("openssl", "x509", "-in", authority, "-CA", rootFile, "-clrext", "-extfile", uses, "-out", authority + ".new");
+    Files.move(
+        Path.of(authority + ".new"), Path.of(authority), StandardCopyOption.REPLACE_EXISTING);
+    var environment = Map.of("ADAPTER_TLS", folder.resolve("own.pem").toString());
+    try (var front = frontUnder(folder);
+        var game = new Candidate(command, List.of(front.address()), environment)) {
+      assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+    }
+  }
+
+  private TlsFront frontUnder(Path authority) throws IOException {
+    certs(authority, "game-server", "own", "--out", authority.resolve("own.pem"));
+    certs(authority, "host", "eu/h1", "--out", authority.resolve("host.pem"));
+    return new TlsFront(authority.resolve("host.pem"), hosts().getFirst());
   }
 
   private static void certs(Path folder, Object... words) {

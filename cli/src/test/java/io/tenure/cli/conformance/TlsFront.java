@@ -9,10 +9,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Speaks TLS under a host's certificate, in front of a host that has none. */
 final class TlsFront implements AutoCloseable {
   private final ServerSocket port;
+  private final List<Socket> accepted = new CopyOnWriteArrayList<>();
 
   TlsFront(Path certificate, String host) throws IOException {
     var sockets = CertificateFile.open(certificate).context().getServerSocketFactory();
@@ -28,6 +31,7 @@ final class TlsFront implements AutoCloseable {
     try {
       while (true) {
         Socket outer = port.accept();
+        accepted.add(outer);
         var inner = new Socket(host.getAddress(), host.getPort());
         Thread.startVirtualThread(() -> copy(outer, inner));
         Thread.startVirtualThread(() -> copy(inner, outer));
@@ -49,5 +53,8 @@ final class TlsFront implements AutoCloseable {
   @Override
   public void close() throws IOException {
     port.close();
+    for (Socket each : accepted) {
+      each.close();
+    }
   }
 }
