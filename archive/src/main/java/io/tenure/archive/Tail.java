@@ -245,13 +245,12 @@ final class Tail {
   }
 
   /**
-   * A restore does not know where the changes that it undoes were made. Nor does the first change
-   * after a loss, which begins an era.
+   * A restore does not know where the changes that it undoes were made. Nor does a change after a
+   * loss, which begins an era: the one before it may have had others after it.
    */
   private static boolean mayFollowAny(Change change, int eraRead) {
     return change.kind().equals(Change.RESTORE)
-        || (change.previousMs() == 0
-            && change.generation() >= Epochs.generationOfEra(Math.max(0, eraRead) + 1));
+        || change.generation() >= Epochs.generationOfEra(Math.max(0, eraRead) + 1);
   }
 
   private static BiPredicate<Change, Series.Name> awaitsParts(List<Due> unread) {

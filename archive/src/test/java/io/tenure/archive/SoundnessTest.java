@@ -177,6 +177,16 @@ class SoundnessTest {
   }
 
   @Test
+  void soDoesASaveThatGoesOnFromAnOlderState() throws IOException {
+    FeedChange.Builder onward = ann(3, 3000, 1000).toBuilder();
+    onward.getStampBuilder().getEntryBuilder().setGeneration(Epochs.generationOfEra(1) + 1);
+    store(A, 1500, ann(1, 1000, 0));
+    store(A, 4000, ann(2, 2000, 1000));
+    store(B, 4000, onward.build());
+    assertThat(tail(0)).containsExactly("1", "2", "3");
+  }
+
+  @Test
   void aBatchThatAnErasureRewroteIsStillTaken() throws IOException {
     store(A, 3000, ann(1, 1000, 0));
     archive.noteErased(CLASS, "ann", new Visit.Reach(1, 0));
@@ -285,6 +295,24 @@ class SoundnessTest {
   }
 
   @Test
+  void andThoughTheSearchForAnEarlierGapsDeletionsFails() throws IOException {
+    var bases = new Bases(archive);
+    base(1, Set.of(), bob(1, 0, 0));
+    new LostDeletions(archive, bases.all().getFirst(), CLASS).oweSince(0);
+    Files.writeString(folder.resolve("archive/bases/1/inventory/0.0.parquet"), "torn");
+    base(2, Set.of(), ann(1, 0, 0));
+    store(A, FAR_MS, ann(1, 1000, 0));
+    store(B, FAR_MS);
+    afterAGap(Map.of()).seal(cutAt(0));
+
+    assertThatThrownBy(() -> LostDeletions.addOwed(archive)).hasMessageContaining("is damaged");
+
+    assertThat(printed(""))
+        .extracting(line -> line.get("kind").asString())
+        .containsExactly("write", "delete");
+  }
+
+  @Test
   void aLetterToAnErasedObjectSetsNobodyBackWhateverTheClocksSay() throws IOException {
     // The clock of the one who erases is an hour behind all others.
     long cutMs = System.currentTimeMillis() + HOUR_MS;
@@ -293,7 +321,7 @@ class SoundnessTest {
     store(B, FAR_MS);
     archive.noteErased(CLASS, "bob", new Visit.Reach(1, 0));
 
-    assertThat(moment(cutMs + 3000)).containsExactly("ann 2");
+    assertThat(moment(cutMs + 3000, 0)).containsExactly("ann 2");
   }
 
   @Test
@@ -304,7 +332,7 @@ class SoundnessTest {
     store(B, HOUR_MS);
     store(B, FAR_MS, booking(bob(3, HOUR_MS + 3500, 3000)));
 
-    assertThat(moment(5000)).containsExactlyInAnyOrder("ann 1", "bob 2");
+    assertThat(moment(5000, 1)).containsExactlyInAnyOrder("ann 1", "bob 2");
   }
 
   @Test
@@ -315,7 +343,7 @@ class SoundnessTest {
     store(B, FAR_MS);
     Files.delete(folder.resolve("archive/bases/3000/inventory/0.0.parquet"));
 
-    assertThat(moment(5000)).containsExactly("ann 2");
+    assertThat(moment(5000, 0)).containsExactly("ann 2");
   }
 
   @Test
@@ -337,7 +365,7 @@ class SoundnessTest {
     store(A, FAR_MS);
     store(B, FAR_MS, outsideTheCut(ann(2, 2000, 1000)));
 
-    assertThat(moment(2 * HOUR_MS)).containsExactly("ann 2");
+    assertThat(moment(2 * HOUR_MS, 0)).containsExactly("ann 2");
   }
 
   @Test
@@ -347,7 +375,7 @@ class SoundnessTest {
     store(A, FAR_MS);
     store(B, FAR_MS, outsideTheCut(ann(1, HOUR_MS, 0)));
 
-    assertThat(moment(2 * HOUR_MS)).containsExactly("ann 2");
+    assertThat(moment(2 * HOUR_MS, 0)).containsExactly("ann 2");
   }
 
   @Test
@@ -360,7 +388,7 @@ class SoundnessTest {
     store(A, FAR_MS, ann(2, 5000, 1000));
     store(B, FAR_MS, bob(2, 3500, 1000));
 
-    assertThat(Set.copyOf(moment(4000))).isNotEqualTo(Set.of("ann 1", "bob 2"));
+    assertThat(Set.copyOf(moment(4000, 0))).isNotEqualTo(Set.of("ann 1", "bob 2"));
   }
 
   @Test
@@ -469,12 +497,13 @@ class SoundnessTest {
     bases.seal(new Base(cutMs, cut, Map.of(), 1, Map.of(CLASS, 1), owing));
   }
 
-  /** Each object's id and version. */
-  private List<String> moment(long atMs) throws IOException {
+  /** Each object's id and version, if just so many objects are set back. */
+  private List<String> moment(long atMs, int setBack) throws IOException {
     Path dir = Files.createDirectory(folder.resolve("moment"));
     var objects = new ArrayList<String>();
-    for (ClassSize part :
-        new Moment(archive, Instant.ofEpochMilli(atMs)).build(dir).manifest().parts()) {
+    Moment.Built built = new Moment(archive, Instant.ofEpochMilli(atMs)).build(dir);
+    assertThat(built.setBack()).as("objects set back").isEqualTo(setBack);
+    for (ClassSize part : built.manifest().parts()) {
       Files.readAllLines(dir.resolve(CLASS + "," + part.cluster() + ".jsonl")).stream()
           .map(Json.TOLERANT::readTree)
           .forEach(line -> objects.add(line.get("id").asString() + " " + line.get("version")));
