@@ -9,6 +9,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
+import io.tenure.cli.data.Backoff;
 import io.tenure.cli.data.ObjectName;
 import io.tenure.cli.data.Pending;
 import io.tenure.cli.data.Ticker;
@@ -72,6 +73,8 @@ final class EraseCommand implements Callable<Integer> {
           "Retired or abandoned clusters whose silent hosts are off, and not just cut off. Wipe their disks.")
   List<String> switchedOff = new ArrayList<>();
 
+  private String group;
+
   private record Report(int erased, int hosts) {}
 
   @Override
@@ -95,6 +98,7 @@ final class EraseCommand implements Callable<Integer> {
             ? Archive.openOrMake(place.named(), requireNonNull(group))
             : place.open();
     archive.requireGroup(group);
+    this.group = archive.group();
     int era = era(named);
     var list = new PurgeRoutes.ErasureList(archive.id(), place.named());
     Pending.begin(out::progress, () -> named.post("/v1/archive/erasures", list, Map.class));
@@ -187,31 +191,16 @@ final class EraseCommand implements Callable<Integer> {
     var ticker = new Ticker(out::progress);
     while (true) {
       var awaited = new ArrayList<String>();
-      int hosts = 0;
-      Status status = named.get("/v1/status", Status.class);
-      for (Status.Cluster cluster : status.clusters()) {
-        if (cluster.state().equals("unjoined")) {
-          continue;
+      try {
+        int hosts = askAll(named, wish, awaited);
+        if (awaited.isEmpty()) {
+          return hosts;
         }
-        String path =
-            "/v1/archive/purge?group="
-                + status.group()
-                + "&cluster="
-                + HostClient.encode(cluster.name());
-        List<HostClient> up = Archiver.hostsOf(named, cluster.name());
-        if (up.size() < Math.max(1, cluster.hostCount())
-            && !(hasLeft(cluster) && switchedOff.contains(cluster.name()))) {
-          awaited.add(
-              cluster.name()
-                  + " has hosts that do not answer; start them, or wipe their disks and "
-                  + (hasLeft(cluster) ? "give --switched-off " + cluster.name() : "remove them"));
+      } catch (CommandFailure unheard) {
+        if (unheard.code() != null && !Backoff.isPassing(unheard.code())) {
+          throw unheard;
         }
-        up.forEach(
-            each -> ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why)));
-        hosts += up.size();
-      }
-      if (awaited.isEmpty()) {
-        return hosts;
+        awaited.add(named.url() + ": " + unheard.getMessage());
       }
       if (System.nanoTime() - deadline > 0) {
         throw CommandFailure.refused(
@@ -220,6 +209,34 @@ final class EraseCommand implements Callable<Integer> {
       ticker.accept("Waiting for " + awaited.getFirst());
       Thread.sleep(POLL);
     }
+  }
+
+  /** Gives the number of hosts, and adds to what is awaited. */
+  private int askAll(HostClient named, PurgeRoutes.Wish wish, List<String> awaited) {
+    int hosts = 0;
+    Status status = named.get("/v1/status", Status.class);
+    if (!group.equals(status.group())) {
+      throw CommandFailure.of(ErrorCode.UNAVAILABLE, "it is not in group " + group + " now");
+    }
+    for (Status.Cluster cluster : status.clusters()) {
+      if (cluster.state().equals("unjoined")) {
+        continue;
+      }
+      String path =
+          "/v1/archive/purge?group=" + group + "&cluster=" + HostClient.encode(cluster.name());
+      List<HostClient> up = Archiver.hostsOf(named, cluster.name());
+      if (up.size() < Math.max(1, cluster.hostCount())
+          && !(hasLeft(cluster) && switchedOff.contains(cluster.name()))) {
+        awaited.add(
+            cluster.name()
+                + " has hosts that do not answer; start them, or wipe their disks and "
+                + (hasLeft(cluster) ? "give --switched-off " + cluster.name() : "remove them"));
+      }
+      up.forEach(
+          each -> ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why)));
+      hosts += up.size();
+    }
+    return hosts;
   }
 
   private static boolean hasLeft(Status.Cluster cluster) {

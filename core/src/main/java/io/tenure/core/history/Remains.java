@@ -3,12 +3,13 @@ package io.tenure.core.history;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,17 @@ import org.jspecify.annotations.Nullable;
 public record Remains(Store store, WorkScheduler work) {
   private static final int KEYS_PER_STEP = 256;
 
-  /** Whether there is one of that generation or an earlier. */
-  public Async<Boolean> exist(ShardId shard, String id, long generation) {
+  /** A before-image's id is its cut's, its record's kind and its record's id. */
+  private static final int CUT_DIGITS = 16;
+
+  /**
+   * Refuses while there is one, and says what it waits for.
+   *
+   * @param generations by id, the last that is erased
+   */
+  public Async<Done> requireNone(ShardId shard, Map<String, Long> generations) {
     Store.Replica replica = find(shard);
-    return replica == null ? Async.of(false) : search(replica, replica.keys(), id, generation);
+    return replica == null ? Async.DONE : search(replica, replica.keys(), generations);
   }
 
   private Store.@Nullable Replica find(ShardId shard) {
@@ -31,8 +39,8 @@ public record Remains(Store store, WorkScheduler work) {
         .orElse(null);
   }
 
-  private Async<Boolean> search(
-      Store.Replica replica, Store.Keys keys, String id, long generation) {
+  private Async<Done> search(
+      Store.Replica replica, Store.Keys keys, Map<String, Long> generations) {
     return work.run(
             Work.BULK,
             () -> {
@@ -40,25 +48,37 @@ public record Remains(Store store, WorkScheduler work) {
                 throw Refusals.unavailable("a replica has just left this host");
               }
               List<Store.Front> fronts = keys.fronts(KEYS_PER_STEP);
-              boolean found =
-                  fronts.stream()
-                      .anyMatch(
-                          front ->
-                              isOf(front, id, generation) && !replica.body(front.key()).isEmpty());
-              return Async.of(
-                  found || fronts.isEmpty() ? Optional.of(found) : Optional.<Boolean>empty());
+              for (Store.Front front : fronts) {
+                Key key = Key.parse(front.key());
+                Long erased = generations.get(idIn(key));
+                if (erased != null
+                    && ShardFeed.parse(front.head()).getGeneration() <= erased
+                    && !replica.body(front.key()).isEmpty()) {
+                  throw Refusals.unavailable("it still keeps a state for " + keptFor(key));
+                }
+              }
+              return Async.of(fronts.isEmpty());
             })
-        .then(known -> known.map(Async::of).orElseGet(() -> search(replica, keys, id, generation)));
+        .then(ended -> ended ? Async.DONE : search(replica, keys, generations));
   }
 
-  private static boolean isOf(Store.Front front, String id, long generation) {
-    Key key = Key.parse(front.key());
-    boolean named =
-        switch (key.kind()) {
-          case HOME, COPY, KEPT -> KeptChanges.idIn(key).equals(id);
-          case BEFORE_IMAGE -> key.id().endsWith((char) Key.Kind.HOME.code() + id);
-          case DIRECTORY, MARK -> false;
-        };
-    return named && ShardFeed.parse(front.head()).getGeneration() <= generation;
+  /** Empty, as no id is, for a record that is no object's. */
+  private static String idIn(Key key) {
+    return switch (key.kind()) {
+      case HOME, COPY, KEPT -> KeptChanges.idIn(key);
+      case BEFORE_IMAGE ->
+          key.id().charAt(CUT_DIGITS) == Key.Kind.HOME.code()
+              ? key.id().substring(CUT_DIGITS + 1)
+              : "";
+      case DIRECTORY, MARK -> "";
+    };
+  }
+
+  private static String keptFor(Key key) {
+    return switch (key.kind()) {
+      case KEPT -> "an archiver; see that one is running";
+      case BEFORE_IMAGE -> "a backup";
+      default -> "another cluster";
+    };
   }
 }

@@ -7,18 +7,20 @@ import io.tenure.core.history.Feeds;
 import io.tenure.core.history.Remains;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
-import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ArchivePlace;
 import io.tenure.core.wire.Configuration;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A host's part of {@code tenure history erase}, which asks until it is done. */
@@ -95,21 +97,18 @@ public final class PurgeRoutes implements RouteSet {
   private static Async<Done> begin(Node node, Wish wish) {
     var remains = new Remains(node.store(), node.work());
     Feeds feeds = node.objects().feeds();
+    var byShard = new HashMap<ShardId, Map<String, Long>>();
+    for (Erased each : wish.objects()) {
+      byShard
+          .computeIfAbsent(feeds.shardOf(each.className(), each.id()), _ -> new HashMap<>())
+          .merge(each.id(), each.generation(), Math::max);
+    }
     return Async.all(
-            wish.objects().stream()
-                .map(
-                    each ->
-                        remains.exist(
-                            feeds.shardOf(each.className(), each.id()),
-                            each.id(),
-                            each.generation()))
+            byShard.entrySet().stream()
+                .map(each -> remains.requireNone(each.getKey(), each.getValue()))
                 .toList())
         .then(
-            found -> {
-              if (found.contains(true)) {
-                throw Refusals.unavailable(
-                    "it still keeps a state for an archiver, a backup or another cluster");
-              }
+            _ -> {
               var purged = new Async<Done>();
               node.store().purge(() -> purged.complete(Done.DONE));
               return purged;
