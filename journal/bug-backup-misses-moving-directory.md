@@ -7,10 +7,10 @@
 **Cause.** Only the directory knows a name that never left a lost home. It is read last, with no cut, in the clusters that had objects at the cut. A retired cluster that had only the
 directory left to hand over was not read. And one that was retired after the cut had dropped its entries by the time that it was read.
 
-**Fix.** In a group with losses, the cut waits while a majority of any directory list is on its way out. The reading fails if the joined clusters are no longer those of the cut.
+**Fix.** In a group with losses, the cut waits while a majority of any directory list is on its way out. The reading fails if [entries have been removed](bug-backup-fails-after-its-cut.md) since.
 
 **Not taken.** Reading the retired keepers too. An entry can leave one that is read late for one that was read early.
 
-**Cost.** Only where a class has had a loss: a backup must be run again if a cluster comes or goes meanwhile, and waits for such a handover.
+**Cost.** Only where a class has had a loss: a backup waits for such a handover.
 
 **Tests.** `BackupsInAHandoverTest.aLostNameIsRecorded…` and `aBackupFailsIfTheDirectoryLeaves…`. Without the fix, both backups lacked the name.

@@ -17,6 +17,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.ClassSize;
 import io.tenure.core.backup.LostIds;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Envelope;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ObjectRef;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -225,12 +227,16 @@ final class Moment {
         requireNonNull(saved.losses()).ids().stream()
             .filter(each -> series.containsKey(each.className()))
             .toList();
+    var era = new AtomicInteger(saved.era());
     try (var out = new MomentWriter(folder, lostIds)) {
       for (String className : series.keySet()) {
         walk(
             className,
             (number, _, change) -> causes.has(Requests.name(className, change.id()), number),
-            last -> out.add(className, last));
+            last -> {
+              era.accumulateAndGet(Epochs.eraOf(last.generation()), Math::max);
+              out.add(className, last);
+            });
       }
       List<ClassSize> parts = out.finishParts();
       var manifest =
@@ -238,7 +244,7 @@ final class Moment {
               BackupFolder.FORMAT_WITH_ENVELOPES,
               at.toString(),
               saved.version(),
-              saved.era(),
+              era.get(),
               saved.clusters(),
               saved.classes(),
               0,

@@ -3,8 +3,12 @@ package io.tenure.archive;
 import static io.tenure.archive.HistoryTest.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.tenure.archive.files.Archive;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.data.ObjectName;
+import io.tenure.cli.data.Visit;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
@@ -18,6 +22,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,13 +92,28 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("anew") + there);
       assertThat(restore(1, "anew", there + archive)).contains("inventory/bob", "--revive-erased");
       run(0, "object show inventory/bob" + there);
-      restore(0, "anew", there + archive + " --revive-erased");
-      run(0, "object show inventory/bob" + there);
+      for (String group : new String[] {there, here}) {
+        restore(0, "anew", group + archive + " --revive-erased");
+        run(0, "object show inventory/bob" + group);
+      }
+
+      // No archive lists what a game erases, so only the tombstone makes this one unsure.
+      String both = archive + " --archive " + folder.resolve("theirs");
+      try (var visit = new Visit(first.host("use/h1").client(), ObjectName.parse("inventory/cy"))) {
+        visit.erase();
+      }
+      run(0, "history erase inventory/di --archive " + folder.resolve("theirs") + there);
+      run(0, "object delete inventory/bob" + there);
+      create(second, "cy");
+      run(0, "backup " + folder.resolve("with-cy") + there);
+      assertThat(restore(1, "with-cy", here + both)).contains("inventory/cy", "--revive-erased");
+      restore(0, "with-cy", here + both + " --revive-erased");
+      run(0, "object show inventory/cy" + here);
     }
   }
 
   @Test
-  void namesFromAWindowsListAreRefusedAndACutOffRetiredClusterIsAwaited() throws IOException {
+  void namesFromAWindowsListAreRefusedAndACutOffRetiredClusterIsAwaited() throws Exception {
     String two =
         TOPOLOGY
             .replace("{use: {hosts: 1}}", "{use: {hosts: 1}, deu: {hosts: 1}}")
@@ -110,6 +130,16 @@ class ErasureTest {
       run(0, "lab kill deu/h1 --dir " + folder.resolve("lab"));
       assertThat(run(1, erase + " inventory/ann --timeout 20s")).contains("not yet erased");
       run(0, erase + " inventory/ann --timeout 90s --switched-off deu");
+
+      var erasing = new FutureTask<>(() -> run(0, erase + " inventory/bob --timeout 90s"));
+      Thread.startVirtualThread(erasing);
+      Archive archive = Archive.open(folder.resolve("archive").toString());
+      Await.until(
+          () -> assertThat(assertDoesNotThrow(archive::erasures).has("inventory", "bob")).isTrue());
+      for (String step : List.of("kill use/h1", "start use/h1", "start deu/h1")) {
+        run(0, "lab " + step + " --dir " + folder.resolve("lab"));
+      }
+      assertThat(erasing.get()).as("its own host restarted").contains("erased from 2 hosts");
     }
   }
 

@@ -26,7 +26,8 @@ record Differences(String className, long unchanged, long changed, long broughtB
       List<ClassSize> parts,
       Selection selection,
       String className,
-      boolean live) {
+      boolean live,
+      long revivesThroughMs) {
     var saved = new Long2LongOpenHashMap();
     var marks = new Long2LongOpenHashMap();
     for (ClassSize part : parts) {
@@ -63,7 +64,8 @@ record Differences(String className, long unchanged, long changed, long broughtB
                         null)
                     .body();
             boolean staysErased =
-                saved.containsKey(id) && body.envelope().getErasedMs() > marks.get(id);
+                saved.containsKey(id)
+                    && body.envelope().getErasedMs() > Math.max(marks.get(id), revivesThroughMs);
             if (staysErased) {
               erased.increment();
             }

@@ -73,13 +73,22 @@ final class ErasureOptions {
       List<Erased.Fate> fates = lists.stream().map(fate).toList();
       boolean erased = fates.contains(Erased.Fate.ERASED);
       if (!erased && !revive && fates.contains(Erased.Fate.UNSURE)) {
-        throw CommandFailure.refused(className + "/" + line.id() + UNSURE);
+        throw unsure(className, line.id());
       }
       if (erased && own.stream().map(fate).noneMatch(Erased.Fate.ERASED::equals)) {
         erasedByStrangers.add(Requests.name(className, line.id()));
       }
       return erased;
     };
+  }
+
+  /** Another group's backup may have the next object of a name that was erased here before it. */
+  long revivesThroughMs(BackupFolder.Manifest backup, @Nullable Origin target) {
+    return revive && isElsewhere(backup, target) ? Instant.parse(backup.taken()).toEpochMilli() : 0;
+  }
+
+  static CommandFailure unsure(String className, String id) {
+    return CommandFailure.refused(className + "/" + id + UNSURE);
   }
 
   private static boolean isOf(@Nullable Origin group, Erased list) {

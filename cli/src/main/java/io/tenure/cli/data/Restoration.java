@@ -48,6 +48,7 @@ final class Restoration {
   private final LongAdder restored = new LongAdder();
   private final LongAdder erased = new LongAdder();
   private boolean madeRoom;
+  private @Nullable Long revivesThroughMs;
 
   /** By class, the clusters that save absent ids' tombstones; null if any may. */
   private @Nullable Map<String, Set<String>> absentHomes;
@@ -110,6 +111,11 @@ final class Restoration {
         .clusters();
   }
 
+  /** No erasure of a name up to that time keeps an object out. It needs a host of 0.4.1. */
+  void reviveThrough(long timeMs) {
+    revivesThroughMs = timeMs;
+  }
+
   /** How many objects the hosts have left out, as erased. */
   long erased() {
     return erased.sum();
@@ -141,7 +147,8 @@ final class Restoration {
             : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
                 .toList();
     Restores.Losses lost = onlyToLook ? null : losses.toRestore(absentHomes != null);
-    return new Restores.Begin(name, savedEra, replacing, era, only, lost, homesByClass());
+    return new Restores.Begin(
+        name, savedEra, replacing, era, only, lost, homesByClass(), revivesThroughMs);
   }
 
   private Map<String, Set<String>> homesByClass() {

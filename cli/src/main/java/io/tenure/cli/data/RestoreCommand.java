@@ -165,7 +165,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     if (dryRun) {
       saved.apply(forceRules, true);
-      preview(saved.live(), otherRules);
+      preview(saved.live(), otherRules, erasures.revivesThroughMs(manifest, standing.origin()));
       return;
     }
     long restored = restore(name, standing, saved, homes, objects);
@@ -302,7 +302,15 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (looksAhead) {
       steps.findHomesOfLosses(saved.live());
     }
+    if (standing.classes() != null) {
+      steps.reviveThrough(erasures.revivesThroughMs(manifest, standing.origin()));
+    }
     steps.check(first, manifest.era(), unfinished);
+    if (unfinished == null
+        && !erasures.revive
+        && ErasureOptions.isElsewhere(manifest, standing.origin())) {
+      new Namesakes(named, folder, manifest, selection).requireNone(parts(), saved.live());
+    }
     if (looksAhead) {
       String group = Objects.requireNonNull(standing.origin()).group();
       new HeapCheck(named, folder, selection, homes, group, out::progress)
@@ -333,6 +341,9 @@ public final class RestoreCommand implements Subcommand, Runnable {
       throw CommandFailure.refused(failure.getMessage() + "\n" + aftermath(Set.of(name, look)));
     }
     occupied.ifPresent(RestoreCommand::refuseToOverwrite);
+    if (steps.erased() > 0) {
+      out.progress(steps.erased() + " objects were left out, as this group has erased their ids");
+    }
     return objects - steps.erased();
   }
 
@@ -381,7 +392,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
         .toList();
   }
 
-  private void preview(Set<String> live, List<String> otherRules) {
+  private void preview(Set<String> live, List<String> otherRules, long revivesThroughMs) {
     var touched = new TreeSet<>(live);
     touched.addAll(manifest.classes().keySet());
     touched.removeIf(each -> !selection.touches(each));
@@ -390,7 +401,14 @@ public final class RestoreCommand implements Subcommand, Runnable {
         touched.stream()
             .map(
                 each ->
-                    Differences.of(named, folder, parts(), selection, each, live.contains(each)))
+                    Differences.of(
+                        named,
+                        folder,
+                        parts(),
+                        selection,
+                        each,
+                        live.contains(each),
+                        revivesThroughMs))
             .toList();
     out.print(
         new Preview(manifest.taken(), missing, otherRules, all),

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and imports of an inventory and a bag that a cut caught in a trade and in a letter. */
 class SavedTransfersTest {
@@ -171,9 +170,6 @@ class SavedTransfersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "deleted-names-in-imports: an import raises no fence of a name that was deleted here",
-      withExceptions = AssertionError.class)
   void aNameThatWasDeletedInBothClassesRefusesItsOldPost() throws IOException {
     Path file = Files.writeString(folder.resolve("without-kim"), "");
     Files.writeString(DeletedNames.beside(file), "{\"id\": \"kim\", \"postsAfterMs\": 9}");
@@ -233,7 +229,8 @@ class SavedTransfersTest {
             earlier.open().parts(),
             Selection.of(null, null, empty.classes().keySet()),
             "bag",
-            true);
+            true,
+            0);
 
     assertThat(found.changed()).isOne();
   }

@@ -190,7 +190,14 @@ class BadDeployTest {
     byte[] id = MessageDigest.getInstance("SHA-256").digest(sums.toString().getBytes(UTF_8));
     var look =
         new Restores.Begin(
-            HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty", 0, null, null, null, null, null);
+            HexFormat.of().formatHex(id, 0, 8) + "-aus-if-empty",
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
 
     assertThat(operator.refused("restore --revive-erased --home aus " + backup))

@@ -242,7 +242,7 @@ public final class Backups {
                 configView.control().catchUpWithGroup(answer.getVersion()).map(caughtUp -> answer))
         .map(
             answer -> {
-              requireSameKeepers(reading);
+              requireNoneRemoved(reading, answer.getPage());
               long next = answer.getPage().getCursor();
               CutPage.Builder page = CutPage.newBuilder().setNext(next == 0 ? 0 : ~next);
               answer.getPage().getListedList().stream()
@@ -253,7 +253,7 @@ public final class Backups {
   }
 
   /** Entries go only when they are given up, or when clusters come or go and they change hands. */
-  private void requireSameKeepers(Reading reading) {
+  private void requireNoneRemoved(Reading reading, PageAnswer page) {
     if (configView.group().configuration().getEra() != reading.era()) {
       throw Cut.givenUpSince();
     }
@@ -261,6 +261,19 @@ public final class Backups {
     reading.holders().forEach(holder -> atCut.putIfAbsent(holder.seat(), holder.member()));
     Set<Integer> joined = configView.joined().stream().map(Seat::getId).collect(toSet());
     Set<Integer> read = Set.copyOf(atCut.values());
+    long lastChangeBeforeCut =
+        atCut.keySet().stream()
+            .map(configView::seat)
+            .mapToLong(
+                seat ->
+                    read.contains(seat.getId())
+                        ? seat.getJoinedVersion()
+                        : seat.getRemovedVersion())
+            .max()
+            .orElse(0);
+    if (page.hasWholeSince() && page.getWholeSince() <= lastChangeBeforeCut) {
+      return;
+    }
     if (!joined.containsAll(read)
         || !configView.chains(ShardId.DIRECTORY).stream()
             .map(ConfigView::current)

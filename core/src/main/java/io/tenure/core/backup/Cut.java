@@ -15,8 +15,10 @@ import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ final class Cut {
   private final Consumer<PrimaryHandle> tidy;
   private final long markedNanos;
   private final Map<ServedShard, ShardCut> shards = new LinkedHashMap<>();
+  private final Set<ServedShard> untidy = new LinkedHashSet<>();
   private long keptNanos;
   private long pausedNanos;
   private @Nullable String whyOver;
@@ -113,6 +116,11 @@ final class Cut {
     if (whyOver != null) {
       dropAll(List.of(served));
     }
+  }
+
+  /** For a shard outside the cut that keeps records for its sake. */
+  void tidyAtEnd(ServedShard served) {
+    untidy.add(served);
   }
 
   boolean isOver() {
@@ -196,6 +204,8 @@ final class Cut {
     if (whyOver == null) {
       whyOver = why;
       dropAll(List.copyOf(shards.keySet()));
+      untidy.stream().filter(ServedShard::serving).map(ServedShard::primary).forEach(tidy);
+      untidy.clear();
       pause.complete(Done.DONE);
     }
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.backup;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -16,6 +17,7 @@ import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.CutMark;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Muster;
 import io.tenure.core.wire.MusterAnswer;
 import io.tenure.core.work.WorkScheduler;
@@ -24,8 +26,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A primary's side of a backup. A group takes one at a time. */
 final class Cuts {
@@ -114,7 +118,35 @@ final class Cuts {
     return cut;
   }
 
+  /**
+   * The directory has no cut, but a backup may read lost names from it. So its entries stay, though
+   * they have been handed over, while this host keeps a cut.
+   */
+  private final class EntryHold implements ServedShard.Witness {
+    private final ServedShard served;
+
+    EntryHold(ServedShard served) {
+      this.served = served;
+    }
+
+    @Override
+    public Async<Done> beforeChange(ByteString key, @Nullable Head amended) {
+      return Async.DONE;
+    }
+
+    @Override
+    public boolean needs(Key entry) {
+      Optional<Cut> live = cuts.values().stream().filter(cut -> !cut.isOver()).findAny();
+      live.ifPresent(cut -> cut.tidyAtEnd(served));
+      return live.isPresent();
+    }
+  }
+
   private void inherit(ServedShard served) {
+    if (served.table() == ShardId.DIRECTORY) {
+      served.witness(new EntryHold(served));
+      return;
+    }
     CutMark mark = ShardCut.inherited(served);
     if (mark.getCut() != 0) {
       ports.probe().count("backup_cut_inherited");

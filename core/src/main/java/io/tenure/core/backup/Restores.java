@@ -59,6 +59,7 @@ public final class Restores {
    * @param classes those that it touches; null for all
    * @param losses null if the backup does not say
    * @param homes by class, the clusters that objects will be put in; null if any may be
+   * @param revivesThroughMs a name's erasure up to then keeps no object out
    */
   public record Begin(
       String backup,
@@ -67,7 +68,8 @@ public final class Restores {
       @Nullable Integer seenEra,
       @Nullable List<String> classes,
       @Nullable Losses losses,
-      @Nullable Map<String, Set<String>> homes) {}
+      @Nullable Map<String, Set<String>> homes,
+      @Nullable Long revivesThroughMs) {}
 
   /**
    * What a backup says was lost, of all that is restored.
@@ -171,7 +173,10 @@ public final class Restores {
   }
 
   private Restore describe(Begin begin) {
-    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup());
+    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup()).setEra(begin.era());
+    if (begin.revivesThroughMs() != null) {
+      restore.setRevivesThroughMs(begin.revivesThroughMs());
+    }
     Losses losses = begin.losses();
     if (losses != null) {
       restore.setTellsLosses(true);

@@ -9,6 +9,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.LossRules;
+import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
@@ -21,6 +22,7 @@ import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Restore;
@@ -102,6 +104,39 @@ final class Rewriter {
     if (bodyOf(object).wrapping() != Head.Wrapping.BARE) {
       Refusals.requireEnvelopes(configView);
     }
+    Envelope saved = bodyOf(object).envelope();
+    return lostErasureMs(table, id)
+        .then(
+            erasedMs ->
+                keepsOut(erasedMs, id, saved)
+                    ? put(restore, table, home, asDeleted(id, saved)).map(_ -> false)
+                    : putUnlessBuried(restore, table, home, object));
+  }
+
+  /**
+   * What the directory has heard of an erasure whose tombstone may be lost. An object that was made
+   * after a loss lacks the mark, so one from before the backup's era does not count. For the same
+   * reason it must not get into a record, where it would count against every backup.
+   */
+  private Async<Long> lostErasureMs(int table, String id) {
+    return underWay().hasEra() && keepsErasedIds() && configView.losses().mayHaveTakenAny(table)
+        ? directory.erasedMs(table, id, underWay().getEra())
+        : Async.of(0L);
+  }
+
+  /** An object that another group has made under an erased name lacks the mark too. */
+  private boolean keepsOut(long erasedMs, String id, Envelope saved) {
+    return erasedMs > saved.getErasedMs()
+        && (erasedMs > underWay().getRevivesThroughMs() || firstHomeIfMinted(id) != 0);
+  }
+
+  private static Absence asDeleted(String id, Envelope saved) {
+    PostFence fence = PostFence.of(saved.getPostsAfterMs()).through(saved.getKeysList());
+    return Absence.newBuilder().setId(id).setPostsAfterMs(fence.stored()).build();
+  }
+
+  private Async<Boolean> putUnlessBuried(long restore, int table, int home, SavedObject object) {
+    String id = object.getId();
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setObject(object).build();
     int first = firstHomeIfMinted(id);
     if (first == 0) {
@@ -368,7 +403,7 @@ final class Rewriter {
               held.addTrail(first);
             }
             Wrapped body = bodyOf(rewrite.getObject());
-            yield Stamps.of(head).getErasedMs() > body.envelope().getErasedMs()
+            yield keepsOut(Stamps.of(head).getErasedMs(), record.id(), body.envelope())
                 ? bury(record, false, 0)
                 : record.change(stamped(record, held.setWrapping(body.wrapping())), body.body());
           }

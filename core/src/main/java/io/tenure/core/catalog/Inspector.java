@@ -3,6 +3,7 @@ package io.tenure.core.catalog;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
 import io.tenure.core.port.Release;
+import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Fate;
 import io.tenure.core.record.Refusals;
@@ -10,11 +11,13 @@ import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
 public final class Inspector {
@@ -23,7 +26,21 @@ public final class Inspector {
   private final Survey survey;
 
   /** The seat that has the object, or is carrying it for another. */
-  public record Found(int seat, Head head, ClusterAnswer answer) {}
+  public record Found(int seat, Head head, ClusterAnswer answer) {
+    /**
+     * Gives the object's seat. None can change it while it is carried between two.
+     *
+     * @param to begins a request about it to a seat
+     */
+    public Async<Integer> endMove(ClusterRpc rpc, IntFunction<ClusterRequest.Builder> to) {
+      if (head.getCarrying() == Head.Kind.NONE) {
+        return Async.of(seat);
+      }
+      int receiver = head.getMovedTo();
+      return rpc.askHolder(to.apply(receiver).setCollectFrom(seat))
+          .handle(_ -> Async.of(receiver), _ -> Async.refused(Refusals.onItsWay()));
+    }
+  }
 
   public Inspector(ConfigView configView, Directory directory, Survey survey) {
     this.configView = configView;
@@ -73,7 +90,7 @@ public final class Inspector {
                     : Async.of(found));
   }
 
-  private Async<Found> findRecord(int table, String id, Peek peek) {
+  Async<Found> findRecord(int table, String id, Peek peek) {
     configView.requireNoRewriting();
     int era = configView.group().configuration().getEra();
     return survey

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.directory.Keeping;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
@@ -323,6 +324,9 @@ public final class Pages {
       if (cursors.size() > MAX_CURSORS) {
         cursors.pollFirstEntry();
       }
+    }
+    if (request.getLostOfTable() != 0) {
+      page.setWholeSince(Keeping.wholeSince(configView, served));
     }
     return served
         .confirm()

@@ -28,24 +28,29 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an object with a given state and no owner. A name that was ever used is left alone. */
 public final class Restorer {
+  private static final ClusterAnswer KEPT = outcome(RestoreOutcome.RESTORE_KEPT);
+
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Directory directory;
   private final Survey survey;
+  private final Inspector inspector;
 
   public Restorer(
       ConfigView configView,
       ClusterRpc rpc,
       SeatRecords records,
       Directory directory,
-      Survey survey) {
+      Survey survey,
+      Inspector inspector) {
+    this.inspector = inspector;
     this.survey = survey;
     this.configView = configView;
     this.rpc = rpc;
@@ -54,9 +59,8 @@ public final class Restorer {
         ClusterRequest.KindCase.RESTORE,
         (served, request) -> {
           var fence = EraFence.of(configView, request);
-          return records
-              .enter(served, request, Access.CURRENT, record -> create(record, request, fence))
-              .map(outcome -> ClusterAnswer.newBuilder().setRestored(outcome).build());
+          return records.enter(
+              served, request, Access.CURRENT, record -> answer(record, request, fence));
         });
   }
 
@@ -82,62 +86,121 @@ public final class Restorer {
       Refusals.requireEnvelopes(configView);
     }
     var contents = Contents.newBuilder().setVersion(version).setState(body.body());
-    return askFirstHome(
-        className,
-        home,
-        id,
-        fence,
-        request -> request.setRestore(contents).setWrapping(body.wrapping()));
+    var request = ClusterRequest.newBuilder().setRestore(contents).setWrapping(body.wrapping());
+    return new Trip(className, home, id, fence, request.build()).start();
   }
 
-  /** Leaves a tombstone that keeps old posts from the next object, unless the name is in use. */
+  /** Keeps a deleted name's old posts from its objects here. An unused name gets a tombstone. */
   Async<RestoreOutcome> restoreDeleted(String className, Importer.Line line, EraFence fence) {
     long postsAfterMs = line.body().envelope().getPostsAfterMs();
     if (postsAfterMs <= 0) {
       throw new Refusal(ErrorCode.INVALID, "that is not as `tenure import` sends it");
     }
-    return askFirstHome(
-        className,
-        line.home(),
-        line.id(),
-        fence,
-        request -> request.setRestore(Contents.getDefaultInstance()).setPostsAfterMs(postsAfterMs));
-  }
-
-  private Async<RestoreOutcome> askFirstHome(
-      String className,
-      @Nullable String home,
-      String id,
-      EraFence fence,
-      UnaryOperator<ClusterRequest.Builder> filled) {
-    Refusals.checkId(id);
-    int table = configView.objectClass(className).getTable();
-    int seat = seatOf(home);
-    if (configView.minted(id).isPresent()) {
-      return Async.of(RestoreOutcome.RESTORE_KEPT);
-    }
-    return directory
-        .resolve(Directory.name(table, id), seat)
-        .then(entry -> rpc.askHolder(filled.apply(fence.request(table, entry.getFirstHome(), id))))
-        .map(ClusterAnswer::getRestored)
-        .recover(
-            refusal ->
-                refusal.code() == ErrorCode.STRANDED
-                    ? keptIfItLeft(table, id, refusal)
-                    : Async.refused(refusal));
+    var request =
+        ClusterRequest.newBuilder()
+            .setRestore(Contents.getDefaultInstance())
+            .setPostsAfterMs(postsAfterMs);
+    return new Trip(className, line.home(), line.id(), fence, request.build()).start();
   }
 
   /**
-   * The name's first home is stranded, but a record of it anywhere else shows that it is in use.
+   * One line on its way. The name's first home settles most. But a fence must reach the latest
+   * record, and an imported tombstone can be anywhere.
    */
-  private Async<RestoreOutcome> keptIfItLeft(int table, String id, Refusal stranded) {
-    return survey
-        .ask(table, id, Peek.getDefaultInstance())
-        .then(
-            sightings ->
-                sightings.latest().isPresent()
-                    ? Async.of(RestoreOutcome.RESTORE_KEPT)
-                    : Async.refused(Survey.unlessInDoubt(stranded, sightings.doubt())));
+  private final class Trip {
+    private final int table;
+    private final int home;
+    private final String id;
+    private final EraFence fence;
+    private final ClusterRequest line;
+
+    Trip(String className, @Nullable String home, String id, EraFence fence, ClusterRequest line) {
+      Refusals.checkId(id);
+      table = configView.objectClass(className).getTable();
+      this.home = seatOf(home);
+      this.id = id;
+      this.fence = fence;
+      this.line = line;
+    }
+
+    Async<RestoreOutcome> start() {
+      if (configView.minted(id).isPresent()) {
+        return Async.of(RestoreOutcome.RESTORE_KEPT);
+      }
+      return directory
+          .resolve(Directory.name(table, id), home)
+          .then(entry -> ask(entry.getFirstHome(), home))
+          .handle(
+              first ->
+                  mayBeElsewhere(first) && hasFence(first.getHead())
+                      ? askLatest(home)
+                      : Async.of(first),
+              refusal ->
+                  refusal.code() == ErrorCode.STRANDED ? ifItLeft(refusal) : Async.refused(refusal))
+          .then(
+              last ->
+                  line.getPostsAfterMs() == 0 && isImportedTombstone(last.getHead())
+                      ? bringHome()
+                      : Async.of(last))
+          .map(ClusterAnswer::getRestored);
+    }
+
+    private static boolean mayBeElsewhere(ClusterAnswer answer) {
+      Head.Kind kind = answer.getHead().getKind();
+      return answer.hasHead() && (kind == Head.Kind.MOVED || kind == Head.Kind.NONE);
+    }
+
+    private boolean hasFence(Head head) {
+      return line.getPostsAfterMs() > 0 || head.getPostsAfterMs() > 0;
+    }
+
+    /** The name's first home is stranded, but a record anywhere else shows that it is in use. */
+    private Async<ClusterAnswer> ifItLeft(Refusal stranded) {
+      return survey
+          .ask(table, id, Peek.getDefaultInstance())
+          .then(
+              sightings ->
+                  sightings
+                      .latest()
+                      .map(latest -> hasFence(latest.head()) ? askLatest(home) : Async.of(KEPT))
+                      .orElseGet(
+                          () -> Async.refused(Survey.unlessInDoubt(stranded, sightings.doubt()))));
+    }
+
+    /** The next object of a lost name takes no old post in any case. */
+    private Async<ClusterAnswer> askLatest(int homeSeat) {
+      return inspector
+          .findRecord(table, id, Peek.getDefaultInstance())
+          .then(found -> found.endMove(rpc, this::to))
+          .then(seat -> askLast(seat, homeSeat))
+          .recover(
+              refusal ->
+                  refusal.code() == ErrorCode.LOST ? Async.of(KEPT) : Async.refused(refusal));
+    }
+
+    /** A tombstone stays where a claimant is expected, as the object would be brought there. */
+    private Async<ClusterAnswer> bringHome() {
+      return rpc.askHolder(to(home).setBring(Empty.getDefaultInstance()))
+          .handle(
+              _ -> askLast(home, 0),
+              refusal -> refusal.code() == ErrorCode.OWNED ? askLatest(0) : Async.refused(refusal));
+    }
+
+    private Async<ClusterAnswer> askLast(int seat, int homeSeat) {
+      return ask(seat, homeSeat)
+          .then(
+              answer ->
+                  mayBeElsewhere(answer) ? Async.refused(Refusals.onItsWay()) : Async.of(answer));
+    }
+
+    /** With no {@code homeSeat}, the object may be created wherever its tombstone is. */
+    private Async<ClusterAnswer> ask(int seat, int homeSeat) {
+      return rpc.askHolder(to(seat).mergeFrom(line).setHomeSeat(homeSeat));
+    }
+
+    private ClusterRequest.Builder to(int seat) {
+      return fence.request(table, seat, id);
+    }
   }
 
   /** A null cluster is this one. */
@@ -178,7 +241,7 @@ public final class Restorer {
   /** Any other tombstone with a fence has the stamp of its deletion. */
   private static boolean isImportedTombstone(Head head) {
     return head.getKind() == Head.Kind.DELETED
-        && head.getGeneration() == 1
+        && !head.getLost()
         && head.getPostsAfterMs() > 0
         && head.getStamp().isEmpty();
   }
@@ -217,25 +280,62 @@ public final class Restorer {
     }
   }
 
-  private Async<RestoreOutcome> create(SeatRecord record, ClusterRequest request, EraFence fence) {
+  private Async<ClusterAnswer> answer(SeatRecord record, ClusterRequest request, EraFence fence) {
     requireOpen(fence);
+    return (request.getPostsAfterMs() == 0
+            ? create(record, request)
+            : raiseFence(record, PostFence.of(request.getPostsAfterMs())))
+        .map(
+            outcome ->
+                outcome == RestoreOutcome.RESTORE_KEPT
+                    ? KEPT.toBuilder().setHead(record.head().toBuilder().clearWrapping()).build()
+                    : outcome(outcome));
+  }
+
+  private static ClusterAnswer outcome(RestoreOutcome outcome) {
+    return ClusterAnswer.newBuilder().setRestored(outcome).build();
+  }
+
+  private Async<RestoreOutcome> create(SeatRecord record, ClusterRequest request) {
     Contents contents = request.getRestore();
     Head.Wrapping wrapping = request.getWrapping();
-    if (isUnused(record) || isImportedTombstone(record.head())) {
-      Head.Builder head =
-          request.getPostsAfterMs() == 0
-              ? fresh(record, contents.getVersion()).setWrapping(wrapping)
-              : Head.newBuilder()
-                  .setKind(Head.Kind.DELETED)
-                  .setGeneration(1)
-                  .setPostsAfterMs(
-                      Math.max(request.getPostsAfterMs(), record.head().getPostsAfterMs()));
-      return record.change(head, contents.getState()).map(done -> RestoreOutcome.RESTORE_CREATED);
+    boolean isHome = request.getHomeSeat() == 0 || configView.isOurs(request.getHomeSeat());
+    if (isUnused(record) || (isHome && isImportedTombstone(record.head()))) {
+      return record
+          .change(fresh(record, contents.getVersion()).setWrapping(wrapping), contents.getState())
+          .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     Wrapped line = Wrapped.of(wrapping, contents.getState());
     return hasState(record, line.state())
             && hasHadLetters(record, contents.getVersion(), line.envelope())
         ? Custody.secure(record).map(secure -> RestoreOutcome.RESTORE_IDENTICAL)
         : record.served().confirm().map(confirmed -> RestoreOutcome.RESTORE_KEPT);
+  }
+
+  /** An object may be an earlier copy of the deleted one. Its posts' keys need no new prefix. */
+  private Async<RestoreOutcome> raiseFence(SeatRecord record, PostFence line) {
+    Head head = record.head();
+    if (isUnused(record)) {
+      var tombstone = Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(1);
+      return record
+          .change(tombstone.setPostsAfterMs(line.stored()), ByteString.EMPTY)
+          .map(done -> RestoreOutcome.RESTORE_CREATED);
+    }
+    if (head.getKind() != Head.Kind.HELD && head.getKind() != Head.Kind.DELETED) {
+      return record.served().confirm().map(confirmed -> RestoreOutcome.RESTORE_KEPT);
+    }
+    ByteString body = record.body(Memory.Use.READING);
+    Envelope envelope = Wrapped.of(head.getWrapping(), body).envelope();
+    var own = PostFence.of(Math.max(head.getPostsAfterMs(), envelope.getPostsAfterMs()));
+    PostFence raised =
+        head.getKind() == Head.Kind.HELD || own.life() != 0
+            ? own.through(line.throughMs())
+            : line.through(own.throughMs());
+    Head.Builder next = head.toBuilder().setPostsAfterMs(raised.stored());
+    if (isImportedTombstone(next.build()) && !isImportedTombstone(head)) {
+      next.setStamp(Stamp.newBuilder().setCause(Stamp.Cause.DELETE).build().toByteString());
+    }
+    return (raised.equals(own) ? Custody.secure(record) : record.change(next, body))
+        .map(done -> RestoreOutcome.RESTORE_KEPT);
   }
 }

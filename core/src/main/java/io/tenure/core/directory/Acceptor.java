@@ -16,10 +16,12 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.DirectoryEntryOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class Acceptor {
   /** Open to every proposer without preparing, and below all other ballots. */
   static final long FAST_BALLOT = 1;
+
+  /** Marks rise only within an era, as a loss can make an id forget its last. */
+  private static final Comparator<DirectoryEntryOrBuilder> ERASURES =
+      Comparator.comparingInt(DirectoryEntryOrBuilder::getErasedEra)
+          .thenComparingLong(DirectoryEntryOrBuilder::getErasedMs);
 
   private final ConfigView configView;
 
@@ -46,8 +53,11 @@ public final class Acceptor {
     return new Refusal(ErrorCode.CONFLICT, "another cluster is deciding the same name");
   }
 
-  /** Copies the other's hint if it is the later. */
+  /** Copies the other's hint, and its mark of erasure, where they are the later. */
   static DirectoryEntry.Builder raiseHint(DirectoryEntry.Builder entry, DirectoryEntry other) {
+    if (ERASURES.compare(other, entry) > 0) {
+      entry.setErasedEra(other.getErasedEra()).setErasedMs(other.getErasedMs());
+    }
     return other.getHintGeneration() > entry.getHintGeneration()
         ? entry.setHintSeat(other.getHintSeat()).setHintGeneration(other.getHintGeneration())
         : entry;

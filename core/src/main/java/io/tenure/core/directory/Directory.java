@@ -9,10 +9,12 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -141,6 +143,30 @@ public final class Directory {
   /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
   public void raiseHint(String name, int seat, long generation) {
     slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
+  }
+
+  /**
+   * Completes once every copy has the mark of a tombstone, which was the latest record in that era.
+   */
+  public Async<Done> noteErasure(int table, String id, int era, long erasedMs) {
+    Slot slot = slot(name(table, id));
+    var mark = DirectoryEntry.newBuilder().setErasedEra(era).setErasedMs(erasedMs);
+    return Async.all(slot.tellInBackground(slot.current.getMembersList(), mark))
+        .map(_ -> Done.DONE);
+  }
+
+  /** The latest erasure from that era on that any copy has heard of, or 0. It needs a quorum. */
+  public Async<Long> erasedMs(int table, String id, int sinceEra) {
+    Slot slot = slot(name(table, id));
+    var answers = slot.askAll(DirectoryCall.Step.LOOK, slot.blank()).getLast();
+    List<Async<Long>> marks =
+        answers.stream()
+            .map(each -> each.map(one -> one.getErasedEra() < sinceEra ? 0 : one.getErasedMs()))
+            .map(each -> each.recover(_ -> Async.of(0L)))
+            .toList();
+    return Async.first(slot.quorum(slot.current), answers)
+        .then(_ -> Async.all(marks))
+        .map(Collections::max);
   }
 
   /** Rivals that tried again in step would outbid each other for ever, so each waits at random. */

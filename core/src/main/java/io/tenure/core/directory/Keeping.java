@@ -50,6 +50,24 @@ public final class Keeping {
         mark -> mark.setOpenFrom(Math.max(mark.getOpenFrom(), oldest)));
   }
 
+  /** The shard has removed no entry of a list that was current in that version or a later one. */
+  public static long wholeSince(ConfigView configView, ServedShard served) {
+    long since = 0;
+    for (ListChain chain : configView.chains(ShardId.DIRECTORY)) {
+      int openFrom = served.mark(ServedShard.seatMark(chain.getSubject())).getOpenFrom();
+      if (openFrom > 0) {
+        long opened =
+            chain.getListsList().stream()
+                .filter(list -> list.getIndex() >= openFrom && Places.isInPlace(list))
+                .mapToLong(KeeperList::getInPlaceSince)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        since = Math.max(since, opened);
+      }
+    }
+    return since;
+  }
+
   static void requireOpen(ConfigView configView, ServedShard served, int slot, int oldestList) {
     int openFrom = served.mark(ServedShard.seatMark(slot)).getOpenFrom();
     if (oldestList < openFrom) {

@@ -46,14 +46,16 @@ public final class Shipper {
     String name = key.id();
     Places places = places(key, list);
     if (Carrier.isChosen(entry)) {
-      return deliver(name, entry, places);
+      return deliver(name, decision(entry), places);
     }
     if (entry.getPromised() == 0) {
-      return Async.DONE;
+      return entry.getErasedMs() == 0 ? Async.DONE : deliver(name, entry.toBuilder(), places);
     }
     return directory
         .settle(name, entry.getPromised())
-        .then(chosen -> chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, chosen, places));
+        .then(
+            chosen ->
+                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, decision(chosen), places));
   }
 
   /**
@@ -97,10 +99,10 @@ public final class Shipper {
     return chosen.toBuilder().clearPromised().clearBallot().setDecided(true);
   }
 
-  private Async<Done> deliver(String name, DirectoryEntry chosen, Places places) {
+  private Async<Done> deliver(String name, DirectoryEntry.Builder news, Places places) {
     probe.count("directory_entry_shipped");
     var slot = new Slot(configView, rpc, name);
-    return tellEnough(slot, places, members -> slot.tellInBackground(members, decision(chosen)))
+    return tellEnough(slot, places, members -> slot.tellInBackground(members, news))
         .map(told -> Done.DONE);
   }
 

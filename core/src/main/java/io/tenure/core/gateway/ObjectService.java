@@ -139,7 +139,7 @@ public final class ObjectService {
     var transfers =
         new Transfers(
             ports, configView, rpc, callers, records, owners, ownerCalls, directory, inspector);
-    var looseEnds = new LooseEnds(ports, configView, rpc, records, arrivals);
+    var looseEnds = new LooseEnds(ports, configView, rpc, records, arrivals, directory);
     var recopier = new Recopier(ports, configView, rpc, records);
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
@@ -173,7 +173,7 @@ public final class ObjectService {
     looseEnds.onDropped(housekeeper::sweepSoon);
 
     pages = new Pages(ports, configView, servedShards, rpc, arrivals);
-    restorer = new Restorer(configView, rpc, records, directory, survey);
+    restorer = new Restorer(configView, rpc, records, directory, survey, inspector);
     importer = new Importer(work, configView, rpc, records, restorer);
 
     feeds = new Feeds(ports, work, configView, shards, servedShards, records);

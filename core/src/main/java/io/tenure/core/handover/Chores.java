@@ -206,7 +206,8 @@ public final class Chores {
       case COPY -> isPassedOn(served, key, KeeperList::getIndex);
       case BEFORE_IMAGE -> !served.isNeededByBackup(key);
       case KEPT -> !served.isNeededByFeed(key);
-      case DIRECTORY -> Keeping.isOver(configView, key.subject(), key.list());
+      case DIRECTORY ->
+          Keeping.isOver(configView, key.subject(), key.list()) && !served.isNeededByBackup(key);
     };
   }
 

@@ -1,12 +1,15 @@
 package io.tenure.core.handover;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -18,17 +21,20 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.IfOwned;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Finishes, a little later, what a call left behind: has a moved object collected, and removes a
- * deleted minted id from every seat that it visited. What does not fit or keeps failing is found
- * again by the {@link Housekeeper}: a move at once, and garbage within the hour.
+ * Finishes, a little later, what a call left behind: has a moved object collected, tells the
+ * directory of an erasure, whose tombstone may one day be lost, and removes a deleted minted id
+ * from every seat that it visited. What does not fit or keeps failing is found again by the {@link
+ * Housekeeper}: garbage within the hour, and the rest, which is owed, at once.
  */
 public final class LooseEnds {
   /** Long enough that a mint sent before this one, by the same session, has arrived or given up. */
@@ -45,26 +51,33 @@ public final class LooseEnds {
   private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Arrivals arrivals;
+  private final Directory directory;
   private final ArrayDeque<End> queue = new ArrayDeque<>();
   private Consumer<PrimaryHandle> sweepAgain = _ -> {};
   private int running;
   private boolean timerSet;
 
   private record End(
-      ServedShard served, int seat, String id, boolean isMove, long dueNanos, int tries) {}
+      ServedShard served, int seat, String id, boolean isOwed, long dueNanos, int tries) {}
 
   public LooseEnds(
-      Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records, Arrivals arrivals) {
+      Ports ports,
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Arrivals arrivals,
+      Directory directory) {
     this.ports = ports;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
     this.arrivals = arrivals;
-    records.onChange(record -> note(record.served(), record.seat(), record.id(), record.head()));
+    this.directory = directory;
+    records.onChange(this::noteChange);
     rpc.serve(ClusterRequest.KindCase.FORGET, this::forget);
   }
 
-  /** The listener is told of a shard with a move for which there was no room. */
+  /** The listener is told of a shard with something owed for which there was no room. */
   public void onDropped(Consumer<PrimaryHandle> listener) {
     sweepAgain = listener;
   }
@@ -78,10 +91,55 @@ public final class LooseEnds {
     }
   }
 
+  /** A new erasure is also tried at once. */
+  private void noteChange(SeatRecord record) {
+    note(record.served(), record.seat(), record.id(), record.head());
+    if (isUnnotedErasure(record.head())
+        && Stamps.of(record.head()).getCause() == Stamp.Cause.ERASE) {
+      ports
+          .scheduler()
+          .soon(
+              () -> Async.attempt(() -> noteErasure(record.served(), record.seat(), record.id())));
+    }
+  }
+
+  private boolean isUnnotedErasure(Head head) {
+    return !head.getErasureNoted() && Stamps.isErased(head) && configView.groupRuns(Release.V0_4_1);
+  }
+
+  /** No turn lasts while the keepers are asked, so that no claimant waits for a silent one. */
+  private Async<Done> noteErasure(ServedShard served, int seat, String id) {
+    var fence = EraFence.begin(configView);
+    Access inThisEra = Access.Current.of(IfOwned.FAIL, fence);
+    return records
+        .enter(served, seat, id, inThisEra, record -> Async.of(record.head()))
+        .then(
+            head ->
+                !isUnnotedErasure(head)
+                    ? Async.DONE
+                    : directory
+                        .noteErasure(served.table(), id, fence.era(), Stamps.of(head).getErasedMs())
+                        .then(
+                            _ ->
+                                records.enter(
+                                    served,
+                                    seat,
+                                    id,
+                                    inThisEra,
+                                    record -> markNoted(record, head))));
+  }
+
+  private Async<Done> markNoted(SeatRecord record, Head told) {
+    Head head = record.head();
+    return isUnnotedErasure(head) && head.getStamp().equals(told.getStamp())
+        ? record.changeAtHome(head.toBuilder().setErasureNoted(true).build())
+        : Async.DONE;
+  }
+
   private void note(ServedShard served, int seat, String id, Head head) {
-    boolean isMove = head.getCarrying() != Head.Kind.NONE;
-    if (isMove || isForgettable(id, head) || isUnclaimed(head)) {
-      enqueue(served, seat, id, isMove, 0);
+    boolean isOwed = head.getCarrying() != Head.Kind.NONE || isUnnotedErasure(head);
+    if (isOwed || isForgettable(id, head) || isUnclaimed(head)) {
+      enqueue(served, seat, id, isOwed, 0);
     }
   }
 
@@ -114,17 +172,17 @@ public final class LooseEnds {
     return record.change(record.head().toBuilder().clearReserved(), ByteString.EMPTY);
   }
 
-  /** A move is tried for as long as it takes, while half of the room is free for new work. */
-  private void enqueue(ServedShard served, int seat, String id, boolean isMove, int tries) {
+  /** What is owed is tried for as long as it takes, while half of the room is free for new work. */
+  private void enqueue(ServedShard served, int seat, String id, boolean isOwed, int tries) {
     if (!served.serving()) {
       return;
     }
     long room = Memory.mostNotes(ports.heapBytes(), END_BYTES);
-    if (tries < MAX_TRIES ? queue.size() < room : isMove && queue.size() < room / 2) {
+    if (tries < MAX_TRIES ? queue.size() < room : isOwed && queue.size() < room / 2) {
       long dueNanos = ports.scheduler().nowNanos() + DELAY_NANOS;
-      queue.add(new End(served, seat, id, isMove, dueNanos, tries));
+      queue.add(new End(served, seat, id, isOwed, dueNanos, tries));
       setTimer();
-    } else if (isMove) {
+    } else if (isOwed) {
       sweepAgain.accept(served.primary());
     }
   }
@@ -145,7 +203,7 @@ public final class LooseEnds {
       running++;
       Async<Done> tied = Async.attempt(() -> tie(end));
       tied.whenDone(
-          done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.isMove, end.tries + 1));
+          done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.isOwed, end.tries + 1));
       tied.always(
           () -> {
             running--;
@@ -167,6 +225,9 @@ public final class LooseEnds {
               }
               if (head.getReserved()) {
                 return records.enter(end.served, end.seat, end.id, Access.CURRENT, this::review);
+              }
+              if (isUnnotedErasure(head)) {
+                return noteErasure(end.served, end.seat, end.id);
               }
               if (!isForgettable(end.id, head)) {
                 return Async.DONE;

@@ -1,8 +1,12 @@
 package io.tenure.core.move;
 
+import io.tenure.core.record.ClusterRpc;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -26,6 +30,7 @@ public final class Prefetches {
 
   public Prefetches(Activations parts) {
     this.parts = parts;
+    parts.rpc().serve(ClusterRequest.KindCase.BRING, this::bring);
   }
 
   /** Returns at once, or refuses. */
@@ -50,5 +55,19 @@ public final class Prefetches {
         here -> parts.ports().probe().count("prefetch_done"),
         refusal -> parts.ports().probe().count("prefetch_given_up"));
     search.always(() -> underWay.remove(name));
+  }
+
+  /** For an import, which waits for it, and so not for any owner or claimant. */
+  private Async<ClusterAnswer> bring(ServedShard served, ClusterRequest request) {
+    if (request.getSubject() != parts.configView().ownSeat() || !parts.configView().active()) {
+      throw Refusals.superseded();
+    }
+    Activate claim =
+        Activate.newBuilder()
+            .setId(request.getId())
+            .setCreate(true)
+            .setIfOwned(IfOwned.FAIL)
+            .build();
+    return parts.pursue(served, claim, request.getSubject()).map(_ -> ClusterRpc.DONE);
   }
 }

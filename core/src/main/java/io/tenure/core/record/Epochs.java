@@ -22,6 +22,10 @@ public final class Epochs {
     return epoch >> GRANT_BITS;
   }
 
+  public static int eraOf(long generation) {
+    return (int) (generation >> COUNT_BITS);
+  }
+
   /** Above every generation of an earlier era. */
   public static long generationOfEra(int era) {
     return (long) era << COUNT_BITS;

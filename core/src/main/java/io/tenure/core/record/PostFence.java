@@ -1,6 +1,8 @@
 package io.tenure.core.record;
 
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.PostKey;
+import java.util.List;
 
 /**
  * Which posts an object refuses, because it or an earlier object of its name may have taken them.
@@ -35,6 +37,11 @@ public record PostFence(long life, long throughMs) {
 
   public PostFence through(long issuedAtMs) {
     return new PostFence(life, Math.max(throughMs, issuedAtMs));
+  }
+
+  /** Once an envelope's keys, which are in order of time, are all forgotten. */
+  public PostFence through(List<PostKey> keys) {
+    return keys.isEmpty() ? this : through(keys.getLast().getIssuedAtMs());
   }
 
   /** What the key of every post must begin with. */

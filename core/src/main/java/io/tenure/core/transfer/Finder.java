@@ -139,7 +139,11 @@ final class Finder {
                 keysAreLost = refusal.code() == ErrorCode.LOST;
                 return Async.refused(refusal);
               })
-          .then(found -> endMove(found).then(seat -> follow(seat, 0)))
+          .then(
+              found ->
+                  found
+                      .endMove(rpc, seat -> fence.request(table, seat, to.getId()))
+                      .then(seat -> follow(seat, 0)))
           .map(
               answer -> {
                 if (!answer.hasStep()) {
@@ -147,16 +151,6 @@ final class Finder {
                 }
                 return answer;
               });
-    }
-
-    /** Gives the object's seat. None can make a step while the state is carried between two. */
-    private Async<Integer> endMove(Inspector.Found found) {
-      if (found.head().getCarrying() == Head.Kind.NONE) {
-        return Async.of(found.seat());
-      }
-      int receiver = found.head().getMovedTo();
-      return rpc.askHolder(fence.request(table, receiver, to.getId()).setCollectFrom(found.seat()))
-          .handle(_ -> Async.of(receiver), _ -> Async.refused(Refusals.onItsWay()));
     }
 
     private Async<ClusterAnswer> follow(int seat, long generation) {

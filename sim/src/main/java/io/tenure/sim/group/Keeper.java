@@ -148,7 +148,8 @@ public final class Keeper {
     absentHomes.forEach(
         (name, clusters) ->
             homes.computeIfAbsent(name.className(), _ -> new HashSet<>()).addAll(clusters));
-    var begin = new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses, homes);
+    var begin =
+        new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses, homes, null);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 

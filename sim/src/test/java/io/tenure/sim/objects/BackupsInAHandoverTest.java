@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
@@ -19,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves from cluster a to cluster b. What its backup lacks, a restore would delete. */
 class BackupsInAHandoverTest {
@@ -51,11 +52,30 @@ class BackupsInAHandoverTest {
     Backups.Taken cut = keeper.cut();
     moveToB();
     stage.awaitHandover("b");
-    stage.run(60);
+    // As a host that keeps no part of the cut does, before it removes a slot's entries.
+    ByteString closed = ShardMark.newBuilder().setOpenFrom(1).build().toByteString();
+    stage.await(
+        forgetting
+            .primary("a", new ShardId(DIRECTORY, 0))
+            .commit(new Change.Mark(ServedShard.seatMark(0).bytes(), closed)));
 
     assertThatThrownBy(() -> assertThat(keeper.read(cut).absences()).containsKey(NAME))
         .hasMessageContaining("run this again");
     assertThat(keeper("b").backup().absences()).containsKey(NAME);
+  }
+
+  @Test
+  void butItsEntriesStayUntilTheCutEnds() {
+    loseTheName();
+    assertACutOutlasts(
+        () -> {
+          moveToB();
+          stage.awaitHandover("b");
+          stage.run(60);
+        });
+    stage.run(60);
+
+    assertThat(stage.records("a")).noneMatch(key -> key.kind() == Key.Kind.DIRECTORY);
   }
 
   @Test
@@ -84,9 +104,6 @@ class BackupsInAHandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "backup-fails-after-its-cut: lost names are read later, from the directory",
-      withExceptions = AssertionError.class)
   void orAClusterIsRetired() {
     loseTheName();
     addB();

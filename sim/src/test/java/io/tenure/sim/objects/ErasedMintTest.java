@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id is minted in cluster a, saved in a backup, and then erased by its owner. */
@@ -20,6 +24,8 @@ final class ErasedMintTest {
   private final Stage stage = Stage.of("a", "b", "c");
   private final Keeper keeper =
       new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
+  private final Keeper survivor =
+      new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
 
   @ParameterizedTest
   @CsvSource({"inventory, a, a", "inventory, b, a", "inventory, a, b", "escrow, b, c"})
@@ -48,28 +54,118 @@ final class ErasedMintTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "erased-returns-after-abandon: only the lost tombstone knew of the erasure",
-      withExceptions = AssertionError.class)
   void norOnceItsClusterIsAbandoned() {
-    var survivor =
-        new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
-    Holding minted =
-        stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("me")));
-    stage.await(stage.client("a").release(minted));
+    stage.put("a", "inventory", "ann", "me");
+    List<String> ids = List.of(mint(), "ann");
     Keeper.Backup backup = survivor.backup();
-    Hold hold = stage.holdPastTheLibrary("a", "inventory", minted.id());
-    var erasure = Request.newBuilder().setDelete(hold.toBuilder().setErase(true));
-    if (!stage.raw("a", erasure).hasDone()) {
-      throw new IllegalStateException("not erased");
-    }
+    ids.forEach(id -> erase(hold(id)));
     stage.run(100);
-    stage.darken("a");
-    stage.retire("b", "a", "b");
-    stage.abandon("b", "a");
+    abandon();
+    // No keeper of the directory that was told is left either.
+    for (String cluster : List.of("b", "c")) {
+      for (int shard = 0; shard < 2; shard++) {
+        stage.run(40);
+        new Forgetting(stage).giveUp(cluster, Forgetting.DIRECTORY, shard);
+      }
+    }
+    stage.run(40);
 
     survivor.restore(backup);
 
-    assertThat(stage.shown("c", "inventory", minted.id())).isIn("NOT_FOUND", "LOST");
+    assertThat(ids).map(id -> stage.shown("c", "inventory", id)).containsOnly("NOT_FOUND");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butTheNextObjectOfAnErasedNameIsRestored(boolean madeAfterTheLoss) {
+    stage.put("a", "inventory", "ann", "me");
+    Keeper.Backup earlier = survivor.backup();
+    erase(hold("ann"));
+    if (madeAfterTheLoss) {
+      abandon();
+    }
+    SimClient game = stage.client(madeAfterTheLoss ? "b" : "a");
+    Holding next =
+        stage.await(game.activate("inventory", "ann", Claim.FAIL.orCreate().acceptingLoss()));
+    stage.await(game.write(next, "another"));
+    stage.await(game.release(next));
+    Keeper.Backup backup = survivor.backup();
+    if (!madeAfterTheLoss) {
+      abandon();
+    }
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("another");
+    survivor.restore(earlier);
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("NOT_FOUND");
+    stage.run(100);
+    survivor.restore(backup);
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("another");
+  }
+
+  @Test
+  void norIfItsHostsRestartedBeforeTheDirectoryCouldBeTold() {
+    String id = mint();
+    Keeper.Backup backup = survivor.backup();
+    Hold hold = hold(id);
+    SimNetwork.Fault cut =
+        stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> !from.equals(to));
+    erase(hold);
+    for (var host : stage.group.hosts("a")) {
+      host.restart();
+      stage.run(10);
+    }
+    stage.run(200);
+    cut.heal();
+    stage.run(40);
+    abandon();
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "erased-returns-after-abandon: no other cluster has heard of the erasure",
+      withExceptions = AssertionError.class)
+  void norIfItWasErasedBehindACut() {
+    String id = mint();
+    Keeper.Backup backup = survivor.backup();
+    Hold hold = hold(id);
+    stage.darken("a");
+    erase(hold);
+    abandon();
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", id)).isIn("NOT_FOUND", "LOST");
+  }
+
+  private String mint() {
+    Holding minted =
+        stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("me")));
+    stage.await(stage.client("a").release(minted));
+    return minted.id();
+  }
+
+  private Hold hold(String id) {
+    return stage.holdDeaf("a", "inventory", id);
+  }
+
+  private void erase(Hold hold) {
+    if (!stage
+        .raw("a", Request.newBuilder().setDelete(hold.toBuilder().setErase(true)))
+        .hasDone()) {
+      throw new IllegalStateException("not erased");
+    }
+    stage.run(1);
+  }
+
+  private void abandon() {
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+    stage.abandon("b", "a");
   }
 }
