@@ -4,6 +4,6 @@
 
 **Cause.** `LostDeletions.addOwed` stopped at the first note whose search failed.
 
-**Fix.** It tries every note, and then reports the first failure. A search also [passes over such a base](bug-broken-base-is-not-replaced.md).
+**Fix.** It tries every note, the oldest first, and then reports the first failure. A search also [passes over such a base](bug-broken-base-is-not-replaced.md).
 
-It has no test of its own.
+**Test.** `SoundnessTest.andThoughTheSearchForAnEarlier…`.

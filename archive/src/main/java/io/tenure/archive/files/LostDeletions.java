@@ -29,6 +29,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
         archive.bucket.list(Base.FOLDER).stream()
             .map(Bucket.Item::name)
             .filter(name -> name.contains(OWED))
+            .sorted()
             .toList();
     var failures = new ArrayList<IOException>();
     for (String note : notes) {
