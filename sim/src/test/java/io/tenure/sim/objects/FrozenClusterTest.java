@@ -58,6 +58,6 @@ class FrozenClusterTest {
 
     Response answer = stage.raw("a", Request.newBuilder().setActivate(claim));
 
-    assertThat(answer.getFailure().getCode()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN);
+    assertThat(answer.getFailure().getMessage()).containsAnyOf("did not answer", "cannot be reached");
   }
 }

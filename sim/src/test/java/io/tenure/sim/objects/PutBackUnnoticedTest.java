@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.record.Epochs;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -82,8 +83,8 @@ class PutBackUnnoticedTest {
 
     recover(second, "a");
 
-    assertThat(second.hold("a", "inventory", "a").epoch())
-        .isGreaterThan(first.hold("a", "inventory", "a").epoch());
+    assertThat(Epochs.generationOf(second.hold("a", "inventory", "a").epoch()))
+        .isGreaterThan(Epochs.generationOfEra(first.group.configurations().latest().getEra() + 1));
   }
 
   @Test
