@@ -19,4 +19,4 @@ A move between two seats of one cluster asks one if it finds its pointer already
 Release 0.4.0 promised that it waits for no other cluster. That cannot hold beside the right answer: with and without the freeze, the cluster's memory and clocks are the same, so only a message from outside tells the runs apart.
 Nothing changes for `survive: rack`, which no heir takes from a dark cluster.
 
-**Test.** `FrozenClusterTest.norDoesAGrant`.
+**Tests.** `FrozenClusterTest.norDoesAGrant` and the one after it. `TripsTest.aProtectedObjectTakesNoTripAtHome` holds the old promise, and is expected to fail.

@@ -326,8 +326,22 @@ abstract class Conformance {
         rootFile,
         "-out",
         rootFile);
-    String uses = Files.writeString(folder.resolve("uses"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign").toString();
-    succeeds("openssl", "x509", "-in", authority, "-CA", rootFile, "-clrext", "-extfile", uses, "-out", authority + ".new");
+    String uses =
+        Files.writeString(
+                folder.resolve("uses"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign")
+            .toString();
+    succeeds(
+        "openssl",
+        "x509",
+        "-in",
+        authority,
+        "-CA",
+        rootFile,
+        "-clrext",
+        "-extfile",
+        uses,
+        "-out",
+        authority + ".new");
     Files.move(
         Path.of(authority + ".new"), Path.of(authority), StandardCopyOption.REPLACE_EXISTING);
     var environment = Map.of("ADAPTER_TLS", folder.resolve("own.pem").toString());

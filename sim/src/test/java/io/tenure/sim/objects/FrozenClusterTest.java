@@ -58,6 +58,7 @@ class FrozenClusterTest {
 
     Response answer = stage.raw("a", Request.newBuilder().setActivate(claim));
 
-    assertThat(answer.getFailure().getMessage()).containsAnyOf("did not answer", "cannot be reached");
+    assertThat(answer.getFailure().getMessage())
+        .containsAnyOf("did not answer", "cannot be reached");
   }
 }

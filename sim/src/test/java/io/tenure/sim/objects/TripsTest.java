@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Claim;
@@ -55,6 +56,16 @@ class TripsTest {
     for (String cluster : List.of("c", "d", "e", "f")) {
       assertThat(visit(cluster, className, minted.id())).isEqualTo(2 + 2L * standby);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "protected-grants-wait: only a standby can tell a frozen cluster of its heir",
+      withExceptions = AssertionError.class)
+  void aProtectedObjectTakesNoTripAtHome() {
+    visit("a", "escrow", "e");
+
+    assertThat(visit("a", "escrow", "e")).isZero();
   }
 
   @Test
