@@ -17,6 +17,6 @@ A move between two seats of one cluster asks one if it finds its pointer already
 
 **Cost.** Such an activation at home takes a round trip to the nearer standby, and sends each standby one small request. While all its standbys are dark it is refused, as its owner's reads and saves are.
 Release 0.4.0 promised that it waits for no other cluster. That cannot hold beside the right answer: with and without the freeze, the cluster's memory and clocks are the same, so only a message from outside tells the runs apart.
-Nothing changes for `survive: rack`, which no heir takes from a dark cluster.
+The metrics time these as `protected`, so that the alert for slow `local` ones stays quiet. Nothing changes for `survive: rack`, which no heir takes from a dark cluster.
 
 **Tests.** `FrozenClusterTest.norDoesAGrant` and the one after it. `TripsTest.aProtectedObjectTakesNoTripAtHome` holds the old promise, and is expected to fail.

@@ -10,6 +10,7 @@ import { heading } from "./parts.js";
 
 const WAITS = {
   local: "info",
+  protected: "idle",
   roaming: "violet",
   first: "teal",
   minted: "pink",

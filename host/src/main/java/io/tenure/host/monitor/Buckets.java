@@ -1,5 +1,6 @@
 package io.tenure.host.monitor;
 
+import io.tenure.core.wire.CallCounts;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -28,6 +29,15 @@ final class Buckets {
   @SuppressWarnings("EnumOrdinal") // Wait says that its order is fixed.
   static int slot(Wait wait, int bucket) {
     return wait.ordinal() * COUNT + bucket;
+  }
+
+  /** Whether it has all the rows that every release sends. */
+  static boolean areIn(CallCounts counts) {
+    return counts.getWaitsCount() >= slot(Wait.PROTECTED, 0);
+  }
+
+  static long waits(CallCounts counts, int slot) {
+    return slot < counts.getWaitsCount() ? counts.getWaits(slot) : 0;
   }
 
   static double upperSeconds(int bucket) {

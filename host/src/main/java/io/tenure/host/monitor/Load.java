@@ -28,7 +28,7 @@ record Load(
   static boolean isMeasured(ClusterLoad load) {
     return load.getHosts() > 0
         && load.getSpanNanos() > 0
-        && load.getCounts().getWaitsCount() >= Wait.COUNT * Buckets.COUNT;
+        && Buckets.areIn(load.getCounts());
   }
 
   /** Clusters measure over different spans, so rates are added and not counts. */
@@ -39,7 +39,7 @@ record Load(
     for (Wait wait : Wait.values()) {
       double[] rates = new double[Buckets.COUNT];
       Arrays.setAll(
-          rates, bucket -> rate(clusters, counts -> counts.getWaits(Buckets.slot(wait, bucket))));
+          rates, bucket -> rate(clusters, counts -> Buckets.waits(counts, Buckets.slot(wait, bucket))));
       double rate = Arrays.stream(rates).sum();
       if (rate > 0) {
         waits.put(

@@ -41,7 +41,7 @@ final class LoadRound {
   void add(HostLoad load) {
     load.getClassesList().forEach(each -> classes.merge(each.getTable(), each, ClassCounter::sum));
     CallCounts now = load.getCounts();
-    if (now.getWaitsCount() < waits.length) {
+    if (!Buckets.areIn(now)) {
       return;
     }
     byIncarnation.put(load.getIncarnation(), now);
@@ -51,7 +51,7 @@ final class LoadRound {
       answered += now.getAnswered() - then.getAnswered();
       failed += now.getFailed() - then.getFailed();
       for (int slot = 0; slot < waits.length; slot++) {
-        waits[slot] += now.getWaits(slot) - then.getWaits(slot);
+        waits[slot] += Buckets.waits(now, slot) - Buckets.waits(then, slot);
       }
     }
   }

@@ -13,7 +13,9 @@ enum Wait {
   FIRST,
   MINTED,
   CONTENDED,
-  WRITE;
+  WRITE,
+  /** At home, but with a trip to a standby. Release 0.4.0 sends no row for it. */
+  PROTECTED;
 
   static final int COUNT = values().length;
 
@@ -34,7 +36,10 @@ enum Wait {
     if (call == CallCase.MINT) {
       return MINTED;
     }
-    return grant.getCreated() ? FIRST : LOCAL;
+    if (grant.getCreated()) {
+      return FIRST;
+    }
+    return grant.getNeedsStanding() ? PROTECTED : LOCAL;
   }
 
   String label() {
