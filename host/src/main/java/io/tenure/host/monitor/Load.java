@@ -26,9 +26,7 @@ record Load(
 
   /** Whether there is anything to go by: the first poll after a pause only sets the baseline. */
   static boolean isMeasured(ClusterLoad load) {
-    return load.getHosts() > 0
-        && load.getSpanNanos() > 0
-        && Buckets.areIn(load.getCounts());
+    return load.getHosts() > 0 && load.getSpanNanos() > 0 && Buckets.areIn(load.getCounts());
   }
 
   /** Clusters measure over different spans, so rates are added and not counts. */
@@ -39,7 +37,8 @@ record Load(
     for (Wait wait : Wait.values()) {
       double[] rates = new double[Buckets.COUNT];
       Arrays.setAll(
-          rates, bucket -> rate(clusters, counts -> Buckets.waits(counts, Buckets.slot(wait, bucket))));
+          rates,
+          bucket -> rate(clusters, counts -> Buckets.waits(counts, Buckets.slot(wait, bucket))));
       double rate = Arrays.stream(rates).sum();
       if (rate > 0) {
         waits.put(

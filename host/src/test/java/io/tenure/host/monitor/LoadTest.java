@@ -78,6 +78,26 @@ class LoadTest {
   }
 
   @Test
+  void aTripToAStandbyIsNoLocalWait() {
+    assertThat(Wait.of(CallCase.ACTIVATE, granted(Grant.newBuilder().setNeedsStanding(true))))
+        .isEqualTo(Wait.PROTECTED);
+  }
+
+  @Test
+  void aClusterThatSendsNoRowForThoseStillCounts() {
+    var tally = new Tally();
+    activate(tally, 5, 500);
+    ClusterLoad.Builder older = over(1, tally).toBuilder();
+    older
+        .getCountsBuilder()
+        .clearWaits()
+        .addAllWaits(tally.counts().getWaitsList().subList(0, 6 * Buckets.COUNT));
+
+    assertThat(Load.isMeasured(older.build())).isTrue();
+    assertThat(Load.of(List.of(older.build())).activations()).isEqualTo(5);
+  }
+
+  @Test
   void theLastBucketHoldsAnyWaitAndIsExported() {
     int last = Buckets.of(Long.MAX_VALUE);
     assertThat(last).isEqualTo(Buckets.COUNT - 1);
