@@ -6,7 +6,8 @@
 In Java [a fix for 0.4.1](bug-cancelled-mint-outlives-close.md) made that likely, by withdrawing a cancelled mint at once.
 
 **Fix.** Whichever of those steps ends with no session, the client claims the id in the next one and deletes it.
+It repeats that for as long as it is open: after an outage of 40 s, every library had given up.
 
-**Cost.** A claim that may find nothing. A client that gets no session within that claim's time still leaves the object.
+**Cost.** A claim that may find nothing. A client that closes first still leaves the object, and so does one whose session outlasts its withdrawal's whole time.
 
-**Tests.** `RepeatTest.aMintIsUndoneInTheNextSession…`, the native `Claims.AMintIsUndoneInTheNextSession…`, and Python's `test_so_it_is_if_its_session_ends`.
+**Tests.** `RepeatTest.aMintIsUndoneInTheNextSession…`, the native `Claims.AMintIsUndoneInTheNextSession…`, and Python's `test_so_it_is_if_its_session_ends`, and the next of each.

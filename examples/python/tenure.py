@@ -307,8 +307,12 @@ class Tenure:
         deletion.add_done_callback(self._deletions.discard)
 
     async def _delete(self, name: Name) -> None:
-        with contextlib.suppress(TenureError):
+        try:
             await (await self.activate(*name, wire.WAIT)).delete()
+        except TenureError as error:
+            if error.code in PASSING:
+                await asyncio.sleep(1)
+                self._orphaned(name)
 
     async def _live_session(self) -> Session:
         """Each caller waits for one timeout at most, however many others wait."""

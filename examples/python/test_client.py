@@ -385,6 +385,21 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await host.deleted.wait()
         self.assertEqual(host.count("open_session"), 2)
 
+    async def test_and_if_the_next_is_long_in_coming(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 3600
+        async with Tenure(host.address, timeout=2) as tenure, asyncio.timeout(30):
+            mint = asyncio.create_task(tenure.mint("c"))
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            host.expired.add(1)
+            host.slow["open_session"] = 3600
+            mint.cancel()
+            await asyncio.sleep(3)
+            self.assertFalse(host.deleted.is_set())
+            host.slow.clear()
+            await host.deleted.wait()
+
     async def test_a_closed_client_opens_no_session(self) -> None:
         host = self.hosts[0]
         async with Tenure(host.address) as tenure:

@@ -102,8 +102,16 @@ void Claimant::delete_orphan(const ObjectName& name) {
   claim.class_name = name.class_name();
   claim.id = name.id();
   claim.if_owned = WAIT;
-  const ClaimReply erase = [](const std::shared_ptr<Holding>& orphan, const Failure&) {
-    if (orphan) orphan->erase([](const Response&) {});
+  const auto again = [self = shared_from_this(), name](const Failure& why) {
+    if (is_passing(why))
+      self->context_.ports.after(std::chrono::seconds(1),
+                                 [self, name] { self->delete_orphan(name); });
+  };
+  const ClaimReply erase = [again](const std::shared_ptr<Holding>& orphan, const Failure& why) {
+    orphan ? orphan->erase([again](const Response& verdict) {
+      if (verdict.has_failure()) again(verdict.failure());
+    })
+           : again(why);
   };
   std::make_shared<Claimant>(context_, keeper_, claim, context_.saves.track(erase))->submit();
 }

@@ -96,6 +96,19 @@ TEST(Claims, AMintIsUndoneInTheNextSessionIfItsOwnEndsDuringTheWithdrawal) {
   EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
 }
 
+TEST(Claims, AMintIsUndoneAfterALongOutage) {
+  Rig rig;
+  rig.lose_answers(Request::kMint);
+  rig.claim(Rig::creating(std::nullopt));
+  rig.cluster.sessions.clear();
+  rig.ignore(Request::kOpenSession);
+  rig.run(120s);
+  ASSERT_TRUE(rig.cluster.objects["~g1-101-1"].exists);
+  rig.handlers.clear();
+  rig.run(10s);
+  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+}
+
 TEST(Claims, OneThatMayHaveCreatedItsObjectInAnEarlierSessionIsUnknown) {
   Rig rig;
   rig.lose_answers(Request::kActivate);

@@ -6,6 +6,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The application's wish to own an object. It outlives a session that ends while it waits. */
@@ -179,9 +180,16 @@ final class Claimant implements Callback<Session> {
 
   /** For the object of a mint whose session ended before the application learned its id. */
   static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
+    Consumer<Failure> again =
+        failure -> {
+          if (Repeats.passing(failure)) {
+            context
+                .ports()
+                .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, name));
+          }
+        };
     Callback<Holding> delete =
-        Callback.of(
-            orphan -> orphan.delete(Callback.of(deleted -> {}, leftBehind -> {})), absent -> {});
+        Callback.of(orphan -> orphan.delete(Callback.of(deleted -> {}, again)), again);
     new Claimant(context, keeper, name.className(), name.id(), null, Claim.WAIT, delete).submit();
   }
 

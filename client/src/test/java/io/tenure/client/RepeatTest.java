@@ -253,6 +253,21 @@ class RepeatTest {
   }
 
   @Test
+  void soItIsAfterALongOutage() {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(CallCase.MINT);
+    rig.silent.addAll(List.of("a:1", "b:1"));
+    rig.pass(120_000);
+    rig.unanswered.clear();
+
+    rig.silent.clear();
+    rig.pass(3_000);
+
+    rig.next(ACTIVATE).grant(2);
+    assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void aWaitOnTheSameClientThatBeganBeforeAnUnknownWriteGetsTheObject() {
     Holding holding = rig.hold("p", 1);
     rig.activate("p", Claim.WAIT);
