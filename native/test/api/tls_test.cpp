@@ -143,6 +143,20 @@ TEST_F(Tls, AnOpenConnectionIsLeftOnceTheFileNoLongerTrustsItsHost) {
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "not a host's", asker.why_closed);
 }
 
+TEST_F(Tls, AGameStopsSavingToAHostThatItsFileNoLongerTrusts) {
+  const StubHost host(issue("theirs", "serverAuth"));
+  const std::string own = issue("ours", "clientAuth");
+  install(own + contents("theirs"));
+  Game game(host.address(), 2000, file.c_str());
+  const tenure_object ada = game.own("ada");
+  const auto write = [&] { return game.outcome(tenure_write(ada, tenure_text("state"), 0)); };
+  ASSERT_EQ(write(), TENURE_OK);
+  install(own);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+  while (write() == TENURE_OK) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "not a host's", text_of(game.event.message));
+}
+
 using TlsDeathTest = Tls;
 
 TEST_F(TlsDeathTest, AHostIsDialledWhileTheProcessExits) {
