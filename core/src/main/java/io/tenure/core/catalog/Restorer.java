@@ -331,11 +331,13 @@ public final class Restorer {
         head.getKind() == Head.Kind.HELD || own.life() != 0
             ? own.through(line.throughMs())
             : line.through(own.throughMs());
-    Head.Builder next = head.toBuilder().setPostsAfterMs(raised.stored());
+    // The keys that a deletion left are no longer all that the fence covers.
+    Head.Builder next = head.toBuilder().setPostsAfterMs(raised.stored()).clearPostsAhead();
     if (isImportedTombstone(next.build()) && !isImportedTombstone(head)) {
       next.setStamp(Stamp.newBuilder().setCause(Stamp.Cause.DELETE).build().toByteString());
     }
-    return (raised.equals(own) ? Custody.secure(record) : record.change(next, body))
+    boolean covered = raised.equals(own) && head.getPostsAhead().isEmpty();
+    return (covered ? Custody.secure(record) : record.change(next, body))
         .map(done -> RestoreOutcome.RESTORE_KEPT);
   }
 }

@@ -304,6 +304,7 @@ public final class Departures {
             .setVersion(head.getVersion())
             .setWrapping(head.getWrapping())
             .setPostsAfterMs(head.getPostsAfterMs())
+            .setPostsAhead(head.getPostsAhead())
             .setStamp(head.getStamp())
             .setLost(grants.isLost(head, fetch.getClaim()));
     if (configView.minted(id).isPresent()) {

@@ -25,6 +25,7 @@ record Transfer(int from, Head head, ByteString state) {
             .setWrapping(
                 moved.getCarrying() == Head.Kind.HELD ? moved.getWrapping() : Head.Wrapping.BARE)
             .setPostsAfterMs(moved.getPostsAfterMs())
+            .setPostsAhead(moved.getPostsAhead())
             .setStamp(moved.getStamp())
             .setLost(moved.getLost())
             .addAllTrail(moved.getTrailList())

@@ -219,6 +219,7 @@ public final class Grants {
         .setGeneration(before.getGeneration() + 1)
         .addAllTrail(before.getTrailList())
         .setPostsAfterMs(before.getPostsAfterMs())
+        .setPostsAhead(before.getPostsAhead())
         .setStamp(before.getStamp())
         .setCreated(true);
   }

@@ -128,16 +128,16 @@ public final class OwnerCalls {
             throw Refusals.WRAPPED;
           }
           requireBare(record);
-          return bury(record, hold, record.head().getPostsAfterMs());
+          return bury(record, hold, record.head().getPostsAfterMs(), record.head().getPostsAhead());
         });
   }
 
   /**
    * Deletes the object, unless this is a repeat.
    *
-   * @param postsAfterMs for the next object of its name
+   * @param postsAfterMs for the next object of its name, as is {@code postsAhead}
    */
-  public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs) {
+  public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs, ByteString postsAhead) {
     Head head = record.head();
     if (head.getKind() == Head.Kind.DELETED) {
       return Custody.secure(record);
@@ -153,6 +153,7 @@ public final class OwnerCalls {
     var tombstone =
         head.toBuilder().setKind(Head.Kind.DELETED).clearWrapping().setPostsAfterMs(postsAfterMs);
     tombstone.clearOwned().clearCreated().clearVersion();
+    tombstone.setPostsAhead(hold.getErase() ? ByteString.EMPTY : postsAhead);
     Stamp.Cause cause = hold.getErase() ? Stamp.Cause.ERASE : Stamp.Cause.DELETE;
     return letGo(record, record.change(Stamps.version(record, tombstone, cause), ByteString.EMPTY));
   }

@@ -1,17 +1,21 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.PostFence;
 import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.PostKey;
 import io.tenure.core.wire.PreparedWrite;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
+import java.util.List;
 
 /** An object as the steps of one turn leave it. A step that refuses must not have changed it. */
 final class Draft {
@@ -74,6 +78,27 @@ final class Draft {
   void startAfresh() {
     write(ByteString.EMPTY);
     head.clearVersion().setCreated(true);
+  }
+
+  /** Which posts this object, or an earlier one of its name, may have taken and forgotten. */
+  PostFence postFence() {
+    return PostFence.of(Math.max(envelope.getPostsAfterMs(), head.getPostsAfterMs()));
+  }
+
+  /**
+   * Takes over the keys that the name's last object left, in place of the fence that covered them.
+   * If that fence has moved since, they are not all that it covers.
+   */
+  void inheritPostKeys() {
+    Envelope left = ServedShard.parse(head.getPostsAhead(), Envelope.getDefaultInstance());
+    head.clearPostsAhead();
+    if (left.getKeysCount() > 0
+        && PostFence.of(left.getPostsAfterMs()).through(left.getKeysList()).stored()
+            == head.getPostsAfterMs()) {
+      List<PostKey> later = List.copyOf(envelope.getKeysList());
+      envelope.clearKeys().addAllKeys(left.getKeysList()).addAllKeys(later);
+      head.setPostsAfterMs(left.getPostsAfterMs());
+    }
   }
 
   void noteMail() {

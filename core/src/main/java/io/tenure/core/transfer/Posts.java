@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Envelope;
@@ -10,6 +11,7 @@ import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Posted;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The rules for letters that no object sends. The receiver remembers the latest keys, and refuses
@@ -32,13 +34,14 @@ final class Posts {
   private Posts() {}
 
   static Posted take(Draft draft, Post post, long id, long nowMs) {
+    draft.inheritPostKeys();
     long hash = Digests.ofKey(post);
     Envelope.Builder envelope = draft.envelope;
     if (envelope.getKeysList().stream().anyMatch(key -> key.getHash() == hash)) {
       draft.noteMail();
       return Posted.newBuilder().setRepeat(true).build();
     }
-    PostFence fence = fence(draft);
+    PostFence fence = draft.postFence();
     if (!post.getKey().startsWith(fence.prefix())) {
       throw new Refusal(
           ErrorCode.TOO_OLD,
@@ -64,13 +67,24 @@ final class Posts {
 
   /** What the object's tombstone hands on to the next object of its name. */
   static PostFence finalFence(Draft draft) {
-    int keys = draft.envelope.getKeysCount();
-    return fence(draft).through(keys == 0 ? 0 : draft.envelope.getKeys(keys - 1).getIssuedAtMs());
+    return draft.postFence().through(draft.envelope.getKeysList());
   }
 
-  private static PostFence fence(Draft draft) {
-    return PostFence.of(
-        Math.max(draft.envelope.getPostsAfterMs(), draft.record.head().getPostsAfterMs()));
+  /**
+   * It hands on the latest keys that are dated ahead too, so that the fence need not pass the
+   * present. A head has room for no more of them.
+   */
+  static ByteString keysAhead(Draft draft, long nowMs) {
+    draft.inheritPostKeys();
+    List<PostKey> keys = draft.envelope.getKeysList();
+    int forgotten = keys.size() - (int) Math.min(issuedAfter(draft.envelope, nowMs), KEYS_KEPT);
+    return forgotten == keys.size()
+        ? ByteString.EMPTY
+        : Envelope.newBuilder()
+            .setPostsAfterMs(draft.postFence().through(keys.subList(0, forgotten)).stored())
+            .addAllKeys(keys.subList(forgotten, keys.size()))
+            .build()
+            .toByteString();
   }
 
   /** Keys that are dated ahead stay fresh for minutes, so they get only half of the room. */
@@ -104,7 +118,7 @@ final class Posts {
       if (spared || envelope.getKeysCount() - ahead <= room) {
         return;
       }
-      PostFence raised = fence(draft).through(oldest);
+      PostFence raised = draft.postFence().through(oldest);
       envelope.setPostsAfterMs(raised.stored()).removeKeys(0);
     }
   }

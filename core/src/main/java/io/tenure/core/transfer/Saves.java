@@ -146,9 +146,11 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
         Access.Owner.SAVE,
         draft -> {
           Refusal bar = draft.record.head().getOwned() ? barToDeleting(draft, hold) : null;
-          return bar != null
-              ? served.refuse(bar)
-              : ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored());
+          if (bar != null) {
+            return served.refuse(bar);
+          }
+          ByteString ahead = Posts.keysAhead(draft, mail.ports().scheduler().wallMillis());
+          return ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored(), ahead);
         });
   }
 

@@ -86,12 +86,20 @@ class PostFloodTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tombstone-fences-ahead: a deleted object keeps only the time of its latest key",
-      withExceptions = AssertionError.class)
   void orWereTakenByADeletedObjectOfTheName() {
     post("early", ahead);
     stage.await(stage.client("a").deleteWithLetters(bob));
+    stage.put("a", RACK, "bob", "new");
+    assertThat(post("honest", stage.world.wallMillis())).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "flood-ages-posts: a tombstone has room for only 64 keys",
+      withExceptions = AssertionError.class)
+  void evenIfThatTookAFloodOfThem() {
+    flood(256, ahead);
+    stage.await(stage.client("a").delete(bob));
     stage.put("a", RACK, "bob", "new");
     assertThat(post("honest", stage.world.wallMillis())).isEqualTo("new");
   }
