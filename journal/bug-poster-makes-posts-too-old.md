@@ -17,6 +17,6 @@ Keys that are dated ahead push no others out, and get half of that room. The clo
 
 **Cost.** A poster can still hold up others' posts, as it always could by filling the inbox. The keys can take 72 KiB of an envelope, which 0.4.0 accepts.
 
-**What is left.** A tombstone has room for one time, that of the latest key. So after a post that is dated ahead and a delete, the name's next object refuses posts until that time: [`tombstone-fences-ahead`](bug-tombstone-fences-ahead.md).
+**What is left** is [`flood-ages-posts`](bug-flood-ages-posts.md).
 
-**Test.** `PostFloodTest`, of which `orWereTakenByADeletedObjectOfTheName` is expected to fail.
+**Test.** `PostFloodTest`.

@@ -8,7 +8,6 @@
 
 **Fix.** The bound is gone. Past 4,096 fresh keys the receiver forgets the oldest, as 0.4.0 does past 2,048. A shorter window was not built: it would starve posts in the same way, at a higher rate.
 
-**Cost,** open as `flood-ages-posts`. A post is `TOO_OLD` if 4,096 later ones are taken before it, or 2,048 if as many more are dated ahead. So a flood can still do that to another poster's delayed post.
-An envelope that hosts of 0.4.0 accept has no room for many more keys.
+**Cost.** [`flood-ages-posts`](bug-flood-ages-posts.md).
 
-**Tests.** `PostFloodTest.aSteadyStreamIsTakenWhole`. `aPostThatMoreThanThatHaveOvertakenIsTakenToo` is expected to fail.
+**Test.** `PostFloodTest.aSteadyStreamIsTakenWhole`.

@@ -1,17 +1,22 @@
-# A name's next object refuses posts until a time that lies ahead
+# A name's next object refused posts until a time that lay ahead
 
-**Open.** **Found by** a review of [the fix for floods of posts](bug-poster-makes-posts-too-old.md).
+**Found by** a review of [the fix for floods of posts](bug-poster-makes-posts-too-old.md).
 
-**How it shows.** An object takes a post that is dated four minutes ahead, and is deleted and made again. Honest posts are `TOO_OLD` for those four minutes. None is lost or delivered twice.
+**How it showed.** An object took a post that was dated four minutes ahead, and was deleted and made again. Honest posts were `TOO_OLD` for those four minutes.
 
-**Cause.** A tombstone has room for one time, that of the latest key. No host's clock takes part.
+**Cause.** A tombstone kept one time, that of the latest key.
 
-| Design | Why not |
+**Fix.** Its head also keeps the latest 64 keys that are dated ahead, and the fence below them. The next object moves them into its envelope at its first post.
+Until then the old number stands, so a host of 0.4.0, a backup or an import that drops the keys only refuses more. Keys whose number has moved since are ignored, and an import that fences the name clears them.
+
+| Not taken | Why |
 |---|---|
-| Keep the keys in the tombstone | Up to 36 KiB would have to follow it through moves, standbys, backups and hosts of 0.4.0, which give a tombstone no body |
-| Keep the span between the last past key and the first one ahead | A poster whose clock is ahead fills that span. The manual also promises `TOO_OLD` for all that is no newer than a forgotten key |
+| All 2,048 keys, as the tombstone's body | A record with a body needs disk room here and at a standby, and deletions must work on full disks |
+| The span between the last past key and the first one ahead | Two posts close it |
 | Have the delete wait | One poster could hold up any deletion |
 
-None was built.
+**Cost.** Such a head is 18 bytes longer for each key, until the name's next post.
 
-**Test.** `PostFloodTest.orWereTakenByADeletedObjectOfTheName`, which is expected to fail.
+**What is left** belongs to [`flood-ages-posts`](bug-flood-ages-posts.md): more than 64 such keys. An erasure keeps none, and neither does a restore or import of the deleted name.
+
+**Tests.** `PostFloodTest.orWereTakenByADeletedObjectOfTheName` and `InheritedPostKeysTest`.

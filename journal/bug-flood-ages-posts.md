@@ -1,0 +1,22 @@
+# A flood can make another poster's delayed post `TOO_OLD`
+
+**Open. Found by** a review of [the fix for steady posts](bug-steady-posts-end-unsettled.md).
+
+**How it shows.** A post is `TOO_OLD` if 4,096 later ones reach its receiver first, or 2,048 if as many more are dated ahead. So is a new one, if [a deletion](bug-tombstone-fences-ahead.md) has had to forget a key that is dated ahead.
+
+**Why no bounded memory fixes it.** Let one shop send more keys than the receiver can tell apart, dated over the last seconds. Two such floods then leave the same envelope, and some key is in only one.
+A second shop posts that key. After one flood it is a repeat from another process, and after the other it is new. So one of these must go:
+
+| Give up | Outcome |
+|---|---|
+| Repeats under another certificate, for a fence for each | A fleet with a certificate for each process would deliver twice |
+| Any rate of posts, for a bound | Built, and removed: it refused one honest shop at 350 a second. A fleet that shares a certificate looks like a flood |
+| The bound on an envelope | Every post searches the keys, and every save rewrites them. A certificate that may only post could then take a host's thread |
+| **A post that a flood has overtaken** | Chosen. The manual of 0.4.0 says so too, at 2,048 |
+
+A filter of forgotten keys, or a list of their times, only moves the number. Neither was built.
+
+**The same goes for keys that are dated ahead.** Release 0.4.0 took any number, and so had to forget some, which [refused every honest post for minutes](bug-poster-makes-posts-too-old.md). Now the poster whose clock is wrong waits instead, once the receiver has 2,048.
+On real hosts, a shop that was 10 s ahead posted 350 a second for 45 s, and every call succeeded. One that is further ahead than its calls last gets `UNKNOWN`, and repeats.
+
+**Tests.** In `PostFloodTest`, `aPostThatMoreThanThatHaveOvertakenIsTakenToo` and `evenIfThatTookAFloodOfThem` are expected to fail.
