@@ -38,10 +38,14 @@ class OutageTest {
         inventory: {replicas: 1, survive: cluster, history: true}
       """;
 
+  /** A quiet feed is stored every 10 s, and the archiver looks at the feeds every 3 s. */
+  private static final long SLACK_MS = 10_000 + 2 * 3_000;
+
   @TempDir static Path folder;
   private static Lab lab;
   private static Thread archiver;
   private static long killedMs;
+  private static long baseStoredMs;
   private static String baseTaken;
 
   @BeforeAll
@@ -63,6 +67,7 @@ class OutageTest {
     archiver = Thread.startVirtualThread(archiving);
     Await.until(() -> run(0, "config retire jpn" + host));
     baseTaken = awaitBaseWith(2);
+    baseStoredMs = System.currentTimeMillis();
   }
 
   @AfterAll
@@ -102,6 +107,13 @@ class OutageTest {
                       gap.contains(killedMs)
                           && gap.contains(Instant.parse(baseTaken).toEpochMilli()));
         });
+
+    var series = new Series.Name("inventory", "jpn", 1, 1);
+    long endedMs = archive.timeline(archive.series("inventory")).of(series).storedMs();
+    long dueMs = Math.max(killedMs + Timeline.BEHIND_MS, baseStoredMs);
+    assertThat(endedMs - dueMs)
+        .as("ms after the next base, or after readers are first told of the gap")
+        .isLessThan(SLACK_MS);
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.tenure.sim.world.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Claimants wait for another cluster's objects, and one of their hosts is cut from it. */
 class WaitOnALostRouteTest {
@@ -30,11 +32,13 @@ class WaitOnALostRouteTest {
     assertGrantedSoon(() -> {}, this::cutForGood);
   }
 
-  @Test
-  void orIsBetweenTwoHostsOfTheOwnersCluster() {
-    var hosts = stage.group.hosts("b");
+  @ParameterizedTest
+  @CsvSource({"a, 0, 1", "a, 0, 2", "a, 1, 2", "b, 0, 1", "b, 0, 2", "b, 1, 2"})
+  void orIsWithinOneCluster(String cluster, int one, int other) {
+    var hosts = stage.group.hosts(cluster);
     assertGrantedSoon(
-        () -> {}, () -> stage.world.network().cut(hosts.subList(1, 2), hosts.subList(2, 3)));
+        () -> {},
+        () -> stage.world.network().cut(List.of(hosts.get(one)), List.of(hosts.get(other))));
   }
 
   private SimNetwork.Fault cutForGood() {
