@@ -56,7 +56,6 @@ public final class ShardLoop {
 
     messenger = node.messenger().forShards(ports, toLoop);
     messenger.allowGrace(voters::graceNanos);
-    messenger.route(new Bypasses(ports, messenger, () -> views.current().hosts()));
     messenger.screenOtherClusters(
         packet -> views.current().group().reach().whyRefused(packet.clusterId()));
 
@@ -81,6 +80,8 @@ public final class ShardLoop {
         node.shards().serveOn(toLoop, ports, messenger, work, views, store, strain::ownGraceNanos);
     gatekeeper = new Gatekeeper(ports, messenger, views, work.memory(), store);
     shards.setPolicy(gatekeeper);
+    messenger.route(
+        new Bypasses(ports, messenger, () -> views.current().hosts(), gatekeeper::mayCarry));
     countersigns = new Countersigns(ports, messenger, voters);
     Layout layout = node.layout();
     objects =

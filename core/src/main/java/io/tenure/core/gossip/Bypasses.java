@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +55,25 @@ public final class Bypasses implements Messenger.Paths {
   private final Ports ports;
   private final Messenger messenger;
   private final Supplier<Hosts> roster;
+  private final BiPredicate<Roster.Host, List<Roster.Host>> mayCarry;
   private final Map<Address, Route> underReview = new HashMap<>();
   private final Map<Address, Roster.Host> neighbours = new HashMap<>();
   private @Nullable Hosts neighboursOf;
 
+  /** For a thread that sends no states. */
   public Bypasses(Ports ports, Messenger messenger, Supplier<Hosts> roster) {
+    this(ports, messenger, roster, (_, _) -> true);
+  }
+
+  /**
+   * @param mayCarry whether a host may see what passes between two others of its cluster
+   */
+  public Bypasses(
+      Ports ports,
+      Messenger messenger,
+      Supplier<Hosts> roster,
+      BiPredicate<Roster.Host, List<Roster.Host>> mayCarry) {
+    this.mayCarry = mayCarry;
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
@@ -71,7 +86,7 @@ public final class Bypasses implements Messenger.Paths {
   @Override
   public @Nullable Address via(Address to, Class<? extends Message> type) {
     Route route = underReview.isEmpty() ? null : underReview.get(to);
-    if (route == null || route.via == null || !covers(to, type)) {
+    if (route == null || route.via == null || !covers(to, type) || !isAllowed(route.via, to)) {
       return null;
     }
     ports.probe().count("call_bypassed");
@@ -89,7 +104,7 @@ public final class Bypasses implements Messenger.Paths {
   /** A batch's acknowledgement goes back the same way, and need not wait for a second review. */
   @Override
   public void cameThrough(Address from, Address via) {
-    if (neighbour(from) != null && neighbour(via) != null) {
+    if (neighbour(from) != null && isAllowed(via, from)) {
       Route route = doubt(from);
       if (route.via == null && !route.provedDirect) {
         note(from, route, via);
@@ -105,6 +120,14 @@ public final class Bypasses implements Messenger.Paths {
     }
     Roster.Host own = neighbour(to);
     return own == null || (own.up() && Side.handling(type) == Side.SHARDS);
+  }
+
+  private boolean isAllowed(Address via, Address to) {
+    Roster.Host peer = neighbour(to);
+    Roster.Host self = neighbour(ports.self().address());
+    Roster.Host third = neighbour(via);
+    return peer == null
+        || (self != null && third != null && mayCarry.test(third, List.of(self, peer)));
   }
 
   private Roster.@Nullable Host neighbour(Address address) {
@@ -141,7 +164,10 @@ public final class Bypasses implements Messenger.Paths {
   /** Tries all ways at once, as a peer that is merely slow or busy is so by any. */
   private void compareWays(Address to, Route route) {
     List<Address> ways =
-        Stream.concat(Stream.ofNullable(route.via), drawNeighbours(to)).distinct().toList();
+        Stream.concat(
+                Stream.ofNullable(route.via).filter(via -> isAllowed(via, to)), drawNeighbours(to))
+            .distinct()
+            .toList();
     if (ways.isEmpty()) {
       underReview.remove(to);
       return;
@@ -198,6 +224,7 @@ public final class Bypasses implements Messenger.Paths {
         ends.stream().map(this::neighbour).filter(Objects::nonNull).map(Roster.Host::rack).toList();
     return roster.get().hosts().stream()
         .filter(host -> host.up() && !ends.contains(host.peer().address()))
+        .filter(host -> isAllowed(host.peer().address(), to))
         .collect(groupingBy(host -> racks.indexOf(host.rack()), TreeMap::new, toList()))
         .values()
         .stream()

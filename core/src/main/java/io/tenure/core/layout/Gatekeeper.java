@@ -2,6 +2,7 @@ package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
@@ -104,6 +105,17 @@ public final class Gatekeeper implements HostPolicy {
   /** What this host has set aside for copies under way. */
   public long reservedBytes() {
     return reservedBytes;
+  }
+
+  /** Whether no rule keeps the third host from states that both ends of a route may hold. */
+  public boolean mayCarry(Roster.Host third, List<Roster.Host> ends) {
+    return tables.all().stream()
+        .allMatch(
+            table -> allows(table, third) || !ends.stream().allMatch(end -> allows(table, end)));
+  }
+
+  private static boolean allows(Tables.Table table, Roster.Host host) {
+    return Exclusion.of(table, Terrain.site(host)) == null;
   }
 
   @Override

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.port.Network;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.PathProbe;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -129,6 +132,30 @@ class LostRouteTest {
   }
 
   @Test
+  void noStateGoesThroughAHostThatARuleExcludes() {
+    var rules = List.of("at most 1 per rack", "rack != r3");
+    start("1115", new ClassSpec("inventory", 3, false, rules));
+    List<Machine<Node>> hosts = group.hosts();
+    var carriers = new LinkedHashSet<String>();
+    int probe = Network.typeId(PathProbe.getDefaultInstance());
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof RelayedPacket relayed
+                  && !relayed.getPassedOn()
+                  && relayed.getTypeId() != probe) {
+                carriers.add(flight.to().name());
+              }
+            });
+
+    world.network().cut(hosts.subList(1, 2), hosts.subList(2, 3));
+
+    assertSaves(10, ofSeconds(3));
+    assertThat(carriers).containsExactly(hosts.getFirst().name());
+  }
+
+  @Test
   void aMendedRouteIsUsedAgain() {
     savesGoOn(new Cut("111", List.of(1), List.of(2), true));
     long bypassed = world.probe("call_bypassed");
@@ -162,13 +189,17 @@ class LostRouteTest {
   }
 
   private void start(String racks) {
+    start(racks, SimGroup.INVENTORY);
+  }
+
+  private void start(String racks, ClassSpec inventory) {
     for (int rack = 0; rack < racks.length(); rack++) {
       for (int left = racks.charAt(rack) - '0'; left > 0; left--) {
         group.addHost("a", Map.of("rack", "r" + rack));
       }
     }
     group.init(16);
-    group.found(List.of("a"), List.of(SimGroup.INVENTORY));
+    group.found(List.of("a"), List.of(inventory));
     game = group.client("a");
     held = IntStream.range(0, 32).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
     world.runFor(ofSeconds(5));
