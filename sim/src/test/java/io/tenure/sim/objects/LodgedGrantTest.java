@@ -224,7 +224,7 @@ class LodgedGrantTest {
 
   private void assertStillOwned(Holding held) {
     assertThatThrownBy(() -> world.await(rival.activate("inventory", id, Claim.FAIL)))
-        .hasMessageContaining("OWNED");
+        .hasMessageContaining("is owned by \"use/game1\"");
     world.await(owner.write(held, "next"));
   }
 
