@@ -10,6 +10,7 @@ import io.tenure.core.port.Side;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.Timer;
 import java.util.function.Consumer;
@@ -129,7 +130,7 @@ final class SimProcess implements Scheduler, Network {
   /** What would keep objects in a real process's heap: its listener, timers and queued tasks. */
   List<Object> roots() {
     var roots = new ArrayList<Object>(soon);
-    world.timersOf(this).forEach(roots::add);
+    world.timersOf(this).forEach(due -> roots.add(due instanceof Alarm alarm ? alarm.task : due));
     if (receiver != null) {
       roots.add(receiver);
     }
@@ -275,8 +276,39 @@ final class SimProcess implements Scheduler, Network {
   @Override
   public Timer after(long delayNanos, Runnable task) {
     requireOwnThread();
-    // Rounded up, so that the process's own clock never shows a timer firing early.
-    return world.schedule((long) (delayNanos / clockRate + 3), this, task);
+    return new Alarm(delayNanos, task);
+  }
+
+  /** Never fires early by the process's own clock, even if that has stood still meanwhile. */
+  private final class Alarm implements Timer, Runnable {
+    private final long dueNanos;
+    private final Runnable task;
+    private Timer event;
+
+    Alarm(long delayNanos, Runnable task) {
+      dueNanos = nowNanos() + delayNanos;
+      this.task = task;
+      event = schedule();
+    }
+
+    private Timer schedule() {
+      return world.schedule(
+          (long) ((dueNanos - nowNanos()) / clockRate + 3), SimProcess.this, this);
+    }
+
+    @Override
+    public void run() {
+      if (nowNanos() - dueNanos < 0) {
+        event = schedule();
+      } else {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      event.cancel();
+    }
   }
 
   @Override
