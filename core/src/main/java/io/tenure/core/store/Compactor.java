@@ -217,7 +217,9 @@ final class Compactor {
     boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
     if (due || garbage > allowed || hasDoomed(sealed)) {
       long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
-      long movable = Math.min(stride, leastMovable + borrowable + usable / 2);
+      // Copies that took the reserve would have saves refused until the compaction ends.
+      long optional = (hasRoom ? unreserved : usable) / 2;
+      long movable = Math.min(stride, leastMovable + borrowable + optional);
       movable = Math.min(movable, (writable - checkpoint) / 2);
       List<Segment> condemned = sparsest(sealed, garbage + lasting - allowed * 3 / 4, movable);
       if (due

@@ -9,6 +9,8 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.protocol.Limits;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreSpaceTest {
   private static final long DISK_BYTES = 64 << 20;
@@ -105,6 +107,17 @@ class StoreSpaceTest {
     rig.world.runFor(Duration.ofMinutes(1));
     assertThat(rig.store().hasRoom()).isTrue();
     assertThat(rig.machine.disk().freeBytes()).isGreaterThan(DISK_BYTES / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5})
+  void itDoesNotSaySoForACompactionsCopies(long seed) {
+    var filling = new Rig(seed, DISK_BYTES);
+    for (int key = 0; filling.store().hasRoom(); key++) {
+      filling.put(1, key, 4000);
+      filling.sync();
+    }
+    assertThat(filling.replica(1).bytes()).isGreaterThan(DISK_BYTES * 4 / 5);
   }
 
   @Test
