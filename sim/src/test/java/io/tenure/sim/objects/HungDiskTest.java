@@ -69,6 +69,21 @@ class HungDiskTest {
     assertThat(confessions).isEmpty();
   }
 
+  /** All disks stop together, but its backups have just had time to answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void oneThatCannotKnowBetterIsNotSetAside(int hosts) {
+    settle(hosts);
+    primary.disk().latency(Duration.ofSeconds(6));
+    stage.client("a").write(held, "sword");
+    stage.world.runFor(Duration.ofMillis(20));
+    stage.group.hosts().forEach(host -> host.disk().latency(Duration.ofSeconds(6)));
+    stage.run(30);
+
+    assertThat(confessions).isNotEmpty();
+    assertThat(stage.world.probe("shard_host_set_aside")).isZero();
+  }
+
   private void assertSavedThoughItsDiskHangs() {
     primary.disk().latency(Duration.ofSeconds(20));
     long began = stage.world.nowNanos();

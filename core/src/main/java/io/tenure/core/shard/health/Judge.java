@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class Judge {
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
   private final Map<String, Long> crowdAccusedAtNanos = new HashMap<>();
+  private long soundDiskUntilNanos;
   private boolean reviewing;
 
   public Judge(
@@ -68,6 +70,7 @@ public final class Judge {
     this.messenger = messenger;
     this.controller = controller;
     this.roster = roster;
+    soundDiskUntilNanos = now();
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
     prober = new Prober(ports.scheduler(), messenger, roster);
     quarantine = new Quarantine(ports, controller, roster, verdicts);
@@ -191,10 +194,13 @@ public final class Judge {
 
   /** Shards are waiting for it: they have found no substitute, or it is their primary. */
   private void hearOfStuck(Peer witness, Peer accused) {
-    if (witness.name().equals(accused.name())) {
+    if (!witness.name().equals(accused.name())) {
+      stuck.add(witness.name(), accused.name(), now());
+    } else if (now() - soundDiskUntilNanos < 0) {
       quarantine.setAside(accused, Verdict.Kind.SLOW_DISK, "its disk does not finish a write");
     } else {
-      stuck.add(witness.name(), accused.name(), now());
+      tryAnotherDisk(accused);
+      return;
     }
     hearings.tryOnce(
         accused,
@@ -204,6 +210,23 @@ public final class Judge {
             quarantine.exclude(accused, Verdict.Kind.SILENT, "it does not answer, or cannot sync");
           }
         });
+  }
+
+  /**
+   * A host that accuses its own disk last heard of the others before it hung, and all may have
+   * stopped together. So it is believed only when it says so again, after another has synced.
+   */
+  private void tryAnotherDisk(Peer accused) {
+    Peer control = Objects.requireNonNullElse(anotherThan(accused), ports.self());
+    prober
+        .call(control, 2, MEMORY_NANOS)
+        .whenDone(
+            reply -> {
+              if (reply.getSyncNanos() < Lookout.STUCK_NANOS) {
+                soundDiskUntilNanos = now() + QUIET_LAPSE_NANOS + controller.graceNanos();
+              }
+            },
+            triedAgainAtItsNextWord -> {});
   }
 
   private void reviewSoon() {

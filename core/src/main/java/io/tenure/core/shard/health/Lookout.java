@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
  */
 public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
-  private static final long STUCK_NANOS = SECONDS.toNanos(2);
+  static final long STUCK_NANOS = SECONDS.toNanos(2);
 
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
