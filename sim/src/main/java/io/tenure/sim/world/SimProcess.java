@@ -10,7 +10,6 @@ import io.tenure.core.port.Side;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.Timer;
 import java.util.function.Consumer;
