@@ -50,3 +50,15 @@ The voters now countersign grants too.
 | p99 | 25.9; 16.4; 17.7 | 18.7; 24.7; 19.6 |
 
 Flat out, the new runs were 2, 19 and 9% below the old ones before them. So what countersigning adds is within the noise, except on the control thread. Other tenants held up the second new run most.
+
+## All fixes up to ce84a723
+
+A standby now [countersigns each protected grant](bug-frozen-cluster-grants.md), so these runs had `survive` in place of `light-load`.
+
+| Flat out | Old | New |
+|---|---|---|
+| `survive: rack`, cycles per core-second | 14,540; 14,010; 15,190 | 13,550; 14,900; 13,710 |
+| `survive: cluster`, cycles per core-second | 4,518; 4,316; 4,523 | 3,296; 3,518; 3,205 |
+| Its activation p99, ms | 25; 26; 25 | 76; 59; 89 |
+
+Protected cycles were 27, 18 and 29% below the old runs before them. They were not timed earlier, so the other fixes' part in that is unknown. Other tenants held up the first two old runs most.
