@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * before the cluster was retired. So it needs the other cluster's answer, a running host that
  * remembers a standing which still runs, or an operator's word.
  *
+ * <p>A sole voter that has moved may be a copy, whose original has voted since. So in a larger group
+ * too it needs another member of every majority, and until then gives others no standing.
+ *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.
  */
 public final class ColdStart {
@@ -36,33 +39,36 @@ public final class ColdStart {
   private final Parts parts;
   private final HostLease lease;
   private final Rollbacks rollbacks;
+  private final SoleVoters soleVoters;
 
   /** In memory only: on a disk, the operator's word could be put back too. */
   private boolean declaredCurrent;
 
   private @Nullable Async<Done> check;
 
-  ColdStart(Parts parts, HostLease lease, Rollbacks rollbacks) {
+  ColdStart(Parts parts, HostLease lease, Rollbacks rollbacks, SoleVoters soleVoters) {
     this.parts = parts;
     this.lease = lease;
     this.rollbacks = rollbacks;
+    this.soleVoters = soleVoters;
     parts
         .calls()
         .serveAtLeader(
             DisksAreCurrent.class, DisksAreCurrent.class, DisksAreCurrent::getTo, this::accept);
   }
 
-  /** Whether this cluster's own word does not do for half of that configuration's clusters. */
-  boolean needsBoth(Configuration configuration) {
+  /** Whether this cluster's own word does not count towards half of that configuration's clusters. */
+  boolean needsOthers(Configuration configuration) {
     return !declaredCurrent
         && !lease.vouchesForDisks()
-        && Seats.joined(configuration).size() == 2
+        && Seats.joined(configuration).size() >= 2
+ && (Seats.joined(configuration).size() == 2 || soleVoters.ownHasMoved())
         && Seats.of(configuration, parts.clusterId()) != null;
   }
 
   /** Completes once enough of that configuration's clusters have vouched for this one. */
   Async<?> vouched(Configuration configuration, List<Async<StandingReply>> answers) {
-    var enough = Async.first(needsBoth(configuration) ? 2 : (answers.size() + 1) / 2, answers);
+    var enough = Async.first((answers.size() + 1) / 2 + (needsOthers(configuration) ? 1 : 0), answers);
     // The word has done its work, and says nothing of disks that are put back later.
     declaredCurrent &= !lease.active();
     if (lease.vouchesForDisks() || declaredCurrent) {
@@ -79,6 +85,13 @@ public final class ColdStart {
               requireNoTwin(answers);
               return enough;
             });
+  }
+
+  /** Its own standing is checked as it is {@linkplain #vouched won}. */
+  boolean mayVouchFor(String cluster) {
+    return cluster.equals(parts.ports().self().cluster())
+        || !soleVoters.ownHasMoved()
+        || disksChecked().succeeded();
   }
 
   private static void requireNoTwin(List<Async<StandingReply>> answers) {
@@ -103,6 +116,7 @@ public final class ColdStart {
   void tick() {
     if (lease.vouchesForDisks()) {
       check = null;
+      soleVoters.noteOwn();
     }
   }
 
@@ -201,7 +215,7 @@ public final class ColdStart {
 
   /** A host with no lease has yet to hear whether the others have standing, unless it leads. */
   private boolean waits() {
-    return needsBoth(parts.held().get()) && (lease.isHeld() || parts.controller().leading());
+    return needsOthers(parts.held().get()) && (lease.isHeld() || parts.controller().leading());
   }
 
   private Async<Done> callLeader(boolean asking) {

@@ -96,9 +96,10 @@ public final class GroupMember implements Group {
     rollbacks = new Rollbacks(parts, acceptor);
     var gathered = new GatheredLeases(parts);
     lease = new HostLease(parts, roster, acceptor, contacts, rollbacks, gathered);
-    coldStart = new ColdStart(parts, lease, rollbacks);
+    var soleVoters = new SoleVoters(parts);
+    coldStart = new ColdStart(parts, lease, rollbacks, soleVoters);
     var finisher = new Finisher(parts, acceptor, proposer);
-    standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
+    standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart, soleVoters);
     partings = new PartingLeases(parts, acceptor, lease, coldStart);
     lapsed = new LapsedStanding(parts, acceptor, otherEras);
     grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, lapsed, envoy);
@@ -125,7 +126,7 @@ public final class GroupMember implements Group {
         held,
         seat(),
         lease.deadlines(),
-        coldStart.needsBoth(configuration()),
+        coldStart.needsOthers(configuration()),
         protections.knownFromNanos(),
         reach);
   }

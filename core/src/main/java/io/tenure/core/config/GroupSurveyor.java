@@ -240,7 +240,7 @@ final class GroupSurveyor {
         .setMayHaveForgotten(mayHaveForgotten(configuration))
         .setHoldsVote(acceptor.state().hasVote())
         .setAbstains(acceptor.abstains())
-        .setColdStart(coldStart.needsBoth(configuration))
+        .setColdStart(coldStart.needsOthers(configuration))
         .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0);
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.core.config;
 
+import io.tenure.core.wire.VoterView;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
@@ -31,6 +32,12 @@ record Parts(
 
   Scheduler scheduler() {
     return ports.scheduler();
+  }
+
+  /** That of this host's folder, if its cluster has one voter; else 0. */
+  long soleLock() {
+    VoterView view = controller.electorate().view();
+    return view != null && view.getVotersCount() == 1 ? ports.disk().lock() : 0;
   }
 
   long nowNanos() {

@@ -85,7 +85,7 @@ final class Rollbacks {
             .setPosition(position())
             .setRun(logged.run())
             .addAllHeard(known().furthest())
-            .setSoleLock(votesAlone() ? parts.ports().disk().lock() : 0)
+            .setSoleLock(parts.soleLock())
             .build();
     return parts
         .calls()
@@ -132,11 +132,6 @@ final class Rollbacks {
         .addAllRemembered(its)
         .setFurthest(its.isEmpty() ? 0 : its.getLast().getPosition())
         .build();
-  }
-
-  private boolean votesAlone() {
-    VoterView view = parts.controller().electorate().view();
-    return view != null && view.getVotersCount() == 1;
   }
 
   private Milestones known() {

@@ -63,13 +63,37 @@ final class SoleVoters {
             .setEra(request.getEra())
             .setLock(request.getSoleLock())
             .build();
-    if (!renew(voter)) {
-      return Async.of(false);
-    }
+    return renew(voter) ? log(voter) : Async.of(false);
+  }
+
+  private Async<Boolean> log(SoleVoter voter) {
     return logged.snapshot().getAdmittedList().contains(voter)
             || !parts.controller().clusterRuns(logged.since())
         ? Async.of(true)
         : commit.apply(voter).map(_ -> true);
+  }
+
+  /** Whether this cluster's only voter last had standing on another machine, or before a reboot. */
+  boolean ownHasMoved() {
+    SoleVoter own = own();
+    return own.getLock() != 0
+        && logged.snapshot().getAdmittedList().stream()
+            .anyMatch(last -> new Asker(last).equals(new Asker(own)) && !last.equals(own));
+  }
+
+  /** Once the cluster has had standing. */
+  void noteOwn() {
+    if (parts.controller().leading() && parts.soleLock() != 0) {
+      var _ = log(own());
+    }
+  }
+
+  private SoleVoter own() {
+    return SoleVoter.newBuilder()
+        .setCluster(parts.ports().self().cluster())
+        .setEra(parts.controller().era())
+        .setLock(parts.soleLock())
+        .build();
   }
 
   private boolean renew(SoleVoter voter) {

@@ -43,13 +43,12 @@ final class Standing {
       Finisher finisher,
       OtherEras otherEras,
       Rollbacks rollbacks,
-      ColdStart coldStart) {
+      ColdStart coldStart, SoleVoters soleVoters) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
     this.rollbacks = rollbacks;
     this.coldStart = coldStart;
-    var soleVoters = new SoleVoters(parts);
     parts
         .calls()
         .serveAtLeader(
@@ -151,7 +150,7 @@ final class Standing {
                 return reply.setAccepted(state.getVote().getValue()).build();
               }
               return reply
-                  .setGranted(version == request.getVersion() && !acceptor.abstains())
+                  .setGranted(version == request.getVersion() && !acceptor.abstains() && coldStart.mayVouchFor(request.getCluster()))
                   .build();
             });
   }

@@ -381,6 +381,10 @@ public final class ClusterSessions implements Sessions {
 
   private void requireRenewable(SessionRenewal renewal) {
     long session = renewal.getSession();
+    // Disks from an earlier time lack the sessions that were opened since.
+    if (live(session) == null && seatOf(session) != null && !group.disksChecked().succeeded()) {
+      throw isolated();
+    }
     if (live(session) == null
         || table.isDismissed(session)
         || (leases != null && leases.isEnding(session))) {

@@ -1,5 +1,9 @@
 package io.tenure.sim.objects;
 
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.SessionRef;
+import io.tenure.protocol.wire.Request;
+import io.tenure.core.config.change.ConfigChange;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,6 +53,52 @@ class SoleVoterCloneTest {
   }
 
   @Test
+  void norDoesItGiveStandingToAClusterThatTheOriginalHasRetired() {
+    Machine<Node> original = start(3);
+    Machine<Node> copy = group.cloneOf(original);
+    Machine<Node> retired = group.host("c/h1");
+    world.network().cut(List.of(original, group.host("a/h1")), List.of(copy, retired));
+    world.runFor(ofSeconds(25));
+    group.change("a", new ConfigChange.Retire(List.of("c"), true, "a"));
+
+    copy.start();
+
+    assertThat(world.pollWithin(ofSeconds(60), () -> serves(copy) || serves(retired))).isFalse();
+  }
+
+  @Test
+  void soARebootBesideADarkClusterWaitsForAnOperator() {
+    Machine<Node> host = start(3);
+    group.host("a/h1").powerOff();
+    host.restart();
+    world.runUntil(ofSeconds(10), () -> serves(host));
+
+    host.powerOff();
+    host.start();
+    world.runFor(ofSeconds(40));
+
+    assertThat(serves(host)).isFalse();
+    assertThat(host.get().group().coldStart().question()).contains("--current");
+    world.await(host.get().group().coldStart().declareCurrent());
+    world.runUntil(ofSeconds(10), () -> serves(host) && serves(group.host("c/h1")));
+  }
+
+  @Test
+  void aCopyEndsNoSessionThatWasOpenedSince() {
+    Machine<Node> original = start(2);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original, group.host("a/h1")), List.of(copy));
+    long session = world.await(group.client("b").session());
+
+    copy.start();
+    world.runFor(ofSeconds(10));
+
+    var renew = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
+    assertThat(world.await(group.client("b").raw(copy, renew)).getFailure().getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void aRestartOfTheProcessWaitsForNothing() {
     Machine<Node> host = start(3);
 
@@ -64,9 +114,10 @@ class SoleVoterCloneTest {
     assertThat(twins).filteredOn(SoleVoterCloneTest::serves).containsExactly(twins.getFirst());
   }
 
-  @Test
-  void aHostThatRebootsWithTheOtherClusterServesAfterOneStanding() {
-    start(2);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aHostThatRebootsWithTheOtherClusterServesAfterOneStanding(int clusters) {
+    start(clusters);
     group.hosts().forEach(Machine::powerOff);
     group.hosts().forEach(Machine::start);
 
