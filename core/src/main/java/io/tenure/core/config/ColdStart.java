@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * before the cluster was retired. So it needs the other cluster's answer, a running host that
  * remembers a standing which still runs, or an operator's word.
  *
- * <p>A sole voter that has moved may be a copy, whose original has voted since. So in a larger group
- * too it needs another member of every majority, and until then gives others no standing.
+ * <p>A sole voter that has moved may be a copy, whose original has voted since. So in a larger
+ * group too it needs another member of every majority, and until then gives others no standing.
  *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.
  */
@@ -57,18 +57,21 @@ public final class ColdStart {
             DisksAreCurrent.class, DisksAreCurrent.class, DisksAreCurrent::getTo, this::accept);
   }
 
-  /** Whether this cluster's own word does not count towards half of that configuration's clusters. */
+  /**
+   * Whether this cluster's own word does not count towards half of that configuration's clusters.
+   */
   boolean needsOthers(Configuration configuration) {
     return !declaredCurrent
         && !lease.vouchesForDisks()
         && Seats.joined(configuration).size() >= 2
- && (Seats.joined(configuration).size() == 2 || soleVoters.ownHasMoved())
+        && (Seats.joined(configuration).size() == 2 || soleVoters.ownHasMoved())
         && Seats.of(configuration, parts.clusterId()) != null;
   }
 
   /** Completes once enough of that configuration's clusters have vouched for this one. */
   Async<?> vouched(Configuration configuration, List<Async<StandingReply>> answers) {
-    var enough = Async.first((answers.size() + 1) / 2 + (needsOthers(configuration) ? 1 : 0), answers);
+    var enough =
+        Async.first((answers.size() + 1) / 2 + (needsOthers(configuration) ? 1 : 0), answers);
     // The word has done its work, and says nothing of disks that are put back later.
     declaredCurrent &= !lease.active();
     if (lease.vouchesForDisks() || declaredCurrent) {

@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import io.tenure.core.wire.VoterView;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
@@ -14,6 +13,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.VoterView;
 import java.util.List;
 
 /** What the protocols of this package all stand on. */

@@ -10,7 +10,6 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
-import io.tenure.core.wire.VoterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

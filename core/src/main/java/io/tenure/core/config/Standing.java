@@ -43,7 +43,8 @@ final class Standing {
       Finisher finisher,
       OtherEras otherEras,
       Rollbacks rollbacks,
-      ColdStart coldStart, SoleVoters soleVoters) {
+      ColdStart coldStart,
+      SoleVoters soleVoters) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
@@ -150,7 +151,10 @@ final class Standing {
                 return reply.setAccepted(state.getVote().getValue()).build();
               }
               return reply
-                  .setGranted(version == request.getVersion() && !acceptor.abstains() && coldStart.mayVouchFor(request.getCluster()))
+                  .setGranted(
+                      version == request.getVersion()
+                          && !acceptor.abstains()
+                          && coldStart.mayVouchFor(request.getCluster()))
                   .build();
             });
   }

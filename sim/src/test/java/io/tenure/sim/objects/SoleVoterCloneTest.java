@@ -1,15 +1,15 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.SessionRef;
-import io.tenure.protocol.wire.Request;
-import io.tenure.core.config.change.ConfigChange;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
