@@ -1,6 +1,6 @@
-# A ruined pin can still close its shard until it is given up
+# A ruined pin closed its shard until it was given up
 
-**Fixed, but for a keeper that is leaving the directory's slot 0.** Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
+Left by the model that fixed [a bug beside it](bug-ruined-mark-closes-shard.md), which found it by reading. It was then shown in the simulator.
 
 **How it showed.** The record that pins a shard's configuration was ruined on every replica, and the hosts restarted.
 
@@ -17,6 +17,8 @@ Where the list needs this keeper in order to finish, each waits for the other. A
 **The directory, in 0.4.1.** A keeper closes a list only in order to let go of its entries, and only one that leaves the slot does that. So one that stays, or joins, writes the pin anew with the unfinished lists open.
 Closing every earlier list is unsafe: `Keeping.recall` takes a closed list for a finished one, and tells the group so.
 
-A leaver may have let go upon news that a power cut has since taken, which looks the same as not having done so. It still waits until the others have finished the list, or for a give-up if they cannot.
+A leaver may have let go upon news that a power cut has since taken, which looks the same as not having done so. Its new pin says so (`maybe_closed_below`), once its cluster runs 0.4.1.
+It then hands its entries over and votes with those that it has, but never with a blank, which may be one that it has dropped. It tells nobody that the list is finished.
+So for a new name of slot 0 it counts as a dark keeper until the list ends.
 
-**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither` and `norDoesThePinOfTheDirectory`, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.
+**Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither`, `norThatOfAKeeperWhichIsLeaving` and `norDoesThePinOfTheDirectory`, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.

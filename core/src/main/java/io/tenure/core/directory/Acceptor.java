@@ -163,6 +163,11 @@ public final class Acceptor {
         && call.getEntry().getSince() != before.getSince()) {
       throw Refusals.superseded();
     }
+    if (call.getStep() != DirectoryCall.Step.LEARN
+        && call.hasOldestList()
+        && call.getOldestList() < request.getList()) {
+      Keeping.requireRemembered(served, request.getSubject(), call.getOldestList(), before);
+    }
     if (call.getStep() == DirectoryCall.Step.PREPARE && !mayPromise(before, call)) {
       Keeping.recall(configView, request.getSubject(), before.getOldestList());
       throw outbid();

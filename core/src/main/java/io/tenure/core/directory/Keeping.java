@@ -8,6 +8,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -73,6 +74,19 @@ public final class Keeping {
     if (oldestList < openFrom) {
       recall(configView, slot, openFrom);
       throw Refusals.unavailable("the directory slot has changed hands meanwhile");
+    }
+  }
+
+  /**
+   * A keeper that cannot tell whether it has closed a list does not vote there with a blank. Any
+   * other entry was never removed, or is a decision.
+   */
+  static void requireRemembered(
+      ServedShard served, int slot, int oldestList, DirectoryEntry entry) {
+    if (entry.getPromised() == 0
+        && !entry.getDecided()
+        && oldestList < served.mark(ServedShard.seatMark(slot)).getMaybeClosedBelow()) {
+      throw Refusals.unavailable("this keeper may have handed the name's entry over");
     }
   }
 

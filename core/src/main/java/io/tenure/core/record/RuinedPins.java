@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -51,7 +52,11 @@ final class RuinedPins {
       KeeperList current = ConfigView.current(chain);
       List<KeeperList> unfinished = configView.unfinished(chain);
       if (unfinished.stream().anyMatch(list -> mayHaveLetGo(chain, list))) {
-        throw damaged;
+        // An earlier release would take the lists for open.
+        if (!configView.view().floor().atLeast(Release.V0_4_1)) {
+          throw damaged;
+        }
+        mark.setMaybeClosedBelow(current.getIndex());
       }
       mark.setOpenFrom((unfinished.isEmpty() ? current : unfinished.getLast()).getIndex());
     }

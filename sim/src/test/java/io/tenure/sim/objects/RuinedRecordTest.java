@@ -11,9 +11,15 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Change;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
@@ -26,7 +32,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is damaged on every replica of cluster a is given up, and costs nothing else. */
 class RuinedRecordTest {
@@ -137,14 +142,12 @@ class RuinedRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ruined-pin-needs-give-up: a leaver's pin says whether it has let go of its entries",
-      withExceptions = AssertionError.class)
   void norThatOfAKeeperWhichIsLeaving() {
     stage.put("c", "inventory", ID, "an entry for the sweep to stall on");
-    new Forgetting(stage).stallSweeps();
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.retire("c", "b", "c");
     stage.run(5);
+    assertThat(stage.await(askTheLeaverOfANewName()).getEntry().getFirstHome()).isZero();
     ruinMarks("b", 0);
     restartAll("b");
 
@@ -154,6 +157,29 @@ class RuinedRecordTest {
             primary ->
                 assertThatCode(() -> primary.head(ServedShard.SHARD_MARK.bytes()))
                     .doesNotThrowAnyException());
+    assertThatCode(() -> stage.await(askTheLeaverOfANewName()))
+        .hasMessageContaining("may have handed the name's entry over");
+
+    stalled.heal();
+    stage.awaitHandover("c");
+    stage.darken("b");
+    assertThat(stage.get("a", "inventory", ID)).startsWith("an entry");
+  }
+
+  private Async<ClusterAnswer> askTheLeaverOfANewName() {
+    ClusterRequest look =
+        ClusterRpc.request(ShardId.DIRECTORY, 0, "1/new")
+            .setToSeat(2)
+            .setList(1)
+            .setTimeoutMs(1_000)
+            .setDirectory(
+                DirectoryCall.newBuilder().setStep(DirectoryCall.Step.LOOK).setOldestList(0))
+            .build();
+    return stage
+        .group
+        .node("c")
+        .messenger()
+        .call(stage.group.host("b/h1").address(), look, ClusterAnswer.class, 2_000_000_000L);
   }
 
   /** With one keeper of three dark, the change cannot finish without b. */
