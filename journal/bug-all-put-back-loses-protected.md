@@ -9,6 +9,8 @@ The first suspect, `spread_tables`, was innocent. The earlier test let each clus
 
 **Fix.** `--keep-older` keeps a protected class too if every joined cluster that shares a list with this one has doubted or kept copies of it. The runbook gives `--put-back` everywhere before any `--keep-older`.
 
+**The first version** also counted a standby that only awaited `--unchanged`, and had every write. A second tester so got older states (`keep-older-passes-standby`). Such a doubt no longer counts.
+
 **Not taken.** Keeping it whenever a give-up would write a list off, as with two clusters of three. Their older copies could then be served for the third's objects, of which no operator has spoken.
 
-**Test.** `PutBackUnnoticedTest.protectedObjectsAreKept…`.
+**Tests.** `PutBackUnnoticedTest.protectedObjectsAreKept…` and the one after it.

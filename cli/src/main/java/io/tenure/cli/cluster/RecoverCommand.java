@@ -188,7 +188,7 @@ final class RecoverCommand implements Runnable {
     out.print(
         kept,
         () ->
-            "accepted as version %d: %s\nShards that have standbys, or no copy at all, stay lost until `tenure config give-up`.\n%s"
+            "accepted as version %d: %s\nShards whose standbys have later copies, or that have no copy at all, stay lost until `tenure config give-up`.\n%s"
                 .formatted(kept.version(), kept.summary(), RebuildText.NEW_NAMES));
   }
 

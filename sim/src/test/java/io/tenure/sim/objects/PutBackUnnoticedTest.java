@@ -6,6 +6,7 @@ import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -57,6 +58,18 @@ class PutBackUnnoticedTest {
     stage.awaitHandover("a");
     assertThat(clusters).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
     assertThat(stage.shown("b", "escrow", "since")).isEqualTo("LOST");
+  }
+
+  @Test
+  void butNotBesideAStandbyThatOnlyAwaitsAWord() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+
+    recover(stage, "a");
+
+    Rebuild putBack = stage.group.configurations().latest().getRebuildsList().getLast();
+    assertThat(putBack.getTrustedIn()).isPositive();
+    assertThat(putBack.getOlderTablesList()).containsExactly(Forgetting.ESCROW);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
@@ -25,6 +26,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -38,7 +40,7 @@ class RuinedRecordTest {
   private static final String ID = "unlucky";
   private static final List<String> OTHERS = IntStream.range(0, 8).mapToObj(n -> "p" + n).toList();
 
-  private final Stage stage = Stage.of("a", "b", "c");
+  private Stage stage = Stage.of("a", "b", "c");
 
   @AfterEach
   void noPromiseIsBroken() {
@@ -102,6 +104,13 @@ class RuinedRecordTest {
 
   @Test
   void inARetiredClusterThatMarkIsGivenUpAndItsObjectsAreKept() {
+    // A cluster that has no such host writes the directory's anew too.
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.host("a/h1").install(Release.V0_4),
+            List.of("a", "b", "c"));
     save("inventory");
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.retire("b", "a", "b");

@@ -139,12 +139,16 @@ final class Rebuilding {
                 .allMatch(cluster -> hasOlderCopies(next, table, cluster)));
   }
 
-  /** Whether a rebuild has doubted its copies of the table, which are yet to be handed over. */
+  /**
+   * Whether a rebuild has doubted its copies of the table beyond {@code --unchanged}, and they are
+   * yet to be handed over.
+   */
   private static boolean hasOlderCopies(Configuration.Builder next, int table, long cluster) {
     return rebuildsOf(next, cluster).stream()
         .filter(
             each ->
-                each.getOlderTablesList().contains(table)
+                (each.getOlderTablesList().contains(table)
+                        && !each.getSoundIfUnchangedList().contains(table))
                     || each.getKeptTablesList().contains(table))
         .anyMatch(each -> !listsOf(next, table, each).isEmpty());
   }
