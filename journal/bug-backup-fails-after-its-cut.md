@@ -12,8 +12,8 @@ A host of 0.4.0 does not say. Its pages count if no cluster of the cut has lost 
 
 An earlier version compared seats, and so failed every backup after a give-up of the directory alone, which is then kept under another seat. `ForgottenBesideARuinTest` showed that.
 
-**What is left.** A give-up, rebuild or abandonment can destroy records or entries that have yet to be read, and nothing can read those. `tenure backup` then deletes what it has written and begins again, twice at most.
+**What is left.** A give-up, rebuild or abandonment can destroy records or entries that have yet to be read, and nothing can read those. If a class has had a loss, any of them fails the reading, even one that destroyed nothing of the cut. `tenure backup` then deletes what it has written and begins again, twice at most.
 
 **Cost.** Entries that have been handed over stay until the backup ends.
 
-**Tests.** In `BackupsInAHandoverTest`: `evenIfAClassHasHadALoss`, `orAClusterIsRetired` and `butItsEntriesStay…`. `WholeAnswersTest.aBackupWhoseCut…` has the command, against a scripted host.
+**Tests.** In `BackupsInAHandoverTest`: `evenIfAClassHasHadALoss`, `orAClusterIsRetired` and `butItsEntriesStay…`. `orEntriesAreGivenUp…` is expected to fail. `WholeAnswersTest.aBackupWhoseCut…` has the command, against a scripted host.

@@ -7,7 +7,7 @@
 **Cause.** Only the tombstone knew of the erasure.
 
 **Fix.** The holder tells the id's directory keepers, who keep the mark beside the hint and hand it over with the slot. A restore of a class that has had a loss asks them, and treats a marked object as deleted in the backup.
-Telling is a loose end, like a move: it is tried at once, and every 30 s until the tombstone says that all keepers have it. So a later primary's sweep finds it, and finds the erasures of 0.4.0 within the hour after an upgrade.
+Telling is a loose end, like a move: it is tried at once, and every 30 s until the tombstone, or [the name's next object](bug-remade-name-forgets-erasure.md), says that all keepers have it. So a later primary's sweep finds it, and finds the erasures of 0.4.0 within the hour after an upgrade.
 
 An object that is made anew after a loss lacks the mark, and would pass for the erased one. So the mark has its era, and counts only against a backup of that era or an earlier one. A moment has its latest object's era, and not its base's.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A name's next object shows that it is new by the mark of the erasure, which it takes from the tombstone. The second group had no tombstone. And no host heard of `--revive-erased`.
 
-**Fix.** Such a backup may also have the erased Ann, so nothing can tell. The command first lists the names that this group had erased before the backup was taken, and refuses if the backup has one without its mark. With `--revive-erased`, the hosts restore those. A later erasure, or one of a minted id, still holds. Every restore says how many objects the hosts left out.
+**Fix.** Such a backup may also have the erased Ann, so nothing can tell. The command first lists the names that this group had erased before the backup was taken, and refuses if the backup has one without its mark. With `--revive-erased` it names them, and the hosts restore them, [unless that option stands in for an archive](bug-copy-revives-erased.md). A later erasure, or one of a minted id, still holds. Every restore says how many objects the hosts left out.
 
 **Not taken.** Marks in a backup's list of deleted names would help only if the second group came from a backup after the erasure.
 
-**Cost.** A restore of another group's backup first reads the group's present objects, unless it has `--revive-erased`. A group that is closed already cannot be read, and a mark whose tombstone is lost is not listed. The count is then the only sign, and a second restore with that option mends it. Hosts of 0.4.0 ignore the option.
+**Cost.** A restore of another group's backup first reads the group's present objects. A group that is closed already cannot be read, and a mark whose tombstone is lost is not listed. The count is then the only sign, and a second restore mends it. Hosts of 0.4.0 ignore the option.
 
 **Test.** `ErasureTest.noRestoreBringsBack…`.

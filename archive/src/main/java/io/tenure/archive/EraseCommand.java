@@ -225,7 +225,7 @@ final class EraseCommand implements Callable<Integer> {
       String path =
           "/v1/archive/purge?group=" + group + "&cluster=" + HostClient.encode(cluster.name());
       List<HostClient> up = Archiver.hostsOf(named, cluster.name());
-      if (up.size() < Math.max(1, cluster.hostCount())
+      if (!areAllOf(cluster, up.size())
           && !(hasLeft(cluster) && switchedOff.contains(cluster.name()))) {
         awaited.add(
             cluster.name()
@@ -237,6 +237,13 @@ final class EraseCommand implements Callable<Integer> {
       hosts += up.size();
     }
     return hosts;
+  }
+
+  /**
+   * A dark cluster's hosts are not counted, and it may be back by the time that they are listed.
+   */
+  static boolean areAllOf(Status.Cluster cluster, int hosts) {
+    return !cluster.dark() && cluster.hostCount() > 0 && hosts >= cluster.hostCount();
   }
 
   private static boolean hasLeft(Status.Cluster cluster) {

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Coverage;
+import io.tenure.archive.files.Departures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
@@ -227,6 +228,11 @@ final class Puller implements Chore.Step {
   private boolean store(FeedCursors at) throws IOException {
     if (at.hasHole()) {
       learnPositions(at); // An archiver with other parts may have filled it.
+    }
+    if (last.ended() && at.gap() != null) {
+      at.skipTo(
+          new Departures(archive, name.className())
+              .absentThroughMs(name.cluster(), last, at.group().getJoinedList()));
     }
     long number = lastBatch + 1;
     Coverage coverage = coverage(at, number);

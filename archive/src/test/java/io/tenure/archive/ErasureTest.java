@@ -92,10 +92,8 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("anew") + there);
       assertThat(restore(1, "anew", there + archive)).contains("inventory/bob", "--revive-erased");
       run(0, "object show inventory/bob" + there);
-      for (String group : new String[] {there, here}) {
-        restore(0, "anew", group + archive + " --revive-erased");
-        run(0, "object show inventory/bob" + group);
-      }
+      restore(0, "anew", there + archive + " --revive-erased");
+      run(0, "object show inventory/bob" + there);
 
       // No archive lists what a game erases, so only the tombstone makes this one unsure.
       String both = archive + " --archive " + folder.resolve("theirs");
@@ -107,6 +105,13 @@ class ErasureTest {
       create(second, "cy");
       run(0, "backup " + folder.resolve("with-cy") + there);
       assertThat(restore(1, "with-cy", here + both)).contains("inventory/cy", "--revive-erased");
+      // Here the option only stands in for the second group's list.
+      assertThat(restore(0, "with-cy", here + archive + " --revive-erased"))
+          .contains("inventory/cy", "--ids");
+      run(1, "object show inventory/cy" + here);
+      Path cy = Files.writeString(folder.resolve("ids"), "inventory/cy");
+      restore(0, "with-cy", here + " --revive-erased --force --ids " + cy);
+      run(0, "object delete inventory/cy" + here);
       restore(0, "with-cy", here + both + " --revive-erased");
       run(0, "object show inventory/cy" + here);
     }
@@ -190,6 +195,12 @@ class ErasureTest {
                 .flatMap(wish -> wish.objects().stream())
                 .toList())
         .isEqualTo(Collections.nCopies(2, erased).stream().flatMap(List::stream).toList());
+  }
+
+  @Test
+  void noNumberOfHostsIsAllOfAClusterThatWasDarkAMomentAgo() {
+    var dark = Json.TOLERANT.readValue("{\"dark\": true, \"hostCount\": 0}", Status.Cluster.class);
+    assertThat(EraseCommand.areAllOf(dark, 2)).isFalse();
   }
 
   private void history(boolean on, String host) throws IOException {

@@ -101,6 +101,11 @@ public final class Ids {
     }
   }
 
+  /** Whether the id has the form of those that groups mint. */
+  public static boolean isMintedAnywhere(String id) {
+    return MINTED.matcher(id).matches();
+  }
+
   /** Throws, in words for whoever typed it, unless this has the form of a {@link #groupTag}. */
   public static void checkGroupTag(String tag) {
     if (!tag.matches(GROUP_TAG)) {

@@ -5,8 +5,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Stores the last batch for a cluster that has left the group without giving it. */
+/** Where the feeds of clusters that have left the group end, and go on. */
 public record Departures(Archive archive, String className) {
+  /**
+   * A time at which none of the joined clusters knew of the cluster's return; zero if there is
+   * none.
+   *
+   * @param end of the cluster's last stay
+   */
+  public long absentThroughMs(String cluster, Coverage end, List<String> joined)
+      throws IOException {
+    Coverage.Seat left = end.seats().get(cluster);
+    if (left == null) {
+      return 0;
+    }
+    var byWitness = new HashMap<String, Long>();
+    for (Series series : archive.series(className)) {
+      String witness = series.name().cluster();
+      if (witness.equals(cluster) || !joined.contains(witness)) {
+        continue;
+      }
+      for (Series.Piece piece : series.pieces().reversed()) {
+        Coverage coverage = archive.coverage(piece.item());
+        Coverage.Seat seat = coverage.seats().get(cluster);
+        if (seat != null && seat.number() == left.number()) {
+          byWitness.merge(witness, coverage.throughMs(), Math::max);
+          break;
+        }
+      }
+    }
+    return byWitness.values().stream().mapToLong(Long::longValue).min().orElse(0);
+  }
+
   /**
    * Turns the cluster's open gap into one that ends. It does nothing while an archiver still hears
    * from the cluster. One that comes to do so goes on after this batch, as after a rival's.

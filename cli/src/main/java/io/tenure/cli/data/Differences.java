@@ -6,6 +6,7 @@ import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.wire.Envelope;
 import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Letter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.charset.StandardCharsets;
@@ -65,7 +66,10 @@ record Differences(String className, long unchanged, long changed, long broughtB
                     .body();
             boolean staysErased =
                 saved.containsKey(id)
-                    && body.envelope().getErasedMs() > Math.max(marks.get(id), revivesThroughMs);
+                    && body.envelope().getErasedMs()
+                        > Math.max(
+                            marks.get(id),
+                            Ids.isMintedAnywhere(object.id()) ? 0 : revivesThroughMs);
             if (staysErased) {
               erased.increment();
             }

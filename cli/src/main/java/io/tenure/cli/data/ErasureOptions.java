@@ -13,7 +13,9 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,7 +23,9 @@ import picocli.CommandLine.Option;
 /** The mixin by which a restore learns what has been erased since its backup. */
 final class ErasureOptions {
   private static final String UNSURE =
-      " has been erased, and nothing shows whether this backup has that object or one made afterwards. Give --revive-erased to restore such objects, and then erase again any that should stay erased";
+      " has been erased, and nothing shows whether this backup has that object or one made afterwards";
+  private static final String WAY_OUT =
+      ". Give --revive-erased to restore such objects, and then erase again any that should stay erased";
 
   @Option(
       names = "--archive",
@@ -39,6 +43,8 @@ final class ErasureOptions {
 
   private final Set<ObjectRef> erasedByStrangers = ConcurrentHashMap.newKeySet();
 
+  private boolean lacksAList;
+
   boolean nameAny() {
     return places != null;
   }
@@ -52,10 +58,15 @@ final class ErasureOptions {
   BiPredicate<String, Line> erasedSince(BackupFolder.Manifest backup, @Nullable Origin target) {
     List<Erased> lists =
         places == null ? List.of() : places.stream().map(ErasureOptions::read).toList();
-    if (!revive) {
+    try {
       requireAll(target, lists);
       requireAll(backup.origin(), lists);
       requireOwn(backup, target, lists);
+    } catch (CommandFailure lacking) {
+      if (!revive) {
+        throw lacking;
+      }
+      lacksAList = true;
     }
     if (lists.isEmpty()) {
       return (_, _) -> false;
@@ -73,7 +84,7 @@ final class ErasureOptions {
       List<Erased.Fate> fates = lists.stream().map(fate).toList();
       boolean erased = fates.contains(Erased.Fate.ERASED);
       if (!erased && !revive && fates.contains(Erased.Fate.UNSURE)) {
-        throw unsure(className, line.id());
+        throw CommandFailure.refused(className + "/" + line.id() + UNSURE + WAY_OUT);
       }
       if (erased && own.stream().map(fate).noneMatch(Erased.Fate.ERASED::equals)) {
         erasedByStrangers.add(Requests.name(className, line.id()));
@@ -82,13 +93,41 @@ final class ErasureOptions {
     };
   }
 
-  /** Another group's backup may have the next object of a name that was erased here before it. */
-  long revivesThroughMs(BackupFolder.Manifest backup, @Nullable Origin target) {
-    return revive && isElsewhere(backup, target) ? Instant.parse(backup.taken()).toEpochMilli() : 0;
+  /**
+   * Another group's backup may have the next object of a name that was erased here before it. But
+   * where the option stands in for a list, it revives only objects that are asked for by name.
+   */
+  long revivesThroughMs(
+      BackupFolder.Manifest backup, @Nullable Origin target, Selection selection) {
+    boolean byName = !selection.isAll() && selection.classes().isEmpty();
+    return revive && (byName || !lacksAList) && isElsewhere(backup, target)
+        ? Instant.parse(backup.taken()).toEpochMilli()
+        : 0;
   }
 
-  static CommandFailure unsure(String className, String id) {
-    return CommandFailure.refused(className + "/" + id + UNSURE);
+  /** Refuses if there are {@link Namesakes}, or with the option, says what becomes of them. */
+  void judge(Supplier<Set<String>> namesakes, boolean revived, Consumer<String> progress) {
+    String doubt;
+    try {
+      Set<String> names = namesakes.get();
+      if (names.isEmpty()) {
+        return;
+      }
+      doubt =
+          "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
+              + String.join(", ", names);
+    } catch (CommandFailure unread) {
+      doubt = unread.getMessage();
+    }
+    if (!revive) {
+      throw CommandFailure.refused(doubt + WAY_OUT);
+    }
+    progress.accept(
+        "Warning: "
+            + doubt
+            + (revived
+                ? ". Such objects are restored, so erase again any that should stay erased"
+                : ". Such objects are left out. To have some, restore them afterwards with --ids"));
   }
 
   private static boolean isOf(@Nullable Origin group, Erased list) {

@@ -3,11 +3,14 @@ package io.tenure.cli.data;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.protocol.Ids;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -18,14 +21,16 @@ import java.util.stream.Collectors;
  */
 record Namesakes(
     HostClient host, BackupFolder folder, BackupFolder.Manifest manifest, Selection selection) {
-  void requireNone(List<ClassSize> parts, Set<String> liveClasses) {
+  SortedSet<String> find(List<ClassSize> parts, Set<String> liveClasses) {
+    var found = new TreeSet<String>();
     parts.stream()
         .filter(part -> liveClasses.contains(part.className()))
         .collect(Collectors.groupingBy(ClassSize::className))
-        .forEach(this::requireNone);
+        .forEach((className, ofClass) -> find(className, ofClass, found::add));
+    return found;
   }
 
-  private void requireNone(String className, List<ClassSize> parts) {
+  private void find(String className, List<ClassSize> parts, Consumer<String> each) {
     Map<String, Long> marks = marksBeforeBackup(className);
     if (marks.isEmpty()) {
       return;
@@ -36,7 +41,7 @@ record Namesakes(
           line -> {
             if (selection.has(className, line.id())
                 && marks.getOrDefault(line.id(), 0L) > Erased.markIn(line.envelope())) {
-              throw ErasureOptions.unsure(className, line.id());
+              each.accept(className + "/" + line.id());
             }
           });
     }
@@ -49,7 +54,7 @@ record Namesakes(
         object -> {
           String envelope = object.envelope();
           long mark = envelope == null ? 0 : Erased.markIn(Base64.getDecoder().decode(envelope));
-          if (mark > 0 && mark <= savedMs) {
+          if (mark > 0 && mark <= savedMs && !Ids.isMintedAnywhere(object.id())) {
             marks.put(object.id(), mark);
           }
         };
@@ -57,7 +62,7 @@ record Namesakes(
       new Census(host, className, true, note).withTombstones(note).run(_ -> {});
     } catch (CommandFailure unread) {
       throw unread.reworded(
-          "cannot read which names of class %s this group has erased; run this again, or give --revive-erased: %s"
+          "cannot read which names of class %s this group has erased: %s"
               .formatted(className, unread.getMessage()));
     }
     return marks;

@@ -165,7 +165,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     if (dryRun) {
       saved.apply(forceRules, true);
-      preview(saved.live(), otherRules, erasures.revivesThroughMs(manifest, standing.origin()));
+      preview(saved.live(), otherRules, revivesThroughMs(standing));
       return;
     }
     long restored = restore(name, standing, saved, homes, objects);
@@ -302,14 +302,15 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (looksAhead) {
       steps.findHomesOfLosses(saved.live());
     }
-    if (standing.classes() != null) {
-      steps.reviveThrough(erasures.revivesThroughMs(manifest, standing.origin()));
+    long revivesThroughMs = revivesThroughMs(standing);
+    if (revivesThroughMs > 0) {
+      steps.reviveThrough(revivesThroughMs);
     }
     steps.check(first, manifest.era(), unfinished);
-    if (unfinished == null
-        && !erasures.revive
-        && ErasureOptions.isElsewhere(manifest, standing.origin())) {
-      new Namesakes(named, folder, manifest, selection).requireNone(parts(), saved.live());
+    if (unfinished == null && ErasureOptions.isElsewhere(manifest, standing.origin())) {
+      var namesakes = new Namesakes(named, folder, manifest, selection);
+      erasures.judge(
+          () -> namesakes.find(parts(), saved.live()), revivesThroughMs > 0, out::progress);
     }
     if (looksAhead) {
       String group = Objects.requireNonNull(standing.origin()).group();
@@ -345,6 +346,13 @@ public final class RestoreCommand implements Subcommand, Runnable {
       out.progress(steps.erased() + " objects were left out, as this group has erased their ids");
     }
     return objects - steps.erased();
+  }
+
+  /** A host of 0.4.0, which lists no classes, revives nothing. */
+  private long revivesThroughMs(BackupRoutes.Standing standing) {
+    return standing.classes() == null
+        ? 0
+        : erasures.revivesThroughMs(manifest, standing.origin(), selection);
   }
 
   private BackupRoutes.Standing standing() {

@@ -127,7 +127,7 @@ final class Rewriter {
   /** An object that another group has made under an erased name lacks the mark too. */
   private boolean keepsOut(long erasedMs, String id, Envelope saved) {
     return erasedMs > saved.getErasedMs()
-        && (erasedMs > underWay().getRevivesThroughMs() || firstHomeIfMinted(id) != 0);
+        && (erasedMs > underWay().getRevivesThroughMs() || Ids.isMintedAnywhere(id));
   }
 
   private static Absence asDeleted(String id, Envelope saved) {

@@ -38,7 +38,8 @@ public final class Housekeeper {
   private final LinkedHashSet<PrimaryHandle> due = new LinkedHashSet<>();
 
   /**
-   * Refused, as after a cold start. Letters may wait for them, so they are tried at the next tick.
+   * Refused, as after a cold start, or left unfinished. Letters and erasures may wait for them, so
+   * they are tried at the next tick.
    */
   private final List<PrimaryHandle> putOff = new ArrayList<>();
 
@@ -125,7 +126,13 @@ public final class Housekeeper {
     sweeping = true;
     PrimaryHandle primary = due.removeFirst();
     Async<Boolean> swept = Async.attempt(() -> sweep(primary));
-    swept.whenDone(_ -> {}, notYet -> putOff.add(primary));
+    swept.whenDone(
+        whole -> {
+          if (!whole) {
+            putOff.add(primary);
+          }
+        },
+        notYet -> putOff.add(primary));
     swept.always(
         () -> {
           sweeping = false;

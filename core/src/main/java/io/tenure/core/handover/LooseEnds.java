@@ -86,6 +86,8 @@ public final class LooseEnds {
   void noteStored(ServedShard served, int seat, String id, Head head) {
     if (head.getReserved()) {
       enqueue(served, seat, id, false, 0);
+    } else if (isUnnotedErasure(head)) {
+      enqueue(served, seat, id, true, 0);
     } else {
       note(served, seat, id, head);
     }
@@ -94,8 +96,11 @@ public final class LooseEnds {
   /** A new erasure is also tried at once. */
   private void noteChange(SeatRecord record) {
     note(record.served(), record.seat(), record.id(), record.head());
-    if (isUnnotedErasure(record.head())
-        && Stamps.of(record.head()).getCause() == Stamp.Cause.ERASE) {
+    if (record.head().getKind() != Head.Kind.DELETED || !isUnnotedErasure(record.head())) {
+      return;
+    }
+    enqueue(record.served(), record.seat(), record.id(), true, 0);
+    if (Stamps.of(record.head()).getCause() == Stamp.Cause.ERASE) {
       ports
           .scheduler()
           .soon(
@@ -103,8 +108,12 @@ public final class LooseEnds {
     }
   }
 
+  /** The name's next object has the mark too, and may be made before the directory has heard. */
   private boolean isUnnotedErasure(Head head) {
-    return !head.getErasureNoted() && Stamps.isErased(head) && configView.groupRuns(Release.V0_4_1);
+    return !head.getErasureNoted()
+        && head.getKind() != Head.Kind.MOVED
+        && Stamps.of(head).getErasedMs() > 0
+        && configView.groupRuns(Release.V0_4_1);
   }
 
   /** No turn lasts while the keepers are asked, so that no claimant waits for a silent one. */
@@ -131,13 +140,13 @@ public final class LooseEnds {
 
   private Async<Done> markNoted(SeatRecord record, Head told) {
     Head head = record.head();
-    return isUnnotedErasure(head) && head.getStamp().equals(told.getStamp())
+    return isUnnotedErasure(head) && Stamps.of(head).getErasedMs() == Stamps.of(told).getErasedMs()
         ? record.changeAtHome(head.toBuilder().setErasureNoted(true).build())
         : Async.DONE;
   }
 
   private void note(ServedShard served, int seat, String id, Head head) {
-    boolean isOwed = head.getCarrying() != Head.Kind.NONE || isUnnotedErasure(head);
+    boolean isOwed = head.getCarrying() != Head.Kind.NONE;
     if (isOwed || isForgettable(id, head) || isUnclaimed(head)) {
       enqueue(served, seat, id, isOwed, 0);
     }

@@ -165,6 +165,11 @@ public final class FeedCursors {
         : 0;
   }
 
+  /** The cluster was out of the group from what is stored until then, so no gap begins sooner. */
+  public void skipTo(long timeMs) {
+    storedThroughMs = Math.max(storedThroughMs, timeMs);
+  }
+
   /** One that has yet to be stored. */
   public @Nullable Gap gap() {
     long endMs = Math.max(gapThroughMs, holeThroughMs());

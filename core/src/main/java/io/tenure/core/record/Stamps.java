@@ -75,6 +75,9 @@ public final class Stamps {
         cause == Stamp.Cause.ERASE
             ? Math.max(stamp.getTimeMs(), before.getErasedMs() + 1)
             : before.getErasedMs());
+    if (cause == Stamp.Cause.ERASE) {
+      draft.clearErasureNoted();
+    }
     stamp.setWriter(writer).setPrincipal(principal);
     Feed feed = record.served().feed();
     if (feed != null) {

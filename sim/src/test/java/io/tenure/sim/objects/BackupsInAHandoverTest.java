@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves from cluster a to cluster b. What its backup lacks, a restore would delete. */
 class BackupsInAHandoverTest {
@@ -109,6 +110,17 @@ class BackupsInAHandoverTest {
     addB();
     stage.awaitHandover("b");
     assertACutOutlasts(() -> stage.retire("a", "b", "a"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "backup-fails-after-its-cut: after any new loss, no lost name is read",
+      withExceptions = AssertionError.class)
+  void orEntriesAreGivenUpThatAnotherClusterHas() {
+    loseTheName();
+    addB();
+    stage.awaitHandover("b");
+    assertACutOutlasts(() -> forgetting.giveUp("b", DIRECTORY, 0));
   }
 
   private void assertACutOutlasts(Runnable change) {

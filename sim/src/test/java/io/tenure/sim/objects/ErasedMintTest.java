@@ -104,6 +104,30 @@ final class ErasedMintTest {
     assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("another");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItsNameWasUsedAgainBeforeTheDirectoryCouldBeTold(boolean erasedAgain) {
+    stage.put("a", "inventory", "ann", "me");
+    Keeper.Backup backup = survivor.backup();
+    Hold hold = hold("ann");
+    SimNetwork.Fault cut =
+        stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> !from.equals(to));
+    erase(hold);
+    stage.put("a", "inventory", "ann", "another");
+    stage.run(20);
+    cut.heal();
+    stage.run(100);
+    if (erasedAgain) {
+      backup = survivor.backup();
+      erase(hold("ann"));
+    }
+    abandon();
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("NOT_FOUND");
+  }
+
   @Test
   void norIfItsHostsRestartedBeforeTheDirectoryCouldBeTold() {
     String id = mint();

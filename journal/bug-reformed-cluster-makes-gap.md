@@ -1,0 +1,13 @@
+# Forming a retired cluster anew made a false gap
+
+**Fixed, but for the seconds around its joining. Found by** a model tester, on real hosts. Release 0.4.0 has it too.
+
+**How it showed.** A cluster was retired, switched off and formed anew. The feed told of a gap for the whole time between, and moments in it were refused.
+
+**Cause.** Every new feed begins with a gap, which began where the old cluster's files ended.
+
+**Fix.** It begins [just before the return](bug-rejoin-refuses-moments.md).
+
+**What is left.** That short gap is told, though nothing is missing. A shard does not know whether its feed is new because its cluster is, or because history was switched on or its mark was damaged. Any added cluster has such a gap.
+
+**Test.** `ReturnTest`.
