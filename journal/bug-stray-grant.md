@@ -45,6 +45,8 @@ An undated claim that is listed there is `STALE_EPOCH`. That costs a commit for 
 | Date the claim with its session's opening | Not built. That never rises, so the session could never claim in that shard again |
 | Date it at the host that receives it | Not built. A copy that was delayed before that host gets a fresh date |
 | Store undated grants in the mark too | Not built. Every HTTP session would soon have a record in every shard: 5,000 sessions and 4,096 shards make 20 million, and each activation would rewrite one |
+| Keep each live session's last granted number in the object's head | Not built. It needs no further commit, but a head has room for only a few sessions, and a much-used object has thousands |
+| Store dated withdrawals too | Not built. It helps only a caller that dates its withdrawals and not its claims, and costs all others a commit for each |
 | Refuse every number below those on the list | Not built. A party's claims overtake each other, so sound repeats would be refused after a failover |
 
 **Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.

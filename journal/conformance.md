@@ -21,3 +21,8 @@ and a new request number for each repeat of a mint.
 The last one passed. The test compared the minted id with that of the lost answer, but a client works
 that id out before it asks, so it named the first object after creating two. The test now compares the
 requests themselves.
+
+## Whether the cases of 0.4.1 can fail
+
+Twelve new or changed cases were run against Java, C++ and Python clients from which the fix or guard had been taken out. Each failed at its own assertion, in every one of those clients that it applies to.
+The exception is the handshake with a revoked host, which Java refused in 0.4.0 too. C# was not run.
