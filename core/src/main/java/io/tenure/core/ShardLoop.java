@@ -81,7 +81,12 @@ public final class ShardLoop {
     gatekeeper = new Gatekeeper(ports, messenger, views, work.memory(), store);
     shards.setPolicy(gatekeeper);
     messenger.route(
-        new Bypasses(ports, messenger, () -> views.current().hosts(), gatekeeper::mayCarry));
+        new Bypasses(
+            ports,
+            messenger,
+            () -> views.current().hosts(),
+            gatekeeper::mayCarry,
+            host -> views.current().hints().setAside().contains(host.peer().name())));
     countersigns = new Countersigns(ports, messenger, voters);
     Layout layout = node.layout();
     objects =

@@ -1,8 +1,6 @@
 package io.tenure.core.gossip;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import com.google.protobuf.Message;
 import io.tenure.core.controller.Hosts;
@@ -14,6 +12,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.PathProbe;
 import io.tenure.core.wire.RelayedPacket;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,23 +56,27 @@ public final class Bypasses implements Messenger.Paths {
   private final Messenger messenger;
   private final Supplier<Hosts> roster;
   private final BiPredicate<Roster.Host, List<Roster.Host>> mayCarry;
+  private final Predicate<Roster.Host> isSick;
   private final Map<Address, Route> underReview = new HashMap<>();
   private final Map<Address, Roster.Host> neighbours = new HashMap<>();
   private @Nullable Hosts neighboursOf;
 
   /** For a thread that sends no states. */
   public Bypasses(Ports ports, Messenger messenger, Supplier<Hosts> roster) {
-    this(ports, messenger, roster, (_, _) -> true);
+    this(ports, messenger, roster, (_, _) -> true, _ -> false);
   }
 
   /**
-   * @param mayCarry whether a host may see what passes between two others of its cluster
+   * @param mayCarry whether a host may see what a route carries, given its ends in this cluster
+   * @param isSick whether a host is to be used only if no other answers
    */
   public Bypasses(
       Ports ports,
       Messenger messenger,
       Supplier<Hosts> roster,
-      BiPredicate<Roster.Host, List<Roster.Host>> mayCarry) {
+      BiPredicate<Roster.Host, List<Roster.Host>> mayCarry,
+      Predicate<Roster.Host> isSick) {
+    this.isSick = isSick;
     this.mayCarry = mayCarry;
     this.ports = ports;
     this.messenger = messenger;
@@ -123,11 +127,15 @@ public final class Bypasses implements Messenger.Paths {
   }
 
   private boolean isAllowed(Address via, Address to) {
-    Roster.Host peer = neighbour(to);
-    Roster.Host self = neighbour(ports.self().address());
     Roster.Host third = neighbour(via);
-    return peer == null
-        || (self != null && third != null && mayCarry.test(third, List.of(self, peer)));
+    return third != null && mayCarry.test(third, endsInCluster(to));
+  }
+
+  private List<Roster.Host> endsInCluster(Address to) {
+    return Stream.of(to, ports.self().address())
+        .map(this::neighbour)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private Roster.@Nullable Host neighbour(Address address) {
@@ -164,10 +172,7 @@ public final class Bypasses implements Messenger.Paths {
   /** Tries all ways at once, as a peer that is merely slow or busy is so by any. */
   private void compareWays(Address to, Route route) {
     List<Address> ways =
-        Stream.concat(
-                Stream.ofNullable(route.via).filter(via -> isAllowed(via, to)), drawNeighbours(to))
-            .distinct()
-            .toList();
+        Stream.concat(drawWays(to, route, isSick.negate()), drawWays(to, route, isSick)).toList();
     if (ways.isEmpty()) {
       underReview.remove(to);
       return;
@@ -215,20 +220,22 @@ public final class Bypasses implements Messenger.Paths {
   }
 
   /**
-   * One of a third rack, one of the peer's and one of this host's. They are in that order since a
-   * rack's hosts may share the route that was lost.
+   * The present one, and then a host of a third rack, of the peer's and of this host's. They are in
+   * that order since a rack's hosts may share the route that was lost.
    */
-  private Stream<Address> drawNeighbours(Address to) {
-    List<Address> ends = List.of(to, ports.self().address());
-    List<String> racks =
-        ends.stream().map(this::neighbour).filter(Objects::nonNull).map(Roster.Host::rack).toList();
-    return roster.get().hosts().stream()
-        .filter(host -> host.up() && !ends.contains(host.peer().address()))
-        .filter(host -> isAllowed(host.peer().address(), to))
-        .collect(groupingBy(host -> racks.indexOf(host.rack()), TreeMap::new, toList()))
-        .values()
-        .stream()
-        .map(hosts -> hosts.get(ports.random().nextInt(hosts.size())).peer().address());
+  private Stream<Address> drawWays(Address to, Route route, Predicate<Roster.Host> kind) {
+    List<Roster.Host> ends = endsInCluster(to);
+    List<String> racks = ends.stream().map(Roster.Host::rack).toList();
+    var byPreference = new TreeMap<Integer, List<Address>>();
+    for (Roster.Host host : roster.get().hosts()) {
+      Address via = host.peer().address();
+      if (host.up() && !ends.contains(host) && kind.test(host) && mayCarry.test(host, ends)) {
+        int place = via.equals(route.via) ? Integer.MIN_VALUE : racks.indexOf(host.rack());
+        byPreference.computeIfAbsent(place, _ -> new ArrayList<>()).add(via);
+      }
+    }
+    return byPreference.values().stream()
+        .map(ways -> ways.get(ports.random().nextInt(ways.size())));
   }
 
   private Async<PathProbe> probe(Address to, @Nullable Address via, long timeoutNanos) {

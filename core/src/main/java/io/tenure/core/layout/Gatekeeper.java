@@ -107,7 +107,7 @@ public final class Gatekeeper implements HostPolicy {
     return reservedBytes;
   }
 
-  /** Whether no rule keeps the third host from states that both ends of a route may hold. */
+  /** Whether no rule keeps the third host from states that all these ends of a route may hold. */
   public boolean mayCarry(Roster.Host third, List<Roster.Host> ends) {
     return tables.all().stream()
         .allMatch(

@@ -4,14 +4,19 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.port.Network;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.wire.PathProbe;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.Flat;
+import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.RelayedPacket;
+import io.tenure.core.wire.ShardBatch;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -22,12 +27,14 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no rack to spare, a shard can save only if its replicas get around a lost route. */
 class LostRouteTest {
@@ -136,23 +143,71 @@ class LostRouteTest {
     var rules = List.of("at most 1 per rack", "rack != r3");
     start("1115", new ClassSpec("inventory", 3, false, rules));
     List<Machine<Node>> hosts = group.hosts();
-    var carriers = new LinkedHashSet<String>();
-    int probe = Network.typeId(PathProbe.getDefaultInstance());
-    world
-        .network()
-        .watch(
-            flight -> {
-              if (flight.body() instanceof RelayedPacket relayed
-                  && !relayed.getPassedOn()
-                  && relayed.getTypeId() != probe) {
-                carriers.add(flight.to().name());
-              }
-            });
+    Set<Machine<?>> carriers = watchCarriers();
 
     world.network().cut(hosts.subList(1, 2), hosts.subList(2, 3));
 
     assertSaves(10, ofSeconds(3));
-    assertThat(carriers).containsExactly(hosts.getFirst().name());
+    assertThat(carriers).containsExactly(hosts.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "other-class-bars-bypass: all classes share their batches, and so their route",
+      withExceptions = AssertionError.class)
+  void aClassThatItMayHoldStillDoes() {
+    start("111", SimGroup.INVENTORY, new ClassSpec("vault", 2, false, List.of("host != h1")));
+
+    world.network().cut(group.hosts().subList(1, 2), group.hosts().subList(2, 3));
+
+    assertSaves(10, ofSeconds(3));
+  }
+
+  @Test
+  void copiesToAStandbyAvoidAnExcludedHostToo() {
+    assertThat(carriersToAStandby(2)).isNotEmpty().isSubsetOf(group.hosts("a").subList(0, 3));
+  }
+
+  @Test
+  void evenIfNoOtherHasARoute() {
+    assertThat(carriersToAStandby(3)).isEmpty();
+  }
+
+  @Test
+  void aBypassLeavesAHostThatIsSetAside() {
+    start("411");
+    Set<Machine<?>> carriers = watchCarriers();
+    world.network().cut(group.hosts().subList(4, 5), group.hosts().subList(5, 6));
+    assertSaves(15, ofSeconds(3));
+    Machine<?> sick = carriers.iterator().next();
+
+    sick.disk().latency(ofSeconds(30));
+    assertSaves(10, ofSeconds(8));
+    assertThat(group.node("a").shards().health().verdict(sick.name())).isNotNull();
+    carriers.clear();
+    assertSaves(2, ofSeconds(1));
+
+    assertThat(carriers).isNotEmpty().doesNotContain(sick);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restarts-beside-lost-link: a restarted voter must hear the others directly",
+      withExceptions = AssertionError.class)
+  void bothEndsCanBeRestartedInTurn() {
+    start("111");
+    held.forEach(each -> world.await(game.release(each)));
+    held = List.of();
+    List<Machine<Node>> hosts = group.hosts();
+    world.network().cut(hosts.subList(1, 2), hosts.subList(2, 3));
+
+    for (Machine<Node> end : hosts.subList(1, 3)) {
+      end.kill();
+      end.start();
+      world.runFor(ofSeconds(15));
+    }
+
+    assertThat(hosts).anyMatch(LostRouteTest::leads);
   }
 
   @Test
@@ -184,6 +239,49 @@ class LostRouteTest {
     group.check("a");
   }
 
+  /** So many of the three hosts that may hold a protected class lose their route to its standby. */
+  private Set<Machine<?>> carriersToAStandby(int cutOff) {
+    group.addCluster("a", 3, 3);
+    IntStream.range(0, 5).forEach(_ -> group.addHost("a", Map.of("rack", "barred")));
+    group.addCluster("b", 3, 3);
+    group.init(8);
+    group.found(
+        List.of("a", "b"), List.of(new ClassSpec("inventory", 3, true, List.of("rack != barred"))));
+    hold();
+    Set<Machine<?>> carriers = watchCarriers();
+    world.network().cut(group.hosts("a").subList(3 - cutOff, 3), group.hosts("b"));
+    for (int round = 0; round < 10; round++) {
+      var _ = saveAll(ofSeconds(15));
+    }
+    carriers.retainAll(group.hosts("a"));
+    return carriers;
+  }
+
+  /** The hosts that are asked to pass on messages that may hold states. */
+  private Set<Machine<?>> watchCarriers() {
+    var carriers = new LinkedHashSet<Machine<?>>();
+    List<Integer> types =
+        Stream.<Message>of(
+                Flat.getDefaultInstance(),
+                ShardBatch.getDefaultInstance(),
+                ClusterRequest.getDefaultInstance(),
+                ForwardedCall.getDefaultInstance(),
+                CopyRequest.getDefaultInstance())
+            .map(Network::typeId)
+            .toList();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof RelayedPacket relayed
+                  && !relayed.getPassedOn()
+                  && types.contains(relayed.getTypeId())) {
+                carriers.add(flight.to());
+              }
+            });
+    return carriers;
+  }
+
   private static boolean leads(Machine<Node> host) {
     return host.get().controller().leading();
   }
@@ -192,14 +290,18 @@ class LostRouteTest {
     start(racks, SimGroup.INVENTORY);
   }
 
-  private void start(String racks, ClassSpec inventory) {
+  private void start(String racks, ClassSpec... classes) {
     for (int rack = 0; rack < racks.length(); rack++) {
       for (int left = racks.charAt(rack) - '0'; left > 0; left--) {
         group.addHost("a", Map.of("rack", "r" + rack));
       }
     }
     group.init(16);
-    group.found(List.of("a"), List.of(inventory));
+    group.found(List.of("a"), List.of(classes));
+    hold();
+  }
+
+  private void hold() {
     game = group.client("a");
     held = IntStream.range(0, 32).mapToObj(_ -> world.await(game.mint("inventory"))).toList();
     world.runFor(ofSeconds(5));
