@@ -10,6 +10,9 @@ import java.util.List;
 
 /** What a replica's frames add up to. Live changes and recovery come through the same methods. */
 final class ReplicaState {
+  /** A whole replay is one turn, and a few replicas never fill a group of {@link Commits}. */
+  private static final int MOST_UNAPPLIED = 256;
+
   private static final long AS_IN_META = -1;
 
   final long id;
@@ -152,6 +155,8 @@ final class ReplicaState {
     if (mayLoseBody) {
       shared.commits.apply();
       mayLoseBody = tailSize > 0;
+    } else if (unapplied > MOST_UNAPPLIED) {
+      shared.commits.apply();
     }
   }
 

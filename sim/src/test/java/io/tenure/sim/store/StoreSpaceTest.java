@@ -121,6 +121,19 @@ class StoreSpaceTest {
   }
 
   @Test
+  void aReplayNeedsNoHeapForEachChange() {
+    var large = new Rig(1, 16L << 30);
+    for (int change = 1; change <= 100_000; change++) {
+      large.put(1, 0, 8);
+      if (change % 1_000 == 0) {
+        large.sync();
+      }
+    }
+    large.restart();
+    assertThat(large.machine.reachableBytes()).isLessThan(4 << 20);
+  }
+
+  @Test
   void anIdleStoreWritesNothing() {
     rig.replica(1);
     rig.rest();
