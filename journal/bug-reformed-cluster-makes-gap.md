@@ -10,4 +10,4 @@
 
 **What is left.** That short gap is told, though nothing is missing. A shard does not know whether its feed is new because its cluster is, or because history was switched on or its mark was damaged. Any added cluster has such a gap.
 
-**Test.** `ReturnTest`.
+**Tests.** `ReturnTest`, of which `noGapIsTold…` is expected to fail.

@@ -10,10 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A retired cluster comes back with a gap, since it has missed an era. */
+/** A retired cluster is switched off, and later added again. */
 class ReturnTest {
   private static final String TOPOLOGY =
       """
@@ -27,39 +30,66 @@ class ReturnTest {
       """;
 
   @TempDir Path folder;
+  private Lab lab;
+  private String host;
+  private Thread archiver;
+
+  @BeforeEach
+  void retireAndSwitchOff() throws Exception {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {});
+    host = " --host " + lab.host("use/h1").http();
+    archiver =
+        Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
+    Await.until(() -> assertThat(folder.resolve("archive/bases")).exists());
+    Await.until(() -> run(0, "config retire deu --wait" + host));
+    run(0, "lab kill deu/h1 --dir " + folder.resolve("lab"));
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    archiver.interrupt();
+    archiver.join();
+    lab.close();
+  }
 
   @Test
-  void momentsFromItsAbsenceCanStillBeBuilt() throws Exception {
-    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
-    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
-      String host = " --host " + lab.host("use/h1").http();
-      String deu = " deu/h1 --dir " + folder.resolve("lab");
-      Path place = folder.resolve("archive");
-      Thread archiver = Thread.startVirtualThread(() -> run(0, "archive " + place + host));
-      try {
-        Await.until(() -> assertThat(place.resolve("bases")).exists());
-        Await.until(() -> run(0, "config retire deu --wait" + host));
-        run(0, "lab kill" + deu);
-        run(0, "backup " + folder.resolve("backup") + host);
-        run(0, "restore " + folder.resolve("backup") + host);
-        Await.until(() -> build("12s"));
-        String moment = Instant.now().minusSeconds(12).toString();
-        Await.until(() -> build(moment));
+  void momentsFromItsAbsenceCanBeBuiltThoughItMissedAnEra() throws InterruptedException {
+    run(0, "backup " + folder.resolve("backup") + host);
+    run(0, "restore " + folder.resolve("backup") + host);
+    Await.until(() -> build("12s"));
+    String moment = Instant.now().minusSeconds(12).toString();
+    Await.until(() -> build(moment));
 
-        run(0, "lab start" + deu);
-        Await.until(() -> run(0, "config add deu --wait" + host));
-        try (var game = Tenure.connect(lab.host("deu/h1").address())) {
-          game.activate("inventory", "ann", Claim.WAIT.orCreate()).close();
-        }
-        String tail = "history tail inventory --once --archive " + place;
-        Await.until(() -> assertThat(run(0, tail)).contains("\"ann\""));
+    run(0, "lab start deu/h1 --dir " + folder.resolve("lab"));
+    addAndAwaitItsFeed();
 
-        build(moment);
-      } finally {
-        archiver.interrupt();
-        archiver.join();
-      }
+    build(moment);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reformed-cluster-makes-gap: every new feed begins with a gap",
+      withExceptions = AssertionError.class)
+  void noGapIsToldIfItIsFormedAnew() throws Exception {
+    Files.move(Path.of(lab.host("deu/h1").data()), folder.resolve("wiped"));
+    run(0, "lab start deu/h1 --dir " + folder.resolve("lab"));
+    Await.until(() -> run(0, "cluster init --shards 2 --host " + lab.host("deu/h1").http()));
+    addAndAwaitItsFeed();
+
+    assertThat(tail()).doesNotContain("\"from\"");
+  }
+
+  private void addAndAwaitItsFeed() throws InterruptedException {
+    Await.until(() -> run(0, "config add deu --wait" + host));
+    try (var game = Tenure.connect(lab.host("deu/h1").address())) {
+      game.activate("inventory", "ann", Claim.WAIT.orCreate()).close();
     }
+    Await.until(() -> assertThat(tail()).contains("\"ann\""));
+  }
+
+  private String tail() {
+    return run(0, "history tail inventory --once --archive " + folder.resolve("archive"));
   }
 
   private void build(String at) {

@@ -337,6 +337,9 @@ public final class Restorer {
       next.setStamp(Stamp.newBuilder().setCause(Stamp.Cause.DELETE).build().toByteString());
     }
     boolean covered = raised.equals(own) && head.getPostsAhead().isEmpty();
+    if (!covered && head.getKind() == Head.Kind.HELD) {
+      Stamps.step(record, next);
+    }
     return (covered ? Custody.secure(record) : record.change(next, body))
         .map(done -> RestoreOutcome.RESTORE_KEPT);
   }

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
+import io.tenure.core.catalog.Importer;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.FeedCursors;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.FeedPull;
@@ -299,6 +302,19 @@ class FeedTest {
     assertThatThrownBy(
             () -> stage.group.hosts("a").forEach(host -> host.get().objects().feeds().pull(pull)))
         .hasMessageContaining("--take-over");
+  }
+
+  @Test
+  void aFenceThatAnImportRaisesOnAnObjectIsInTheFeed() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+    stage.put("a", RACK, "ann", "sword");
+    Envelope fenced = Envelope.newBuilder().setPostsAfterMs(9).build();
+    var deleted = new Importer.Line("ann", new Wrapped(fenced, ByteString.EMPTY), 1, null);
+
+    stage.await(stage.group.node("a").objects().importer().loadDeleted(RACK, List.of(deleted)));
+
+    assertThat(told(chronicler)).containsExactly("CREATE", "sword", "sword");
+    assertThat(chronicler.changes().getLast().getEnvelope()).isEqualTo(fenced.toByteString());
   }
 
   @Test
