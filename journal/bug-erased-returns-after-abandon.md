@@ -21,6 +21,7 @@ The first restore had written the directory's mark into the tombstone, without i
 | Acknowledge only once the keepers have it | No erasure would end in a cut-off cluster, or in one of two with the other dark |
 
 **What is left.** If no keeper outside the cluster hears of the erasure before the loss, the rest of the group is as it would be without it. Only the last option above could change that. `history erase` also lists it in the archive.
+And another group counts eras of its own, so the mark does not hold against that group's backup if its era is higher.
 
 **Cost.** Two requests to each keeper for an erasure, and an entry for ever for an erased minted id. After a loss, a restore asks every keeper about each object. A dry run does not ask, and counts such an object as brought back.
 

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.backup.Backups;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
@@ -16,10 +16,13 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,16 +52,13 @@ class BackupsInAHandoverTest {
   @Test
   void aBackupFailsIfTheDirectoryLeavesBeforeItIsRead() {
     loseTheName();
+    keepObjectsFromTheDirectorysPrimaries();
     Keeper keeper = keeper("a");
     Backups.Taken cut = keeper.cut();
     moveToB();
     stage.awaitHandover("b");
-    // As a host that keeps no part of the cut does, before it removes a slot's entries.
-    ByteString closed = ShardMark.newBuilder().setOpenFrom(1).build().toByteString();
-    stage.await(
-        forgetting
-            .primary("a", new ShardId(DIRECTORY, 0))
-            .commit(new Change.Mark(ServedShard.seatMark(0).bytes(), closed)));
+    stage.run(60);
+    assertThat(stage.records("a")).noneMatch(key -> key.kind() == Key.Kind.DIRECTORY);
 
     assertThatThrownBy(() -> assertThat(keeper.read(cut).absences()).containsKey(NAME))
         .hasMessageContaining("run this again");
@@ -161,6 +161,29 @@ class BackupsInAHandoverTest {
     forgetting.giveUp("a", INVENTORY, 0);
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
     assertThat(keeper("a").backup().absences()).containsKey(NAME);
+  }
+
+  /** They then have no part of a cut, and hold no entry back for it. */
+  private void keepObjectsFromTheDirectorysPrimaries() {
+    String other =
+        stage.group.hosts("a").stream()
+            .map(Machine::get)
+            .filter(
+                node ->
+                    node.loop().shards().primaries().stream()
+                        .noneMatch(each -> each.shard().table() == DIRECTORY))
+            .map(node -> node.ports().self().name())
+            .findFirst()
+            .orElseThrow();
+    List<ClassSpec> classes =
+        Stream.of(SimGroup.INVENTORY, SimGroup.ESCROW)
+            .map(
+                type ->
+                    new ClassSpec(
+                        type.name(), 1, type.survivesCluster(), List.of("host = " + other)))
+            .toList();
+    stage.group.change("a", new ConfigChange.ApplyClasses(classes));
+    stage.run(20);
   }
 
   private void addB() {
