@@ -19,4 +19,6 @@ A move between two seats of one cluster asks one if it finds its pointer already
 Release 0.4.0 promised that it waits for no other cluster. That cannot hold beside the right answer: with and without the freeze, the cluster's memory and clocks are the same, so only a message from outside tells the runs apart.
 The metrics time these as `protected`, so that the alert for slow `local` ones stays quiet. Nothing changes for `survive: rack`, which no heir takes from a dark cluster.
 
+**The first version** counted the waiting states with all other grants, so a silent standby made large `survive: rack` activations `OVERLOADED` (`grants-starve-grants`, by a model tester). They have their own bound now (`TripsTest.grantsThatWaitForAStandby…`).
+
 **Tests.** `FrozenClusterTest.norDoesAGrant` and the one after it. `TripsTest.aProtectedObjectTakesNoTripAtHome` holds the old promise, and is expected to fail.

@@ -12,6 +12,9 @@ The first guess was that restarted members always wait for all the others. A log
 **What it does not cover.** A disk whose last write is torn, or whose folder was found copied or damaged, since an operator cannot know what it lacks. Its shards wait until the absent host returns or is declared lost, which is no rebuild either.
 Nor does it reach [the writes of the last second](bug-restarts-withhold-last-writes.md). Their doubt is about the absent disk.
 
+**The first version** remembered a copied folder only for one process. After another power cut, a model tester's true word opened a shard from it, and saves were lost (`word-covers-old-copy`).
+A host now stores the position at which it was admitted with such a folder, and the word covers only later terms.
+
 **Cost.** A wrong word about a device's snapshot can now open a shard from that disk alone.
 
 **Tests.** `AbsentVoterTest`, and `SuccessionTest.oneThatIsDeclaredCurrent…`.

@@ -194,7 +194,7 @@ public final class ClusterController implements Controller {
     Runnable dateLosses =
         () -> {
           if (roster.admitted()) {
-            identity.dateLostReplicas(machines.applied(), floor.get());
+            identity.dateLostReplicas(machines.applied(), machines.position(), floor.get());
           }
         };
     roster.onChange(dateLosses);
@@ -273,8 +273,8 @@ public final class ClusterController implements Controller {
   }
 
   @Override
-  public boolean diskIsDeclaredCurrent() {
-    return identity.isDeclaredCurrent();
+  public long diskDeclaredCurrentAfter() {
+    return identity.declaredCurrentAfter();
   }
 
   @Override

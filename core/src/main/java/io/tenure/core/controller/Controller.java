@@ -74,8 +74,8 @@ public interface Controller extends VoterContacts {
    */
   void reportUnsureTables(Supplier<Async<List<Integer>>> tables);
 
-  /** Whether an operator has told this process that its disk was not put back. */
-  boolean diskIsDeclaredCurrent();
+  /** An operator has told this process that its replicas of later terms were not put back. */
+  long diskDeclaredCurrentAfter();
 
   /** Gives what {@code cluster recover} shows beside the roster. */
   void reportRebuildFacts(Supplier<RebuildFacts> facts);

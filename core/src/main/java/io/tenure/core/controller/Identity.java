@@ -44,7 +44,6 @@ final class Identity {
   private Async<Done> joined = Async.DONE;
   private Runnable listener = () -> {};
   private boolean declaredCurrent;
-  private boolean startedWithLosses;
 
   /** Refuses another host's folder, and one that can no longer say whose it is. */
   Identity(Ports ports, Messenger messenger) {
@@ -150,24 +149,31 @@ final class Identity {
     declaredCurrent = true;
   }
 
-  /** The word does not cover a folder that was found copied or damaged. */
-  boolean isDeclaredCurrent() {
-    return declaredCurrent && !startedWithLosses;
+  /** The word covers no term from before the folder was last found copied or damaged. */
+  long declaredCurrentAfter() {
+    boolean undated = stored.hasForgotBefore() && stored.getForgotBeforePosition() == 0;
+    return declaredCurrent && !undated ? stored.getForgotBeforePosition() : Long.MAX_VALUE;
   }
 
   Async<Done> noteLostReplicas() {
-    startedWithLosses = true;
-    return save(stored.toBuilder().setForgotBefore(UNDATED));
+    return save(stored.toBuilder().setForgotBefore(UNDATED).clearForgotBeforePosition());
   }
 
   /**
    * @param admitted an entry no earlier than this process's admission, which followed those terms
+   * @param position that of the same entry
    * @param floor the oldest release that can still run on this folder
    */
-  void dateLostReplicas(ControlMark admitted, Release floor) {
+  void dateLostReplicas(ControlMark admitted, long position, Release floor) {
     HostIdentity.Builder dated = stored.toBuilder();
     if (forgotBefore().equals(UNDATED)) {
       dated.setForgotBefore(admitted);
+    }
+    // Release 0.4.0 would keep it through a later loss.
+    if (dated.hasForgotBefore()
+        && dated.getForgotBeforePosition() == 0
+        && floor.atLeast(Release.V0_4_1)) {
+      dated.setForgotBeforePosition(position);
     }
     if (floor.atLeast(Release.V0_4)) {
       SortedSet<Long> copies = ports.disk().copiedAtMillis();

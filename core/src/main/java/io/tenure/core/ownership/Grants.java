@@ -169,8 +169,9 @@ public final class Grants {
 
   private Async<Grant.Builder> grantFree(SeatRecord record, Activate claim) {
     Head head = record.head();
-    ByteString state = record.body(Memory.Use.GRANTING);
+    // First, so that a state which waits for one takes no room from other grants.
     record.countersignAtStandby();
+    ByteString state = record.body(Memory.Use.GRANTING);
     boolean stray = head.getOwned() && mayReplace(head, claim);
     Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(inheritsCreation(head, claim));
     rememberLast(record);

@@ -125,6 +125,7 @@ public final class SeatRecord {
     KeeperList list = list();
     if (list.getMembersCount() > 1 && !changed) {
       rpc.requireStandby(list);
+      permit(Memory.Use.COUNTERSIGNING);
       signature = requireNonNullElse(signature, Signature.NEEDLESS).and(openAtAStandby());
     }
   }

@@ -81,6 +81,7 @@ public final class Memory {
     WRITING(16, "states being written"),
     AWAITING_PRIMARY(4, "states waiting for a primary"),
     GRANTING(16, "states being granted"),
+    COUNTERSIGNING(16, "states whose grants wait for a standby"),
     READING(32, "states being read"),
     REQUESTS(48, "requests from other hosts"),
     MOVING(64, "import batches"),

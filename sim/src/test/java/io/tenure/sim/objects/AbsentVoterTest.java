@@ -64,6 +64,30 @@ class AbsentVoterTest {
     assertThat(shown()).isEqualTo("UNAVAILABLE");
   }
 
+  @Test
+  void norDoesASecondWordAfterAnotherRestart() {
+    killAll(5);
+    hosts.get(1).disk().copyBack(hosts.get(1).disk().snapshot());
+    resume();
+    killAll(0);
+    resume();
+
+    assertThat(shown()).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void itDoesOnceTheCopyHasCaughtUp() {
+    Machine<Node> moved = hosts.get(1);
+    moved.kill();
+    moved.disk().copyBack(moved.disk().snapshot());
+    moved.start();
+    stage.run(30);
+    killAll(5);
+    resume();
+
+    assertThat(shown()).isEqualTo("saved");
+  }
+
   private void killAll(int secondsApart) {
     for (Machine<Node> host : hosts) {
       host.kill();

@@ -69,6 +69,20 @@ class TripsTest {
   }
 
   @Test
+  void grantsThatWaitForAStandbyLeaveRoomForOthers() {
+    String large = "x".repeat(1_000_000);
+    List<String> ids = Imports.ids(48);
+    List<String> others = ids.subList(0, 6);
+    ids.forEach(id -> stage.put("a", "escrow", id, large));
+    others.forEach(id -> stage.put("a", "inventory", id, large));
+    stage.drop(ClusterRequest.KindCase.CHECK_OPEN, (_, _) -> true);
+    ids.forEach(id -> stage.client("a").activate("escrow", id, Claim.FAIL));
+    stage.run(1);
+
+    assertThat(others).map(id -> visit("a", "inventory", id)).containsOnly(0L);
+  }
+
+  @Test
   void aLargeObjectAddsTheTripToTheDirectoryAndIsSentOnce() {
     NAMES.forEach(name -> stage.put("a", "inventory", name, "x".repeat(100_000)));
     stage.run(1);

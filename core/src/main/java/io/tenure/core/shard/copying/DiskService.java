@@ -73,7 +73,7 @@ public final class DiskService {
     return source.offer(request, PAGE_BYTES);
   }
 
-  public DiskReports reports(DiskInquiry inquiry, boolean declaredCurrent) {
+  public DiskReports reports(DiskInquiry inquiry, long declaredCurrentAfter) {
     DiskReports.Builder reports = DiskReports.newBuilder().setIncarnation(self.incarnation());
     for (long shard : inquiry.getShardsList()) {
       Replica replica = replicas.find(shard);
@@ -84,7 +84,7 @@ public final class DiskService {
                 .setTerm(replica.term())
                 .setLast(replica.disk().last())
                 .addAllGaps(replica.coverage().gaps().list())
-                .setDeclaredCurrent(declaredCurrent)
+                .setDeclaredCurrent(replica.term() > declaredCurrentAfter)
                 .setInDoubt(replica.inDoubt()));
       }
     }

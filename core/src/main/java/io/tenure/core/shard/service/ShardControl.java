@@ -120,8 +120,8 @@ public final class ShardControl {
         (_, asked) ->
             controller
                 .catchUp(asked.getPosition())
-                .map(_ -> controller.diskIsDeclaredCurrent())
-                .then(current -> toLoop.ask(() -> Async.of(service.reports(asked, current)))));
+                .map(_ -> controller.diskDeclaredCurrentAfter())
+                .then(after -> toLoop.ask(() -> Async.of(service.reports(asked, after)))));
     return service;
   }
 

@@ -131,8 +131,8 @@ public final class ShardService implements Shards {
     ports.scheduler().every(TICK_NANOS, primaries::tick);
   }
 
-  DiskReports reports(DiskInquiry inquiry, boolean declaredCurrent) {
-    return disks.reports(inquiry, declaredCurrent);
+  DiskReports reports(DiskInquiry inquiry, long declaredCurrentAfter) {
+    return disks.reports(inquiry, declaredCurrentAfter);
   }
 
   List<Integer> unsureTables() {
