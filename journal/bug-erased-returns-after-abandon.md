@@ -25,4 +25,4 @@ And another group counts eras of its own, so the mark does not hold against that
 
 **Cost.** Two requests to each keeper for an erasure, and an entry for ever for an erased minted id. After a loss, a restore asks every keeper about each object. A dry run does not ask, and counts such an object as brought back.
 
-**Tests.** In `ErasedMintTest`: `norOnceItsClusterIsAbandoned`, `norIfItsHostsRestarted…`, `butTheNextObject…`, and `norIfItWasErasedBehindACut`, which is expected to fail.
+**Tests.** In `ErasedMintTest`: `norOnceItsClusterIsAbandoned`, `norIfItsHostsRestarted…` and `butTheNextObject…`. `norIfItWasErasedBehindACut` and `norByTheBackupOf…` are expected to fail.

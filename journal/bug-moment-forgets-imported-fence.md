@@ -12,4 +12,4 @@
 
 **Cost.** One `transfer` line for each such object.
 
-**Test.** `FeedTest.aFenceThatAnImportRaises…`.
+**Tests.** `FeedTest.aFenceThatAnImportRaises…`, and `soIsOneOnADeletedName`, which is expected to fail.

@@ -167,6 +167,23 @@ final class ErasedMintTest {
     assertThat(stage.shown("c", "inventory", id)).isIn("NOT_FOUND", "LOST");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "erased-returns-after-abandon: the mark's era is held against another group's",
+      withExceptions = AssertionError.class)
+  void norByTheBackupOfAGroupWithAHigherEra() {
+    String id = mint();
+    Keeper.Backup own = survivor.backup();
+    erase(hold(id));
+    abandon();
+
+    survivor.restore(
+        new Keeper.Backup(
+            own.name(), 9, own.objects(), own.homes(), own.absences(), own.lostIds()));
+
+    assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
+  }
+
   private String mint() {
     Holding minted =
         stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("me")));

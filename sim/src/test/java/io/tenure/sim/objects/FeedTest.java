@@ -37,6 +37,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private final Stage stage = new Stage(4, List.of("a", "b", "c"));
@@ -308,13 +309,30 @@ class FeedTest {
   void aFenceThatAnImportRaisesOnAnObjectIsInTheFeed() {
     Chronicler chronicler = archive(SimGroup.INVENTORY);
     stage.put("a", RACK, "ann", "sword");
-    Envelope fenced = Envelope.newBuilder().setPostsAfterMs(9).build();
-    var deleted = new Importer.Line("ann", new Wrapped(fenced, ByteString.EMPTY), 1, null);
 
-    stage.await(stage.group.node("a").objects().importer().loadDeleted(RACK, List.of(deleted)));
+    Envelope fenced = importFence();
 
     assertThat(told(chronicler)).containsExactly("CREATE", "sword", "sword");
     assertThat(chronicler.changes().getLast().getEnvelope()).isEqualTo(fenced.toByteString());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "moment-forgets-imported-fence: only a base has an imported tombstone",
+      withExceptions = AssertionError.class)
+  void soIsOneOnADeletedName() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+
+    importFence();
+
+    assertThat(told(chronicler)).isNotEmpty();
+  }
+
+  private Envelope importFence() {
+    Envelope fenced = Envelope.newBuilder().setPostsAfterMs(9).build();
+    var deleted = new Importer.Line("ann", new Wrapped(fenced, ByteString.EMPTY), 1, null);
+    stage.await(stage.group.node("a").objects().importer().loadDeleted(RACK, List.of(deleted)));
+    return fenced;
   }
 
   @Test
