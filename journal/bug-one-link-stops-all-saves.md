@@ -14,10 +14,7 @@ The judge's rules for partial cuts (`Separations`, `ReachSurvey`) are deleted.
 - The peer's rack mates are probed too. Without that, nine hosts found their bad links one at a time, as shards moved, and `PartialCutTest` had late logins in its sixth second.
 - The direct probe has half a second more than the others, or a host that woke from a pause between their deadlines would be bypassed.
 
-**Bugs that this made.** A model tester found 315 new states in the heap of a host that `host != h4` excluded, as the third host was drawn from all.
-It must now be allowed every class that both ends may hold, which is checked at each message (`LostRouteTest.noStateGoes…`). With no such host there is [no bypass](bug-other-class-bars-bypass.md).
-The same tester showed that copies to a standby took such a host too, as by reading they do in 0.4.0. They now follow the same rule (`copiesToAStandby…`).
-It also saw a bypass stay on a host that was set aside, with a p90 of 376 ms for 69. Such a host is now the last choice (`aBypassLeaves…`).
+**Bugs that this made.** The third host could be [one that a rule excludes](bug-bypass-through-excluded-host.md), or [a sick one](bug-bypass-keeps-sick-host.md).
 
 | Option | Why not |
 |---|---|
