@@ -9,5 +9,6 @@
 **Fix.** The heir takes such a tombstone over as lost, unless another seat has a later record (`Verification`).
 
 **Cost.** A name that was deleted there, and never made again, is `LOST` too.
+Seed 740341 at b0da1117 met that, and the simulator's `LossWatch` called it a loss. It now excuses a name only if its last owner deleted it, at a seat whose older copies of that class were kept.
 
 **Test.** `PutBackUnnoticedTest.soIsOneThatWasSavedOverItsTombstone`.

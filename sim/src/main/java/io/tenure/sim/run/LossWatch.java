@@ -7,6 +7,7 @@ import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.BrokenInvariant;
@@ -84,13 +85,26 @@ final class LossWatch {
                           call.ok()
                               && mayBeLostAt(Ids.seatOf(call.session()), call.object())
                               && call.endUs() > last.startUs();
-                      case DELETE -> call.minted() && call.mayHaveHappened();
+                      case DELETE ->
+                          call.mayHaveHappened()
+                              && (call.minted()
+                                  || (call.epoch() == last.epoch() && leftAnOlderTombstone(call)));
                       case WRITE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
                     });
     if (!explained && !askedAwayAfter(lastSeenAtHome(last, calls))) {
       throw new BrokenInvariant(
           "ONLY_THE_ABANDONED_ARE_LOST", claim + " though the object was last at " + last);
     }
+  }
+
+  /** A tombstone that was kept as an older copy may have been saved over since. */
+  private boolean leftAnOlderTombstone(Call delete) {
+    Configuration latest = group.configurations().latest();
+    Rebuild rebuild = Rebuilds.of(latest, Ids.seatOf(delete.session()));
+    return rebuild != null
+        && rebuild.getKeptTablesList().stream()
+            .anyMatch(
+                table -> delete.object().startsWith(latest.getClasses(table - 1).getName() + "/"));
   }
 
   /** The last call to succeed under the grant. The object had not left when that was sent. */
