@@ -73,6 +73,24 @@ class PutBackUnnoticedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "two-put-back-lose-protected: the third's copies alone are never believed",
+      withExceptions = AssertionError.class)
+  void theyAreKeptIfOnlyOneStandbyWasPutBack() {
+    Stage stage = withOldState(List.of("a", "b", "c"), "escrow");
+
+    recover(stage, List.of("a", "b"));
+    for (String cluster : List.of("a", "b")) {
+      if (!stage.group.node(cluster).shards().unavailable().isEmpty()) {
+        new Forgetting(stage).giveUpRuins(cluster);
+      }
+      stage.run(90);
+    }
+
+    assertThat(stage.shown("c", "escrow", "a")).isEqualTo("old");
+  }
+
+  @Test
   void noEraThatWasBegunSinceIsUsedAgain() {
     assertEpochsRiseAfterUndoing(RecoveryOption.GATHER);
   }

@@ -72,12 +72,12 @@ class TripsTest {
   void grantsThatWaitForAStandbyLeaveRoomForOthers() {
     String large = "x".repeat(1_000_000);
     List<String> ids = Imports.ids(48);
-    List<String> others = ids.subList(0, 6);
+    List<String> others = List.of(Forgetting.idIn(2, 0, "ann"), Forgetting.idIn(2, 1, "bob"));
     ids.forEach(id -> stage.put("a", "escrow", id, large));
     others.forEach(id -> stage.put("a", "inventory", id, large));
     stage.drop(ClusterRequest.KindCase.CHECK_OPEN, (_, _) -> true);
     ids.forEach(id -> stage.client("a").activate("escrow", id, Claim.FAIL));
-    stage.run(1);
+    stage.world.runFor(Stage.ROUND_TRIP.multipliedBy(2));
 
     assertThat(others).map(id -> visit("a", "inventory", id)).containsOnly(0L);
   }
