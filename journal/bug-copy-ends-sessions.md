@@ -8,6 +8,8 @@
 
 **Fix.** Until a cluster's disks are checked, the renewal of a session that it does not have is `UNAVAILABLE`. That covers disks that were put back too.
 
+**The first version** had any voter ask the other clusters. They took a leaderless survivor's question for a sign that its old controller still ran, which delayed its rebuild, and failed three cases of `RebuildTest`. Only a leader asks now.
+
 **Cost.** After a cold start, a game server may hear of its session's end one renewal later.
 
 **Test.** `SoleVoterCloneTest.aCopyEndsNoSessionThatWasOpenedSince`.

@@ -382,7 +382,7 @@ public final class ClusterSessions implements Sessions {
   private void requireRenewable(SessionRenewal renewal) {
     long session = renewal.getSession();
     // Disks from an earlier time lack the sessions that were opened since.
-    if (live(session) == null && seatOf(session) != null && !group.disksChecked().succeeded()) {
+    if (live(session) == null && seatOf(session) != null && !disksAreChecked()) {
       throw isolated();
     }
     if (live(session) == null
@@ -396,6 +396,12 @@ public final class ClusterSessions implements Sessions {
     if (group.savingLeftNanos() <= 0) {
       throw isolated();
     }
+  }
+
+  /** Only a leader asks. A rebuild must outwait the last question from the controller before. */
+  private boolean disksAreChecked() {
+    return group.savingLeftNanos() > 0
+        || (controller.leading() && group.disksChecked().succeeded());
   }
 
   /** No lease outlasts the isolation limit, after which the cluster may be abandoned. */
