@@ -33,7 +33,7 @@ duplicated item. The counts leave out the calls of `tenure load`.
 ## Parts for bugs whose first scripts no longer run
 
 Later fixes refuse what ten testers' scripts did on the way to their triggers. These parts reach the same triggers, with the operator's answers given.
-A model tester who wrote none of them compared them with the scripts, and five were then tightened. Each has passed with TLS on 0.4.1. None was run on the code that had its bug, whose commands lack those answers.
+A model tester who wrote none of them compared them with the scripts, and five were then tightened. Each has passed with TLS on 0.4.1.
 
 | Bug | Why its script stops | Part |
 |---|---|---|
@@ -41,9 +41,25 @@ A model tester who wrote none of them compared them with the scripts, and five w
 | `export-misses-handed-over` | It asks for a page as releases before 0.3.1 did | `late-export` |
 | `recover-stale-survivor` | A rebuild now asks two questions | `stale-survivor`, `stale-survivor-writes` |
 | `recover-two-first-homes` | The same | `forgotten-votes` |
-| `retired-restarts-evict` | A restarted voter needs both others, so stalling one elects nobody | `minute` |
+| `retired-restarts-evict` | A restarted voter needs both others, so stalling one elects nobody | `minute`, `minute-retired`, `minute-unaided` |
 | `sole-voter-log-block-two-owners` | Two hosts now have two voters | `sole-voter` |
 | `late-restore-rewrites-open-group` | Another group's backup needs `--revive-erased` | `late-restore` |
 | `old-client-writes-as-stranger`, `old-client-closes-strangers-session`, and the control of `import-splits-atomic-writes` | The same | `refounded` |
+
+They also ran on the releases that had their bugs, with the options that those lack left out.
+0.3.0 has no looks or atomic writes, so there `late-restore` read by claims, and `refounded` took a plain backup, with no TLS.
+
+| Part | On | How it failed |
+|---|---|---|
+| `sole-voter` | 0.3.0 | One rival of 20 was granted the object, under its owner's epoch |
+| `refounded` | 0.3.0 | Old HTTP sessions were renewed. A rival was granted objects whose owners' `isOwned()` was true |
+| `forgotten-votes` | 0.3.0 | All four names were created twice |
+| `stale-survivor`, `stale-survivor-writes` | 0.3.0 | Older states were granted |
+| `late-export` | 0.3.0 | An export succeeded with 767 objects of 1,500 |
+| `late-restore` | 0.3.0 | One save was undone, and a new object was gone |
+| `sectors` | 0.3.0 | The shard was `LOST`, so its second promise was not reached |
+| `minute`, `minute-retired` | 0.3.1 | The lease ended after 16 and 29 s, and the last save was `STALE_EPOCH` |
+
+`minute-unaided`, and the atomic writes of `refounded`, stand for runs that passed on those releases too, and have not been seen to fail on a bug.
 
 The parts `ledger` and `ledger-recovery` have the rules of a model tester's checker for transfers, looks and the feed. Their load deletes nothing, and gives nothing up.

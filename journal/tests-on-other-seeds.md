@@ -10,7 +10,7 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `MinuteToSaveTest.evenIfEach…` | Nearly all | `retired-restarts-evict` | Fixed apart from this; passes on 12 of 12 |
 | `SickHostsTest.aSickHostIsMovedAside…` | Over half | [Three ways to a late verdict](#late-verdicts) | Fixed |
 | `HungDiskTest.noHostAccusesItself…` | 2 | A primary took a batch that it had sent 25 ms before for one that was synced in 25 ms, and called its own disk stuck | Fixed |
-| `SlowReplicasTest.savesGoOn…` | 1, and 8 of 20 with the store's echoes | [A third wait for the disk](#saves-on-very-slow-disks) | 3 of 60 still fail |
+| `SlowReplicasTest.savesGoOn…` | 1, and 8 of 20 with the store's echoes | [A third wait for the disk](#saves-on-very-slow-disks) | Fixed, [at last](#again-on-041) |
 | `StarvedHostsTest`, the two with the longest stalls | 4 | [The client hangs up on stalled hosts](bug-client-hangs-up-on-stalls.md) | Fixed |
 | `BusyClusterTest.whenHalf…` | 3 | [The last witnesses were blamed](bug-last-witnesses-set-aside.md) | Fixed |
 | `StoreDamageTest.noBadByteBelow…` | All | The damage was mended, and the record was right. The attempt to spoil the parity worked on one seed | It spoils more sectors than parity mends |
@@ -24,6 +24,19 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `RepairTest.lastCopiesAreRepaired…` | 1 | It read the status as shards dropped a leaving member. The two that were printed had four complete copies | It polls through the last second before the same deadline, so shards that open and then close again still fail it |
 | `TripsTest.aLateScout…` | 1 | None of six free names was collected late | It has 24 |
 | `UnknownToTheSurvivorTest.aChangeDuring…NotKnowOf` | 1 | It was expected to fail, and passed | Its bug was fixed apart from this |
+
+## Again on 0.4.1
+
+Each of the 240 classes of scripted tests at ab73a733 ran on one other seed. Those that failed, and those that were open, ran on more. One shift misses most tests that fail only now and then.
+
+| Test | Shifts that failed | Cause | Afterwards |
+|---|---|---|---|
+| `SlowReplicasTest.savesGoOn…` | 1 of 60 | [One host was blamed when all disks slowed](bug-disks-stop-together.md) | 0 of 60 |
+| `StoreSpaceTest.aFullStoreSaysSo…` | 7 of 16 | [A compaction took the reserve](bug-compaction-says-full.md) | 0 of 16 |
+| `PartialCutTest.inACutBetween…` | 6 of 21 | Not traced here. It passes since replication goes around a lost route | 0 of 15 |
+| `LostShardsTest.soDoThoseWhoseClocks…` | 13 of 16 | The simulator fired timers early after a clock had stood still, so the host seemed short of CPU. It now waits for the process's own clock. A longer wait in the test was a wrong guess, and failed on all 16 | 0 of 16 |
+| `LodgedGrantTest.itOutlives…` | The one | It looked for `OWNED` in the message, which has that word only if an earlier attempt went unanswered. It now looks for the owner's name | 0 of 16 |
+| `StarvedHostsTest.aStarvedClusterKeeps…`, `BusyClusterTest.whenHalf…` | 0 of 21 | | |
 
 ## A compaction freed segments too soon
 
@@ -63,7 +76,7 @@ How often the probes convict a healthy host on real, noisy machines was not meas
 With syncs of 0.6 to 2.4 s, a save takes 9.4 s at the median: two rounds of about three syncs. Its last question needs no disk, but waited for a sync whenever it shared
 a batch with entries. It is now asked again after 0.2 s, by itself. Failures fell from 8 seeds of 20 to 3 of 60.
 
-In two of those that remain, the log's writes had grown past the 16 KiB that a mark can copy, so each round took four syncs. Only a commit with fewer syncs would end that.
+In two of those, the log's writes had grown past the 16 KiB that a mark could copy, so each round took four syncs. On 0.4.1 no seed of 60 failed that way, but with slower syncs saves still [outlast their client](../docs/known-issues.md).
 
 ## A removed voter that was still needed
 
