@@ -1,5 +1,30 @@
 # Runs of the audit
 
+## During 0.4.1
+
+These ran with TLS on four cores, which a second lab or a build often shared. No call had a second owner, a lost write or a duplicated item.
+
+| Commit | Seed | Parts | Result |
+|---|---|---|---|
+| ab73a733 | 41003 | `retirement`, `log`, `full-disk`, `stranger`, `abandon`, `recover`, `late-export`, `seal`, both of `second-cluster` and of `unrecorded`, `keeper`, `take`, `trade-login`, `calls`, `last-write`, `parity`, `spread` | Passed |
+| ab73a733 | 41003 | `main` | **Failed** |
+| ab73a733 | 1 | `sole-voter`, `refounded` and `minute`, as tightened since | Passed |
+| ab73a733 | 1 | `minute-retired`, `minute-unaided` | **Failed**, and passed once changed |
+| 6209f9f5 | 41003 | `cut`, `data`, `cascade`, `overload`, `sick`, `give-up`, `drain`, `roaming`, `handover`, `stranded`, `shortage` | Passed |
+| 6209f9f5 | 41003 | `java`, `backup` | **Failed** |
+| 6209f9f5 | 41003 | `parcels` | Passed |
+
+`market`, `native` and `repair` were not run. Nor were those that had passed on earlier commits of 0.4.1: `power-cut`, `forgotten-votes`, `late-restore`, `sectors`, and both of `ledger` and of `stale-survivor`.
+
+| Part | Failure | Circumstances |
+|---|---|---|
+| `main` | 14 of 32 checks found 5 s without a save, some before any fault. 19 of 769 demands for service failed, those printed as `OVERLOADED` or late | It asks for eight cores, and shared four with nine more hosts |
+| `java` | Seven protected objects were served 44 to 72 s after healing, where 30 are allowed | Restarts took about 25 s. A build ran beside it, and under a fifth of the cores' time was idle or at low priority |
+| `backup` | One backup with no fault was refused, as its shards did not answer within half a second | A build ran beside it, with the cores as full |
+| `minute-retired`, `minute-unaided` | The last save came before the third host had rejoined. In the first, the session also lapsed while the part kept the voters apart | Each restart took 7 to 13 s. The parts now wait 3 s for that host, and say so if the restarts outlast the minute |
+
+Lack of CPU is the likely cause of the first three, but none was run again on quiet cores, so that is not shown.
+
 ## Release 0.4.0
 
 All 36 parts ran, with TLS and seed 840417, on 32 cores with a load of 40 to 200. They did not all run on one commit.
