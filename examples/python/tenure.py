@@ -310,7 +310,7 @@ class Tenure:
         try:
             await (await self.activate(*name, wire.WAIT)).delete()
         except TenureError as error:
-            if error.code in PASSING:
+            if error.code in (*PASSING, wire.RULES_UNMET):
                 await asyncio.sleep(1)
                 self._orphaned(name)
 

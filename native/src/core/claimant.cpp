@@ -103,7 +103,7 @@ void Claimant::delete_orphan(const ObjectName& name) {
   claim.id = name.id();
   claim.if_owned = WAIT;
   const auto again = [self = shared_from_this(), name](const Failure& why) {
-    if (is_passing(why))
+    if (is_passing(why) || why.code() == RULES_UNMET)
       self->context_.ports.after(std::chrono::seconds(1),
                                  [self, name] { self->delete_orphan(name); });
   };

@@ -182,7 +182,7 @@ final class Claimant implements Callback<Session> {
   static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
     Consumer<Failure> again =
         failure -> {
-          if (Repeats.passing(failure)) {
+          if (Repeats.passing(failure) || failure.getCode() == ErrorCode.RULES_UNMET) {
             context
                 .ports()
                 .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, name));

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatTest {
   private final Rig rig = new Rig();
@@ -265,6 +266,38 @@ class RepeatTest {
 
     rig.next(ACTIVATE).grant(2);
     assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void andWhileItsClassCannotBeSaved() {
+    endTheSessionDuringAMint();
+
+    for (int refusals = 0; refusals < 10; refusals++) {
+      rig.next(ACTIVATE).refuse(ErrorCode.RULES_UNMET);
+    }
+
+    rig.next(ACTIVATE).grant(2);
+    assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "close-leaves-cancelled-mint: it waits only for the present session's",
+      withExceptions = AssertionError.class)
+  void aCloseWaitsForThat() {
+    endTheSessionDuringAMint();
+    Rig.Sent claim = rig.next(ACTIVATE);
+
+    rig.client.tidyAndClose(() -> {});
+    claim.grant(2);
+
+    assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
+  private void endTheSessionDuringAMint() {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(CallCase.MINT).refuse(ErrorCode.UNKNOWN);
+    rig.next(CallCase.MINT).refuse(ErrorCode.SESSION_EXPIRED);
   }
 
   @Test
