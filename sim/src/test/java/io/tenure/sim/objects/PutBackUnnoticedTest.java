@@ -91,6 +91,21 @@ class PutBackUnnoticedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "keep-older-refuses-itself: it counts as sound while --unchanged could be said",
+      withExceptions = AssertionError.class)
+  void aStandbyThatCannotSayUnchangedCanKeepItsCopies() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+    recover(stage, "a");
+
+    stage.await(stage.group.node("b").aftermath().questions().keepOlder("test"));
+
+    assertThat(stage.group.configurations().latest().getRebuilds(0).getKeptTablesList())
+        .contains(Forgetting.ESCROW);
+  }
+
+  @Test
   void noEraThatWasBegunSinceIsUsedAgain() {
     assertEpochsRiseAfterUndoing(RecoveryOption.GATHER);
   }

@@ -2,11 +2,13 @@ package io.tenure.sim.objects;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
@@ -64,6 +66,23 @@ class SoleVoterCloneTest {
     copy.start();
 
     assertThat(world.pollWithin(ofSeconds(60), () -> serves(copy) || serves(retired))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copy-votes: a sole voter that has moved votes before its disk is checked",
+      withExceptions = AssertionError.class)
+  void norDoesItVoteWithThatCluster() {
+    Machine<Node> original = start(3);
+    Machine<Node> copy = group.cloneOf(original);
+    world.network().cut(List.of(original, group.host("a/h1")), List.of(copy, group.host("c/h1")));
+    world.runFor(ofSeconds(25));
+    group.change("a", new ConfigChange.Retire(List.of("c"), true, "a"));
+    copy.start();
+    world.runFor(ofSeconds(15));
+
+    assertThatThrownBy(() -> group.change("c", new ConfigChange.Retire(List.of("a"), true, "c")))
+        .isInstanceOf(Refusal.class);
   }
 
   @Test
