@@ -296,8 +296,17 @@ public final class Memory {
 
   private boolean fits(Use use, int bytes, long ownBytes) {
     long held = statesByUse.getOrDefault(use, 0L);
-    long limit = use.isCheapToFill() ? statesLimit : statesLimit + lendableBytes();
+    long limit = limitFor(use);
     return held == ownBytes || (held + bytes <= use.mostBytes && statesBytes + bytes <= limit);
+  }
+
+  /** Looks' answers, and the one state that always fits each use, take nothing of what is lent. */
+  private long limitFor(Use use) {
+    if (use.isCheapToFill()) {
+      return statesLimit;
+    }
+    long sending = use == Use.SENDING ? 0 : statesByUse.getOrDefault(Use.SENDING, 0L);
+    return Math.max(statesLimit, cheapBytes + sending) + lendableBytes();
   }
 
   /**

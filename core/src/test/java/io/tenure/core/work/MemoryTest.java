@@ -62,6 +62,16 @@ class MemoryTest {
     assertThat(memory.passingBytes()).isLessThanOrEqualTo(usable * 35 / 100);
   }
 
+  @Test
+  void soTheyDoIfEachKindOfLookHasOneStateBeyondThat() {
+    fill(Use.UNREAD);
+    memory.hold(Use.SENDING, 4 * MIB, Async::new);
+    memory.hold(Use.SHOWING, 4 * MIB, Async::new);
+    memory.hold(Use.AWAITING_STANDBY, 4 * MIB, Async::new);
+
+    assertThat(fill(Use.WRITING)).isGreaterThan(MIB);
+  }
+
   private long fill(Use use) {
     long before = memory.statesBytes();
     assertThatThrownBy(
