@@ -11,19 +11,9 @@
 **Built, and not kept:** confirm first, and read the state in a second turn, so that nothing is held meanwhile. It passed the simulator and the tester's case.
 But the second turns ran as their confirmations came, past the scheduler that puts owners first. Beside 8,000 looks at a state of 4 MiB on a real host, saves took over 8 s in six runs of six.
 
-**The room for looks.** [An earlier fix](bug-look-burst-kills-host.md) left looks, reads and unread answers two thirds of the room for states, where 0.4.0 gave them all.
-They have all of it again. Saves borrow what those take from the room for open calls, up to a quarter of that.
+**The room for looks** stays at two thirds of that for states. Giving them all of it [was undone](bug-looks-refuse-saves.md).
 
-| Eight owners save 500 kB beside those looks, in 512 MiB | Refused for memory |
-|---|---|
-| Two thirds | 0 of 395 |
-| All, and nothing is lent | 66 of 335, with the second turns |
-| All, and saves borrow | 0 of 1,904 |
-
-**That had a bug,** which a model tester found. In 256 MiB, looks' binary answers and the one state that always fits each use took what was lent, and up to a quarter of saves of 2 MB were refused.
-Neither counts against saves now: 0 of 740 were refused. Leaving out only the second still refused 32 of 818. The cost is that states can pass the two rooms together, by as much again as is lent.
-
-**Tests.** `MemoryTest.soTheyDoIf…`, `ProtectedLookTest.andMeanwhileTakesNoRoomFromReads` and `MemoryTest.looksMayHaveAllTheRoom…`.
+**Test.** `ProtectedLookTest.andMeanwhileTakesNoRoomFromReads`.
 
 **A lead.** In 256 MiB that burst slows saves to 0.6 s in about half of the runs, with either room, and one in fifty is then shed. States are read, find no room as answers, and are dropped, so the collector takes a third of the time. Charging each to the scheduler's slice did not end that.
 When such callers keep hanging up, so that answers keep being encoded, a renewal on a new HTTP connection waits too. In 1 GiB the slowest took 0.2 to 4.8 s with two thirds of the room (three runs), and 1.1 to 5.6 s with all (four).

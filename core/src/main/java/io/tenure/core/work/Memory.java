@@ -104,7 +104,7 @@ public final class Memory {
     }
 
     /** Whether callers can fill it at little cost to themselves, or keep it filled. */
-    private boolean isCheapToFill() {
+    private boolean yieldsToSaves() {
       return this == GATHERING || this == SHOWING || this == AWAITING_STANDBY || this == UNREAD;
     }
   }
@@ -118,7 +118,6 @@ public final class Memory {
   private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
   private long callsBytes;
   private long statesBytes;
-  private long cheapBytes;
 
   public Memory(Probe probe, long heapBytes) {
     this.probe = probe;
@@ -224,7 +223,7 @@ public final class Memory {
   /** The same, for a call that will {@linkplain #closeCall say} when it ends. */
   public void openCall(Work kind, Use use, int stateBytes) {
     int bytes = callBytes(stateBytes);
-    if (callsBytes + lentBytes() + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
+    if (callsBytes + bytes > (kind == Work.OWNER ? callsLimit : callsLimit / 3 * 2)) {
       throw refusal("this host has as many calls open as its memory allows");
     }
     if (isLarge(stateBytes)) {
@@ -296,35 +295,13 @@ public final class Memory {
 
   private boolean fits(Use use, int bytes, long ownBytes) {
     long held = statesByUse.getOrDefault(use, 0L);
-    long limit = limitFor(use);
+    long limit = use.yieldsToSaves() ? statesLimit / 3 * 2 : statesLimit;
     return held == ownBytes || (held + bytes <= use.mostBytes && statesBytes + bytes <= limit);
-  }
-
-  /** Looks' answers, and the one state that always fits each use, take nothing of what is lent. */
-  private long limitFor(Use use) {
-    if (use.isCheapToFill()) {
-      return statesLimit;
-    }
-    long sending = use == Use.SENDING ? 0 : statesByUse.getOrDefault(Use.SENDING, 0L);
-    return Math.max(statesLimit, cheapBytes + sending) + lendableBytes();
-  }
-
-  /**
-   * What looks and unread answers take of the room for states, saves may borrow from the calls. It
-   * is less than the third that only owners have there, so their small calls go on too.
-   */
-  private long lendableBytes() {
-    return Math.min(cheapBytes, callsLimit / 4);
-  }
-
-  private long lentBytes() {
-    return Math.clamp(statesBytes - statesLimit, 0, lendableBytes());
   }
 
   void count(Use use, long bytes) {
     statesByUse.merge(use, bytes, Long::sum);
     statesBytes += bytes;
-    cheapBytes += use.isCheapToFill() ? bytes : 0;
   }
 
   private Refusal refusal(String reason) {

@@ -52,24 +52,10 @@ class MemoryTest {
   }
 
   @Test
-  void looksMayHaveAllTheRoomForStatesAndSavesAndSmallCallsStillGoOn() {
-    long usable = HEAP - 16 * MIB;
+  void looksLeaveAThirdOfTheRoomForStatesToSaves() {
+    fill(Use.AWAITING_STANDBY);
 
-    assertThat(fill(Use.SHOWING)).isBetween(usable * 19 / 100, usable * 20 / 100);
-    assertThat(fill(Use.WRITING)).isBetween(usable * 3 / 100, usable * 4 / 100);
-    assertThat(fill(Work.CLAIM)).isNotEmpty();
-    assertThat(fill(Work.OWNER)).isNotEmpty();
-    assertThat(memory.passingBytes()).isLessThanOrEqualTo(usable * 35 / 100);
-  }
-
-  @Test
-  void soTheyDoIfEachKindOfLookHasOneStateBeyondThat() {
-    fill(Use.UNREAD);
-    memory.hold(Use.SENDING, 4 * MIB, Async::new);
-    memory.hold(Use.SHOWING, 4 * MIB, Async::new);
-    memory.hold(Use.AWAITING_STANDBY, 4 * MIB, Async::new);
-
-    assertThat(fill(Use.WRITING)).isGreaterThan(MIB);
+    assertThat(fill(Use.WRITING)).isGreaterThan(3L * MIB);
   }
 
   private long fill(Use use) {

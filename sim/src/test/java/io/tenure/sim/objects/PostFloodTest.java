@@ -7,7 +7,10 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Post;
+import io.tenure.protocol.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +85,11 @@ class PostFloodTest {
       sendMany(now);
     }
 
-    assertThat(stage.await(send(now))).isEqualTo("OVERLOADED");
+    // One attempt, since the library would repeat that code and then say UNKNOWN.
+    var post =
+        Post.newBuilder().setTo(Requests.name(RACK, "bob")).setKey("last").setIssuedAtMs(now);
+    assertThat(describe(stage.raw("a", Request.newBuilder().setPost(post)).getFailure()))
+        .isEqualTo("OVERLOADED");
   }
 
   @Test
