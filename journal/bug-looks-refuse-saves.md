@@ -6,6 +6,7 @@
 That is 9 MiB where they had had 16, and looks' binary answers and the one state that always fits each use came out of it.
 
 **Fix.** The lending is undone, and those get two thirds again. That alone still refused 12 saves of 280.
+So the one state that always fits each kind of look no longer comes out of the saves' third.
 
 | Built, and not kept | Refused |
 |---|---|

@@ -118,6 +118,7 @@ public final class Memory {
   private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
   private long callsBytes;
   private long statesBytes;
+  private long yieldingBytes;
 
   public Memory(Probe probe, long heapBytes) {
     this.probe = probe;
@@ -295,13 +296,16 @@ public final class Memory {
 
   private boolean fits(Use use, int bytes, long ownBytes) {
     long held = statesByUse.getOrDefault(use, 0L);
-    long limit = use.yieldsToSaves() ? statesLimit / 3 * 2 : statesLimit;
+    long share = statesLimit / 3 * 2;
+    // The one state that always fits each kind of look takes nothing of the saves' third.
+    long limit = use.yieldsToSaves() ? share : statesLimit + Math.max(0, yieldingBytes - share);
     return held == ownBytes || (held + bytes <= use.mostBytes && statesBytes + bytes <= limit);
   }
 
   void count(Use use, long bytes) {
     statesByUse.merge(use, bytes, Long::sum);
     statesBytes += bytes;
+    yieldingBytes += use.yieldsToSaves() ? bytes : 0;
   }
 
   private Refusal refusal(String reason) {

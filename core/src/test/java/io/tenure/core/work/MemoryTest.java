@@ -54,6 +54,7 @@ class MemoryTest {
   @Test
   void looksLeaveAThirdOfTheRoomForStatesToSaves() {
     fill(Use.AWAITING_STANDBY);
+    memory.hold(Use.SHOWING, 4 * MIB, Async::new);
 
     assertThat(fill(Use.WRITING)).isGreaterThan(3L * MIB);
   }
