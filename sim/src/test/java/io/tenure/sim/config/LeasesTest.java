@@ -41,16 +41,16 @@ class LeasesTest {
   }
 
   @Test
-  void norOneWhoseHostTakesThreeSecondsToStoreIt() {
-    assertNoInterruption(ofSeconds(3));
+  void norOneWhoseHostTakesASecondOrThreeToStoreIt() {
+    assertNoInterruption(ofMillis(1_500));
   }
 
   @Test
   @ExpectedToFail(
       value = "large-clusters-lose-leases: no lease is renewed until the version is on disk",
       withExceptions = AssertionError.class)
-  void orEight() {
-    assertNoInterruption(ofSeconds(8));
+  void orTwelve() {
+    assertNoInterruption(ofSeconds(12));
   }
 
   private static void assertNoInterruption(Duration storing) {

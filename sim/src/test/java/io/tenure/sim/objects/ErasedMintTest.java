@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -12,6 +13,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,10 +23,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id is minted in cluster a, saved in a backup, and then erased by its owner. */
 final class ErasedMintTest {
-  private final Stage stage = Stage.of("a", "b", "c");
+  private Stage stage = Stage.of("a", "b", "c");
   private final Keeper keeper =
       new Keeper(stage.group, () -> stage.group.hosts("a").getFirst(), Keeper.PATIENCE);
-  private final Keeper survivor =
+  private Keeper survivor =
       new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
 
   @ParameterizedTest
@@ -182,6 +184,65 @@ final class ErasedMintTest {
             own.name(), 9, own.objects(), own.homes(), own.absences(), own.lostIds()));
 
     assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lost-mark-misjudges: the mark's era is held against another group's",
+      withExceptions = AssertionError.class)
+  void butANamesakeInTheBackupOfAGroupWithALowerEraIsNotDropped() {
+    stage.put("a", "inventory", "ann", "me");
+    erase(hold("ann"));
+    abandon();
+    SimClient game = stage.client("b");
+    Holding next =
+        stage.await(game.activate("inventory", "ann", Claim.FAIL.orCreate().acceptingLoss()));
+    stage.await(game.write(next, "another"));
+    stage.await(game.release(next));
+    Keeper.Backup own = survivor.backup();
+
+    survivor.restore(
+        new Keeper.Backup(
+            own.name(), 0, own.objects(), own.homes(), own.absences(), own.lostIds()));
+
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("another");
+  }
+
+  @Test
+  void anErasureOfTheLastReleaseOutlastsItsClusterAnHourAfterTheUpgrade() {
+    assertStaysErasedAfterAnUpgrade(3_700);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rolling-upgrade-forgets-erasures: only the hourly sweep tells the directory",
+      withExceptions = AssertionError.class)
+  void andFiveMinutesAfterIt() {
+    assertStaysErasedAfterAnUpgrade(300);
+  }
+
+  private void assertStaysErasedAfterAnUpgrade(int seconds) {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_4)),
+            List.of("a", "b", "c"));
+    survivor = new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
+    stage.put("a", "inventory", "ann", "me");
+    Keeper.Backup backup = survivor.backup();
+    erase(hold("ann"));
+    for (var host : stage.group.hosts()) {
+      host.install(Release.CURRENT);
+      host.restart();
+      stage.run(120);
+    }
+    stage.run(seconds);
+    abandon();
+
+    survivor.restore(backup);
+
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("NOT_FOUND");
   }
 
   private String mint() {

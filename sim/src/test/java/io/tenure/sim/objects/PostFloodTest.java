@@ -102,7 +102,7 @@ class PostFloodTest {
 
   @Test
   @ExpectedToFail(
-      value = "flood-ages-posts: a tombstone has room for only 64 keys",
+      value = "tombstone-fences-ahead: a tombstone has room for only 64 keys",
       withExceptions = AssertionError.class)
   void evenIfThatTookAFloodOfThem() {
     flood(256, ahead);
