@@ -103,6 +103,22 @@ class SoleVoterCloneTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "reboots-stop-third-cluster: each outwaits a twin before it gives standing",
+      withExceptions = AssertionError.class)
+  void quickRebootsOfTwoStopNoThird() {
+    List<Machine<Node>> rebooted = List.of(start(3), group.host("a/h1"));
+    Machine<Node> third = group.host("c/h1");
+    world.runUntil(ofSeconds(10), () -> serves(third));
+
+    rebooted.forEach(Machine::powerOff);
+    world.runFor(ofSeconds(3));
+    rebooted.forEach(Machine::start);
+
+    assertThat(world.runWithin(ofSeconds(40), () -> !serves(third))).isFalse();
+  }
+
+  @Test
   void aCopyEndsNoSessionThatWasOpenedSince() {
     Machine<Node> original = start(2);
     Machine<Node> copy = group.cloneOf(original);
