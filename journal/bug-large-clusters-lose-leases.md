@@ -41,9 +41,11 @@ It starts seven hosts a core, so 224 on 32 cores. For 180 s it offers 1,344 acti
 | 0.4.0, three runs | 1,451; 70; 420 | 27; 11; 16 | 0; 0; 0 | 0; 0; 0 |
 | 2d87b52f, one run | 0 | 0 | 0 | 1 |
 | ab73a733, three runs | 109; 0; 0 | 14; 6; 1 | 0; 0; 0 | 2; 0; 1 |
+| 2d10000b, three runs with nothing else on the machine | 0; 0; 0 | 4; 6; 6 | 0; 0; 0 | 0; 0; 0 |
 
 So one machine shows the lost leases, but not the wide run's lost holds. A linter and some unit tests ran beside the start of 0.4.0's first run. A search of the sources, and light work such as checkouts, ran beside ab73a733's first, whose logs were not kept.
-The one expired session that was looked at was the load's. As no hold was lost, these are probably left by openings that were repeated. The run now counts the sessions that clients open anew, and tells when each lease was lost.
+The one expired session that was looked at was the load's. No hold was lost, and the expiries were not traced. The load opens and closes extra sessions every 5 s on purpose, so a repeated opening or a lost closing would leave one to expire.
+A count of the sessions opened during a run (76, 78 and 76) was meant to show clients that had lost theirs. It could not tell those from the extra ones, and was removed.
 
 **What is left.** From the leader's commit of a version until a host has stored it, that host's lease is not renewed, and 3.75 s can end it. All hosts store it at once, here on one saturated disk: in the last run, the last of them had it 4.5 s after the change was asked for.
 That may be what cost the 109 leases. It pauses a host's grants, and evicts nobody.

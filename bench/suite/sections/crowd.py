@@ -4,7 +4,6 @@ import json
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from urllib.request import urlopen
 
 from suite.bench import Bench, Failed, Json, say, sleep_until
@@ -45,9 +44,8 @@ def leases(bench: Bench) -> Json:
         before = _logged(lab)
         end = load.start() + seconds
         polled = lab.hosts()[::HOSTS_PER_POLLER]
-        with ThreadPoolExecutor(len(polled) + 2) as pool:
+        with ThreadPoolExecutor(len(polled) + 1) as pool:
             stall = pool.submit(_longest_stall, end)
-            reopened = pool.submit(_sessions_opened, polled[0], end)
             polls = [pool.submit(_poll, host, end) for host in polled]
             changes = _change(lab, end)
         answers = [answered for each in polls for answered in each.result()]
@@ -60,7 +58,6 @@ def leases(bench: Bench) -> Json:
         "hosts": hosts,
         **during,
         "lostLeasesBeforeTheStart": before["lostLeases"].total(),
-        "reopenedSessions": reopened.result(),
         "longestStallSeconds": round(stall.result(), 1),
         "lostHolds": report.evicted,
         "refused": report.refused,
@@ -87,16 +84,6 @@ def _longest_stall(end: float) -> float:
         time.sleep(0.05)
         longest = max(longest, time.time() - now)
     return longest
-
-
-def _sessions_opened(host: Host, end: float) -> int:
-    """A client that loses its session opens another. One whose opening was repeated does not."""
-    listings: list[set[str]] = []
-    while time.time() < end:
-        with suppress(OSError), urlopen(host.http + "/v1/sessions", timeout=10) as answer:
-            listings.append({each["session"] for each in json.load(answer)["sessions"]})
-        time.sleep(1)
-    return len(set().union(*listings) - listings[0])
 
 
 def _poll(host: Host, end: float) -> list[bool]:
