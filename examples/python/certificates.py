@@ -12,6 +12,8 @@ from pathlib import Path
 
 INTEGER, SEQUENCE, LONG_FORM = 0x02, 0x30, 0x80
 WATCH_SECONDS = 0.5
+REVOKED = "its certificate was revoked; make another with `tenure certs host`"
+UNVOUCHED = "an authority that may have signed its certificate is no longer in the file here"
 
 
 def elements(der: bytes, wanted_tag: int) -> Iterator[bytes]:
@@ -60,6 +62,20 @@ def context_from(file: Path) -> ssl.SSLContext:
     return context
 
 
+def serial_of(connection: asyncio.StreamWriter) -> int | None:
+    shown = connection.get_extra_info("peercert")
+    return int(shown["serialNumber"], 16) if shown else None
+
+
+def vouchers_of(connection: asyncio.StreamWriter) -> set[bytes]:
+    """The authorities that may have vouched for a host. `ssl` does not say which one did."""
+    issuer = (connection.get_extra_info("peercert") or {}).get("issuer")
+    context: ssl.SSLContext = connection.get_extra_info("sslcontext")
+    trusted = context.get_ca_certs(binary_form=True)
+    described = zip(trusted, context.get_ca_certs(), strict=True)
+    return {der for der, fields in described if fields["subject"] == issuer} or set(trusted)
+
+
 class Tls:
     """Whom a client trusts."""
 
@@ -81,19 +97,26 @@ class Tls:
         self._read()
         return self._context
 
-    def is_revoked(self, serial: int) -> bool:
+    def is_revoked(self, connection: asyncio.StreamWriter) -> bool:
         """It takes up a changed file, and goes by the last good one while that is unfit."""
         self._read()
-        return serial in self._revoked
+        return serial_of(connection) in self._revoked
 
-    async def until_revoked(self, serial: int) -> None:
-        """All connections share a reader. It is a thread, so a slow disk holds up no renewal."""
+    async def until_distrusted(self, connection: asyncio.StreamWriter) -> str:
+        """Says why. All connections share a reading thread, so a slow disk holds up no renewal."""
+        serial, vouchers = serial_of(connection), vouchers_of(connection)
+        checked = connection.get_extra_info("sslcontext")
         while serial not in self._revoked:
+            if checked is not self._context:
+                checked = self._context
+                if not vouchers.issubset(checked.get_ca_certs(binary_form=True)):
+                    return UNVOUCHED
             if self._file and not (self._reader and self._reader.is_alive()):
                 self._reader = threading.Timer(WATCH_SECONDS, self._read)
                 self._reader.daemon = True
                 self._reader.start()
             await asyncio.sleep(WATCH_SECONDS)
+        return REVOKED
 
     def _read(self) -> None:
         if self._file:

@@ -14,7 +14,7 @@ from typing import Any
 import client_pb2 as wire
 from google.protobuf.message import DecodeError
 
-from certificates import Tls
+from certificates import REVOKED, Tls
 from home import Home, Origin
 
 PASSING = (wire.UNKNOWN, wire.UNAVAILABLE, wire.OVERLOADED)
@@ -24,7 +24,6 @@ CONNECT_SECONDS = 1.0
 PING_SECONDS = 2.0
 GIVE_UP_SECONDS = 8.0
 FRAME_BYTES = (4 << 20) + (64 << 10)
-REVOKED = "its certificate was revoked; make another with `tenure certs host`"
 
 
 async def resolve(host: str, port: str) -> Sequence[tuple[Any, ...]]:
@@ -42,11 +41,6 @@ def failure(code: wire.ErrorCode, message: str) -> wire.Response:
 def frame(request: wire.Request) -> bytes:
     body = request.SerializeToString()
     return len(body).to_bytes(4, "big") + bytes(body)
-
-
-def serial_of(connection: asyncio.StreamWriter) -> int | None:
-    shown = connection.get_extra_info("peercert")
-    return int(shown["serialNumber"], 16) if shown else None
 
 
 @dataclass
@@ -252,17 +246,15 @@ class Link:
             except OSError as error:
                 trouble = error
                 continue
-            serial = serial_of(writer)
-            if not (self._tls and serial is not None and self._tls.is_revoked(serial)):
+            if not (self._tls and self._tls.is_revoked(writer)):
                 return reader, writer
             writer.transport.abort()
             trouble = OSError(REVOKED)
         raise trouble
 
     async def _watch(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if self._tls and (serial := serial_of(writer)) is not None:
-            await self._tls.until_revoked(serial)
-            reader.set_exception(OSError(REVOKED))
+        if self._tls:
+            reader.set_exception(OSError(await self._tls.until_distrusted(writer)))
             writer.transport.abort()
 
     async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:
