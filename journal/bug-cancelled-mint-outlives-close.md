@@ -8,6 +8,6 @@ Model testers cancelled a mint and closed the client, in C, C# and Python. The o
 A review then saw that Java went on repeating a cancelled mint, only to delete its object, so that one which was being refused held `close` up for its whole timeout. It is now withdrawn at once, as in the other clients.
 `tenure_cancel` of a mint after `tenure_close` is `TENURE_CLOSED`, since the session may be gone by then.
 
-**Cost.** Closing can take the calls' timeout longer if hosts are silent. A client that reaches no host in that time still leaves the object, and so does a Java client that closes just after its session ended during a mint.
+**Cost.** Closing can take the calls' timeout longer if hosts are silent. A client that reaches no host in that time still leaves the object. A close just after a session ended was [a bug of its own](bug-close-leaves-cancelled-mint.md).
 
 **Tests.** `Calls.AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted`, in which 44 of 60 stayed before; `GivingUpTest`; `RepeatTest.aCloseWaitsUntilAnUnknownMintIsUndone`; and Python's `test_a_cancelled_mint_is_deleted_though_the_client_closes_at_once`.

@@ -175,13 +175,6 @@ class Session:
     def _heed(self, failure: wire.Failure) -> None:
         self._ended |= failure.code == wire.SESSION_EXPIRED
 
-    async def finish_mints(self) -> None:
-        """Only this client can delete the object of a mint that was cancelled."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.timeout):
-                for slot in [slot for slot in self.slots.values() if slot.unclaimed]:
-                    await slot.settled.wait()
-
     async def close(self) -> None:
         """Until the cluster is told, or its lease runs out there, the objects stay owned."""
         self._ended = True

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
 from typing import Self
 
@@ -165,11 +165,11 @@ class Tenure:
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
         self._renewals: asyncio.Task[None] | None = None
-        self._deletions: set[asyncio.Task[None]] = set()
-        self._closed = False
+        self._tidying: set[asyncio.Task[object]] = set()
+        self._closing = self._closed = False
 
     async def __aenter__(self) -> Self:
-        self._closed = False
+        self._closing = self._closed = False
         try:
             await self._live_session()
         except BaseException:
@@ -178,17 +178,16 @@ class Tenure:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._closed = True
-        if self._opening:
-            self._opening.cancel()
+        self._closing = True
+        deadline = time.monotonic() + self._timeout
         try:
-            if self._session:
-                await self._session.finish_mints()
-            if self._deletions:
-                await asyncio.wait(self._deletions, timeout=self._timeout)
+            while self._tidying and (left := deadline - time.monotonic()) > 0:
+                await asyncio.wait(self._tidying, timeout=left)
         finally:
-            for deletion in self._deletions:
-                deletion.cancel()
+            self._closed = True
+            for task in self._opening, *self._tidying:
+                if task:
+                    task.cancel()
             await self._end_session()
             self._hosts.close()
 
@@ -278,6 +277,8 @@ class Tenure:
         self, session: Session, name: Name, number: int, request: wire.Request, began: float
     ) -> Owned:
         slot = session.slots[name] = Slot(unclaimed=request.HasField("mint"))
+        if slot.unclaimed:
+            self._before_closing(slot.settled.wait())
         try:
             grant = slot.grant = (await session.call(request, name, time.monotonic() - began)).grant
         except BaseException as error:
@@ -301,10 +302,14 @@ class Tenure:
             slot.wanted.set()
         return Owned(session, name, slot, grant)
 
+    def _before_closing(self, work: Coroutine[None, None, object]) -> None:
+        """Only this client can delete the object of a mint that was given up, in any session."""
+        task = asyncio.create_task(work)
+        self._tidying.add(task)
+        task.add_done_callback(self._tidying.discard)
+
     def _orphaned(self, name: Name) -> None:
-        deletion = asyncio.create_task(self._delete(name))
-        self._deletions.add(deletion)
-        deletion.add_done_callback(self._deletions.discard)
+        self._before_closing(self._delete(name))
 
     async def _delete(self, name: Name) -> None:
         try:
@@ -317,15 +322,16 @@ class Tenure:
     async def _live_session(self) -> Session:
         """Each caller waits for one timeout at most, however many others wait."""
         async with self._in_time(time.monotonic(), "no session could be opened"):
-            while self._session is None or not self._session.valid():
-                if self._closed:
+            while True:
+                if self._closed or (self._closing and asyncio.current_task() not in self._tidying):
                     raise TenureError(wire.INVALID, "the client is closed")
+                if self._session and self._session.valid():
+                    return self._session
                 opening = self._reopen()
                 await asyncio.wait([opening])  # Unlike `await`, it passes no cancellation on.
                 error = None if opening.cancelled() else opening.result()
                 if error and error.code != wire.UNAVAILABLE:
                     raise error
-            return self._session
 
     @contextlib.asynccontextmanager
     async def _in_time(self, began: float, trouble: str) -> AsyncIterator[None]:

@@ -103,9 +103,10 @@ void Claimant::delete_orphan(const ObjectName& name) {
   claim.id = name.id();
   claim.if_owned = WAIT;
   const auto again = [self = shared_from_this(), name](const Failure& why) {
-    if (is_passing(why) || why.code() == RULES_UNMET)
-      self->context_.ports.after(std::chrono::seconds(1),
-                                 [self, name] { self->delete_orphan(name); });
+    if (is_passing(why) || why.code() == RULES_UNMET) {
+      const Task repeat = [self, name] { self->delete_orphan(name); };
+      self->context_.ports.after(std::chrono::seconds(1), self->context_.saves.track(repeat));
+    }
   };
   const ClaimReply erase = [again](const std::shared_ptr<Holding>& orphan, const Failure& why) {
     orphan ? orphan->erase([again](const Response& verdict) {

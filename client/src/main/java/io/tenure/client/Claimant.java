@@ -180,16 +180,20 @@ final class Claimant implements Callback<Session> {
 
   /** For the object of a mint whose session ended before the application learned its id. */
   static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
+    keeper.unwantedMints().add(name);
+    Runnable over = () -> keeper.unwantedMints().remove(name);
     Consumer<Failure> again =
         failure -> {
           if (Repeats.passing(failure) || failure.getCode() == ErrorCode.RULES_UNMET) {
             context
                 .ports()
                 .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, name));
+          } else {
+            over.run();
           }
         };
     Callback<Holding> delete =
-        Callback.of(orphan -> orphan.delete(Callback.of(deleted -> {}, again)), again);
+        Callback.of(orphan -> orphan.delete(Callback.of(deleted -> over.run(), again)), again);
     new Claimant(context, keeper, name.className(), name.id(), null, Claim.WAIT, delete).submit();
   }
 

@@ -160,8 +160,7 @@ public final class ClientCore {
   }
 
   private void closeWhenTidy(long deadline, Runnable done) {
-    Session session = keeper.current();
-    if (session != null && session.undoesMint() && deadline - context.now() > 0) {
+    if (!keeper.unwantedMints().isEmpty() && deadline - context.now() > 0) {
       context.ports().after(TIDYING_POLL_NANOS, () -> closeWhenTidy(deadline, done));
     } else {
       close(done);

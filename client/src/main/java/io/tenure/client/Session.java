@@ -118,10 +118,6 @@ final class Session {
     return Optional.ofNullable(slots.get(name)).map(Slot::successor);
   }
 
-  boolean undoesMint() {
-    return slots.values().stream().anyMatch(Slot::undoesMint);
-  }
-
   void forget(ObjectName name) {
     slots.remove(name);
   }

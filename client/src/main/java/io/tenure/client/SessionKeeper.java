@@ -8,10 +8,12 @@ import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class SessionKeeper {
 
   private final Context context;
   private final Map<Callback<Session>, Waiter> waiters = new LinkedHashMap<>();
+  private final Set<ObjectName> unwantedMints = new HashSet<>();
   private @Nullable Session session;
 
   /** Rises with each step, so that the answers and timers of earlier ones are ignored. */
@@ -53,6 +56,11 @@ final class SessionKeeper {
 
   boolean closed() {
     return closed;
+  }
+
+  /** The objects, minted in any session, that only this client can delete and has yet to. */
+  Set<ObjectName> unwantedMints() {
+    return unwantedMints;
   }
 
   void withSession(long deadline, Callback<Session> callback) {

@@ -238,6 +238,9 @@ final class Slot {
   void leave(Tidying call) {
     clear();
     leaving = call;
+    if (call.undoesMint) {
+      session.keeper().unwantedMints().add(name);
+    }
     List.copyOf(queue).forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
@@ -246,12 +249,9 @@ final class Slot {
     }
   }
 
-  boolean undoesMint() {
-    return leaving != null && leaving.undoesMint;
-  }
-
   void vacate() {
-    boolean orphaned = undoesMint() && !session.valid();
+    boolean undidMint = leaving != null && leaving.undoesMint;
+    boolean orphaned = undidMint && !session.valid();
     clear();
     leaving = null;
     // One that is out of time would be sent with none for an answer, and end unknown.
@@ -268,6 +268,8 @@ final class Slot {
     late.forEach(each -> each.failed(tooLate()));
     if (orphaned) {
       Claimant.deleteOrphan(session.context(), session.keeper(), name);
+    } else if (undidMint) {
+      session.keeper().unwantedMints().remove(name);
     }
   }
 

@@ -20,11 +20,11 @@ import io.tenure.protocol.wire.Written;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatTest {
   private final Rig rig = new Rig();
@@ -281,9 +281,6 @@ class RepeatTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "close-leaves-cancelled-mint: it waits only for the present session's",
-      withExceptions = AssertionError.class)
   void aCloseWaitsForThat() {
     endTheSessionDuringAMint();
     Rig.Sent claim = rig.next(ACTIVATE);
@@ -292,6 +289,36 @@ class RepeatTest {
     claim.grant(2);
 
     assertThat(rig.next(CallCase.DELETE).request().getDelete().getEpoch()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andNoLonger(boolean minted) {
+    endTheSessionDuringAMint();
+    var closed = new AtomicBoolean();
+    rig.client.tidyAndClose(() -> closed.set(true));
+
+    if (minted) {
+      rig.next(ACTIVATE).grant(2);
+      rig.next(CallCase.DELETE).succeed();
+    } else {
+      rig.next(ACTIVATE).refuse(ErrorCode.NOT_FOUND);
+    }
+    rig.pass(100);
+
+    assertThat(closed).isTrue();
+  }
+
+  @Test
+  void norBeyondItsTimeout() {
+    endTheSessionDuringAMint();
+    rig.silent.addAll(List.of("a:1", "b:1"));
+    var closed = new AtomicBoolean();
+
+    rig.client.tidyAndClose(() -> closed.set(true));
+    rig.pass(16_000);
+
+    assertThat(closed).isTrue();
   }
 
   private void endTheSessionDuringAMint() {

@@ -3,6 +3,7 @@ package io.tenure.cli.conformance;
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.Main;
 import io.tenure.cli.lab.Lab;
@@ -232,6 +233,46 @@ abstract class Conformance {
   }
 
   @Test
+  void deletesItInItsNextSessionOnceTheClassCanBeSaved() {
+    String minted = mintAsTheSessionEndsAndTheRulesAreUnmet();
+    until(() -> assertAbsent(minted));
+  }
+
+  @Test
+  void doesThatBeforeItQuits() {
+    String minted = mintAsTheSessionEndsAndTheRulesAreUnmet();
+    assertThat(client.quit()).isZero();
+    assertAbsent(minted);
+  }
+
+  private void assertAbsent(String minted) {
+    assertThatThrownBy(() -> rival.look("inventory", minted)).hasMessageContaining("NOT_FOUND");
+  }
+
+  /** Gives the id, which the game never learns. Only the first claim of it is refused. */
+  private String mintAsTheSessionEndsAndTheRulesAreUnmet() {
+    var minted = new AtomicReference<String>();
+    Set<Long> claims = ConcurrentHashMap.newKeySet();
+    tap.filter(
+        call -> {
+          if (call.request().hasMint() && call.response().hasGrant()) {
+            minted.set(call.response().getGrant().getId());
+            return refuseForAMinute(call, ErrorCode.UNKNOWN);
+          }
+          if (!call.request().hasActivate()) {
+            return call.response();
+          }
+          if (call.request().getActivate().getWithdraw()) {
+            return refuse(call, ErrorCode.SESSION_EXPIRED);
+          }
+          claims.add(call.request().getActivate().getRequest());
+          return claims.size() == 1 ? refuse(call, ErrorCode.RULES_UNMET) : call.response();
+        });
+    assertThat(client.ask("mint inventory coins")).isEqualTo("error UNKNOWN");
+    return minted.get();
+  }
+
+  @Test
   @DisabledIfSystemProperty(named = "tls", matches = "false")
   void sendsNothingToAHostWhoseCertificateIsRevoked(@TempDir Path folder) throws IOException {
     certs(folder, "authority");
@@ -274,11 +315,35 @@ abstract class Conformance {
         assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
         assertThat(game.ask("write", id, "trusted")).isEqualTo("ok 1");
         Files.writeString(own, glued + revocation);
-        long deadline = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-        while (game.ask("write", id, "at-" + System.nanoTime()).startsWith("ok")) {
-          assertThat(deadline - System.nanoTime()).as("time left to hang up").isPositive();
-        }
+        assertHangsUp(game);
       }
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void leavesAHostWhoseAuthorityIsRemovedWhileItIsConnected(@TempDir Path old) throws IOException {
+    Path next = old.resolve("next");
+    Path own = next.resolve("own.pem");
+    certs(old, "authority");
+    certs(next, "authority");
+    certs(next, "game-server", "own", "--out", own);
+    String withoutTheOld = Files.readString(own);
+    Files.writeString(own, withoutTheOld + Files.readString(old.resolve("authority.pem")));
+    var environment = Map.of("ADAPTER_TLS", own.toString());
+    try (var front = frontUnder(old);
+        var game = new Candidate(command, List.of(front.address()), environment)) {
+      assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+      assertThat(game.ask("write", id, "trusted")).isEqualTo("ok 1");
+      Files.writeString(own, withoutTheOld);
+      assertHangsUp(game);
+    }
+  }
+
+  private void assertHangsUp(Candidate game) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+    while (game.ask("write", id, "at-" + System.nanoTime()).startsWith("ok")) {
+      assertThat(deadline - System.nanoTime()).as("time left to hang up").isPositive();
     }
   }
 
