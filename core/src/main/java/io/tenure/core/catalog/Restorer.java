@@ -243,7 +243,7 @@ public final class Restorer {
     return head.getKind() == Head.Kind.DELETED
         && !head.getLost()
         && head.getPostsAfterMs() > 0
-        && head.getStamp().isEmpty();
+        && Stamps.of(head).toBuilder().clearEntry().build().equals(Stamp.getDefaultInstance());
   }
 
   /**
@@ -318,7 +318,7 @@ public final class Restorer {
     if (isUnused(record)) {
       var tombstone = Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(1);
       return record
-          .change(tombstone.setPostsAfterMs(line.stored()), ByteString.EMPTY)
+          .change(Stamps.step(record, tombstone.setPostsAfterMs(line.stored())), ByteString.EMPTY)
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     if (head.getKind() != Head.Kind.HELD && head.getKind() != Head.Kind.DELETED) {
@@ -337,7 +337,12 @@ public final class Restorer {
       next.setStamp(Stamp.newBuilder().setCause(Stamp.Cause.DELETE).build().toByteString());
     }
     boolean covered = raised.equals(own) && head.getPostsAhead().isEmpty();
-    if (!covered && head.getKind() == Head.Kind.HELD) {
+    // A line in the feed would have a lost name as deleted. Its next object takes no old post
+    // anyway.
+    if (!covered && !head.getLost()) {
+      if (Stamps.isErased(head)) {
+        next.setGeneration(head.getGeneration() + 1); // The archive hides those that are erased.
+      }
       Stamps.step(record, next);
     }
     return (covered ? Custody.secure(record) : record.change(next, body))

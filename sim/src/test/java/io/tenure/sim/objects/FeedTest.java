@@ -37,7 +37,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private final Stage stage = new Stage(4, List.of("a", "b", "c"));
@@ -317,15 +316,14 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "moment-forgets-imported-fence: only a base has an imported tombstone",
-      withExceptions = AssertionError.class)
   void soIsOneOnADeletedName() {
     Chronicler chronicler = archive(SimGroup.INVENTORY);
 
-    importFence();
+    Envelope fenced = importFence();
 
-    assertThat(told(chronicler)).isNotEmpty();
+    assertThat(told(chronicler)).hasSize(1);
+    assertThat(chronicler.changes().getLast().getEnvelope()).isEqualTo(fenced.toByteString());
+    assertThat(chronicler.changes().getLast().getStamp().getEntry().getDeleted()).isTrue();
   }
 
   private Envelope importFence() {
