@@ -3,6 +3,7 @@ package io.tenure.core.handover;
 import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.directory.Keeping;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -22,8 +23,8 @@ import java.util.Set;
 
 /**
  * Sweeps one shard at a time for records of finished lists, and for loose ends that an earlier
- * primary left: a while after the shard came here, when a list of this cluster finishes, and
- * hourly.
+ * primary left: a while after the shard came here, when a list of this cluster finishes, when the
+ * directory begins to keep erasures, and hourly.
  */
 public final class Housekeeper {
   private static final long TICK_NANOS = Duration.ofSeconds(30).toNanos();
@@ -48,6 +49,7 @@ public final class Housekeeper {
 
   private long watchedVersion;
   private boolean sweeping;
+  private boolean notesErasures;
 
   public Housekeeper(
       Scheduler scheduler,
@@ -78,6 +80,7 @@ public final class Housekeeper {
           putOff.stream().filter(PrimaryHandle::serving).forEach(due::add);
           putOff.clear();
           noticeFinishedLists();
+          noticeUpgrade();
           sweepNext();
         });
   }
@@ -85,6 +88,15 @@ public final class Housekeeper {
   /** For a shard that is known to have garbage. */
   public void sweepSoon(PrimaryHandle primary) {
     due.add(primary);
+  }
+
+  /** Until then, sweeps pass over the erasures of 0.4.0. */
+  private void noticeUpgrade() {
+    boolean upgraded = configView.groupRuns(Release.V0_4_1);
+    if (upgraded && !notesErasures) {
+      due.addAll(shards.primaries());
+    }
+    notesErasures = upgraded;
   }
 
   private void watchNewLists() {
