@@ -9,7 +9,7 @@
 **Fix.** The holder tells the id's directory keepers, who keep the mark beside the hint and hand it over with the slot. A restore of a class that has had a loss asks them, and treats a marked object as deleted in the backup.
 Telling is a loose end, like a move: it is tried at once, and every 30 s until the tombstone, or [the name's next object](bug-remade-name-forgets-erasure.md), says that all keepers have it. So a later primary's sweep finds it, and finds the erasures of 0.4.0 within the hour after an upgrade.
 
-An object that is made anew after a loss lacks the mark, and would pass for the erased one. So the mark has its era, and counts only against a backup of that era or an earlier one. A moment has its latest object's era, and not its base's.
+An object that is made anew after a loss lacks the mark, and would pass for the erased one. So the mark has its era, and counts against the group's own backup only if that is of that era or an earlier one. [Another group's era](bug-lost-mark-misjudges.md) decides nothing. A moment has its latest object's era, and not its base's.
 
 **The first fix was undone** (8f41ba37). A model tester erased a name, abandoned its cluster, made the name anew and took a backup. After a restore from before the erasure, a restore of that backup exited 0 and left the new object out.
 The first restore had written the directory's mark into the tombstone, without its era. Now it never leaves the directory.
@@ -21,8 +21,7 @@ The first restore had written the directory's mark into the tombstone, without i
 | Acknowledge only once the keepers have it | No erasure would end in a cut-off cluster, or in one of two with the other dark |
 
 **What is left.** If no keeper outside the cluster hears of the erasure before the loss, the rest of the group is as it would be without it. Only the last option above could change that. `history erase` also lists it in the archive.
-And another group counts eras of its own, so the mark does not hold against that group's backup if its era is higher.
 
-**Cost.** Two requests to each keeper for an erasure, and an entry for ever for an erased minted id. After a loss, a restore asks every keeper about each object. A dry run does not ask, and counts such an object as brought back.
+**Cost.** Two requests to each keeper for an erasure, and an entry for ever for an erased minted id. After a loss, a restore asks every keeper about each object.
 
-**Tests.** In `ErasedMintTest`: `norOnceItsClusterIsAbandoned`, `norIfItsHostsRestarted…` and `butTheNextObject…`. `norIfItWasErasedBehindACut` and `norByTheBackupOf…` are expected to fail.
+**Tests.** In `ErasedMintTest`: `norOnceItsClusterIsAbandoned`, `norIfItsHostsRestarted…` and `butTheNextObject…`. `norIfItWasErasedBehindACut` is expected to fail.

@@ -1,7 +1,11 @@
-# On 0.4.0's hosts, a restore advises options that do nothing
+# On 0.4.0's hosts, a restore advised options that did nothing
 
-**Open. Found by** a model tester, once. After the advised `--revive-erased --ids`, the command warned that the namesake was left out, said "1 objects restored", and exited 0.
+**Found by** a model tester, once. After the advised `--revive-erased --ids`, the command warned that the namesake was left out, said "1 objects restored", and exited 0.
 
-**Cause.** `RestoreCommand.revivesThroughMs` is 0 for old hosts, which is taken for a missing archive.
+**Cause.** Hosts of 0.4.0 revive nothing, which the command took for a missing archive. It also went by the release of the host that it asked, though any host may serve the object.
 
-**No fix was built,** and it has no test. The command should refuse, and name the upgrade.
+**Fix.** A restore that finds such names is refused, whatever its options, until every host runs 0.4.1. It names the objects and the upgrade.
+
+**Not taken.** `--force` cannot accept it, since `--ids` needs that option anyway.
+
+**Test.** `NamesakesTest.hostsThatCannotRevive…`.

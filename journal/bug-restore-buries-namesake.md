@@ -10,6 +10,6 @@
 
 **Not taken.** Marks in a backup's list of deleted names would help only if the second group came from a backup after the erasure.
 
-**Cost.** A restore of another group's backup first reads the group's present objects. A group that is closed already cannot be read, and a mark whose tombstone is lost is not listed. The count is then the only sign, and a second restore mends it. Hosts of 0.4.0 ignore the option.
+**Cost.** A restore of another group's backup first reads the group's present objects. Later fixes cover [a lost tombstone or a closed group](bug-lost-mark-misjudges.md), and [hosts of 0.4.0](bug-old-hosts-bury-namesake.md).
 
 **Test.** `ErasureTest.noRestoreBringsBack…`.

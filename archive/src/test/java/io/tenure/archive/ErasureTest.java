@@ -106,7 +106,9 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("with-cy") + there);
       assertThat(restore(1, "with-cy", here + both)).contains("inventory/cy", "--revive-erased");
       // Here the option only stands in for the second group's list.
-      assertThat(restore(0, "with-cy", here + archive + " --revive-erased"))
+      assertThat(restore(1, "with-cy", here + archive + " --revive-erased"))
+          .contains("inventory/cy", "--ids", "--force");
+      assertThat(restore(0, "with-cy", here + archive + " --revive-erased --force"))
           .contains("inventory/cy", "--ids");
       run(1, "object show inventory/cy" + here);
       Path cy = Files.writeString(folder.resolve("ids"), "inventory/cy");

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,6 +29,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
       Selection selection,
       String className,
       boolean live,
+      Map<String, Long> lostMarks,
       long revivesThroughMs) {
     var saved = new Long2LongOpenHashMap();
     var marks = new Long2LongOpenHashMap();
@@ -36,10 +38,13 @@ record Differences(String className, long unchanged, long changed, long broughtB
         folder.read(
             part,
             line -> {
-              if (selection.has(className, line.id())) {
+              long mark = Erased.markIn(line.envelope());
+              long erasedMs = lostMarks.getOrDefault(line.id(), 0L);
+              if (selection.has(className, line.id())
+                  && !keepsOut(erasedMs, line.id(), mark, revivesThroughMs)) {
                 saved.put(sum(line.id()), sum(BackupFolder.bodyOf(line)));
                 if (line.envelope() != null) {
-                  marks.put(sum(line.id()), Erased.markIn(line.envelope()));
+                  marks.put(sum(line.id()), mark);
                 }
               }
             });
@@ -66,10 +71,11 @@ record Differences(String className, long unchanged, long changed, long broughtB
                     .body();
             boolean staysErased =
                 saved.containsKey(id)
-                    && body.envelope().getErasedMs()
-                        > Math.max(
-                            marks.get(id),
-                            Ids.isMintedAnywhere(object.id()) ? 0 : revivesThroughMs);
+                    && keepsOut(
+                        body.envelope().getErasedMs(),
+                        object.id(),
+                        marks.get(id),
+                        revivesThroughMs);
             if (staysErased) {
               erased.increment();
             }
@@ -86,6 +92,10 @@ record Differences(String className, long unchanged, long changed, long broughtB
     }
     long gone = saved.size() - unchanged.sum() - changed.sum() - erased.sum();
     return new Differences(className, unchanged.sum(), changed.sum(), gone, deleted.sum());
+  }
+
+  private static boolean keepsOut(long erasedMs, String id, long savedMark, long revivesThroughMs) {
+    return erasedMs > Math.max(savedMark, Ids.isMintedAnywhere(id) ? 0 : revivesThroughMs);
   }
 
   static String table(List<Differences> all) {

@@ -100,34 +100,58 @@ final class ErasureOptions {
   long revivesThroughMs(
       BackupFolder.Manifest backup, @Nullable Origin target, Selection selection) {
     boolean byName = !selection.isAll() && selection.classes().isEmpty();
-    return revive && (byName || !lacksAList) && isElsewhere(backup, target)
+    return revive && (byName || !lacksAList) && mayBeElsewhere(backup, target)
         ? Instant.parse(backup.taken()).toEpochMilli()
         : 0;
   }
 
-  /** Refuses if there are {@link Namesakes}, or with the option, says what becomes of them. */
-  void judge(Supplier<Set<String>> namesakes, boolean revived, Consumer<String> progress) {
+  /**
+   * Refuses if there are {@link Namesakes} from before the backup, or with the option, says that
+   * they are restored. Gives those that would be left out.
+   *
+   * @param upgraded whether every host runs 0.4.1
+   */
+  Harms judge(
+      Supplier<Namesakes.Found> namesakes,
+      boolean upgraded,
+      boolean revived,
+      Consumer<String> progress) {
+    var harms = new Harms();
     String doubt;
     try {
-      Set<String> names = namesakes.get();
-      if (names.isEmpty()) {
-        return;
+      Namesakes.Found found = namesakes.get();
+      harms.add(
+          "These objects would be left out, as this group has erased their names since the backup. If they only share those names, restore a later backup",
+          found.since());
+      if (found.before().isEmpty()) {
+        return harms;
       }
       doubt =
           "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
-              + String.join(", ", names);
+              + String.join(", ", found.before());
     } catch (CommandFailure unread) {
       doubt = unread.getMessage();
+    }
+    if (!upgraded) {
+      throw CommandFailure.refused(
+          doubt
+              + ". Hosts of 0.4.0 would leave such objects out, so upgrade every host to 0.4.1 first");
     }
     if (!revive) {
       throw CommandFailure.refused(doubt + WAY_OUT);
     }
-    progress.accept(
-        "Warning: "
-            + doubt
-            + (revived
-                ? ". Such objects are restored, so erase again any that should stay erased"
-                : ". Such objects are left out. To have some, restore them afterwards with --ids"));
+    if (revived) {
+      progress.accept(
+          "Warning: "
+              + doubt
+              + ". Such objects are restored, so erase again any that should stay erased");
+    } else {
+      harms.add(
+          "Here --revive-erased only stands in for an archive, and "
+              + doubt
+              + ". Such objects would be left out. To have some, restore them afterwards with --ids");
+    }
+    return harms;
   }
 
   private static boolean isOf(@Nullable Origin group, Erased list) {
@@ -169,6 +193,11 @@ final class ErasureOptions {
   static boolean isElsewhere(BackupFolder.Manifest backup, @Nullable Origin target) {
     Origin origin = backup.origin();
     return origin != null && (target == null || !target.group().equals(origin.group()));
+  }
+
+  /** A backup from before 0.4.0 does not name its group. */
+  static boolean mayBeElsewhere(BackupFolder.Manifest backup, @Nullable Origin target) {
+    return backup.origin() == null || isElsewhere(backup, target);
   }
 
   private static CommandFailure lacking(String why) {

@@ -49,6 +49,7 @@ final class Restoration {
   private final LongAdder erased = new LongAdder();
   private boolean madeRoom;
   private @Nullable Long revivesThroughMs;
+  private @Nullable Boolean foreign;
 
   /** By class, the clusters that save absent ids' tombstones; null if any may. */
   private @Nullable Map<String, Set<String>> absentHomes;
@@ -111,9 +112,13 @@ final class Restoration {
         .clusters();
   }
 
-  /** No erasure of a name up to that time keeps an object out. It needs a host of 0.4.1. */
-  void reviveThrough(long timeMs) {
-    revivesThroughMs = timeMs;
+  /**
+   * For another group's backup: erasures of any era keep objects out, but not a name's up to that
+   * time. It needs hosts of 0.4.1.
+   */
+  void asForeign(long revivesThroughMs) {
+    this.revivesThroughMs = revivesThroughMs;
+    foreign = true;
   }
 
   /** How many objects the hosts have left out, as erased. */
@@ -148,7 +153,7 @@ final class Restoration {
                 .toList();
     Restores.Losses lost = onlyToLook ? null : losses.toRestore(absentHomes != null);
     return new Restores.Begin(
-        name, savedEra, replacing, era, only, lost, homesByClass(), revivesThroughMs);
+        name, savedEra, replacing, era, only, lost, homesByClass(), revivesThroughMs, foreign);
   }
 
   private Map<String, Set<String>> homesByClass() {

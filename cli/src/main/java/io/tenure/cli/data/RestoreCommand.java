@@ -165,7 +165,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     if (dryRun) {
       saved.apply(forceRules, true);
-      preview(saved.live(), otherRules, revivesThroughMs(standing));
+      judgeNamesakes(standing, saved.live());
+      preview(saved.live(), otherRules, standing);
       return;
     }
     long restored = restore(name, standing, saved, homes, objects);
@@ -302,15 +303,12 @@ public final class RestoreCommand implements Subcommand, Runnable {
     if (looksAhead) {
       steps.findHomesOfLosses(saved.live());
     }
-    long revivesThroughMs = revivesThroughMs(standing);
-    if (revivesThroughMs > 0) {
-      steps.reviveThrough(revivesThroughMs);
+    if (isUpgraded(standing) && ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
+      steps.asForeign(revivesThroughMs(standing));
     }
     steps.check(first, manifest.era(), unfinished);
-    if (unfinished == null && ErasureOptions.isElsewhere(manifest, standing.origin())) {
-      var namesakes = new Namesakes(named, folder, manifest, selection);
-      erasures.judge(
-          () -> namesakes.find(parts(), saved.live()), revivesThroughMs > 0, out::progress);
+    if (!name.equals(unfinished)) {
+      judgeNamesakes(standing, saved.live());
     }
     if (looksAhead) {
       String group = Objects.requireNonNull(standing.origin()).group();
@@ -348,11 +346,36 @@ public final class RestoreCommand implements Subcommand, Runnable {
     return objects - steps.erased();
   }
 
-  /** A host of 0.4.0, which lists no classes, revives nothing. */
+  private void judgeNamesakes(BackupRoutes.Standing standing, Set<String> live) {
+    if (ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
+      var namesakes = new Namesakes(named, folder, manifest, selection, lostMarks(standing));
+      erasures
+          .judge(
+              () -> namesakes.find(parts(), live),
+              isUpgraded(standing),
+              revivesThroughMs(standing) > 0,
+              out::progress)
+          .requireAccepted(force || dryRun, out::progress);
+    }
+  }
+
+  /** Another group counts eras of its own. */
+  private LostMarks lostMarks(BackupRoutes.Standing standing) {
+    return new LostMarks(
+        named,
+        folder,
+        selection,
+        Objects.requireNonNullElse(standing.withLostMarks(), List.of()),
+        ErasureOptions.mayBeElsewhere(manifest, standing.origin()) ? 0 : manifest.era());
+  }
+
+  /** Any host of 0.4.0 revives nothing, whichever the command asks. */
+  private static boolean isUpgraded(BackupRoutes.Standing standing) {
+    return standing.withLostMarks() != null;
+  }
+
   private long revivesThroughMs(BackupRoutes.Standing standing) {
-    return standing.classes() == null
-        ? 0
-        : erasures.revivesThroughMs(manifest, standing.origin(), selection);
+    return erasures.revivesThroughMs(manifest, standing.origin(), selection);
   }
 
   private BackupRoutes.Standing standing() {
@@ -400,7 +423,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
         .toList();
   }
 
-  private void preview(Set<String> live, List<String> otherRules, long revivesThroughMs) {
+  private void preview(Set<String> live, List<String> otherRules, BackupRoutes.Standing standing) {
     var touched = new TreeSet<>(live);
     touched.addAll(manifest.classes().keySet());
     touched.removeIf(each -> !selection.touches(each));
@@ -416,7 +439,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
                         selection,
                         each,
                         live.contains(each),
-                        revivesThroughMs))
+                        lostMarks(standing).of(each, parts()),
+                        revivesThroughMs(standing)))
             .toList();
     out.print(
         new Preview(manifest.taken(), missing, otherRules, all),

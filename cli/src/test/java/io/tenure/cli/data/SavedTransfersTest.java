@@ -230,6 +230,7 @@ class SavedTransfersTest {
             Selection.of(null, null, empty.classes().keySet()),
             "bag",
             true,
+            Map.of(),
             0);
 
     assertThat(found.changed()).isOne();

@@ -197,6 +197,7 @@ class BadDeployTest {
             null,
             null,
             null,
+            null,
             null);
     until(() -> new HostClient(lab.host("aus/h1").http()).post("/v1/restore", look, Map.class));
 

@@ -60,6 +60,8 @@ public final class Restores {
    * @param losses null if the backup does not say
    * @param homes by class, the clusters that objects will be put in; null if any may be
    * @param revivesThroughMs a name's erasure up to then keeps no object out
+   * @param foreign whether the backup may be another group's, whose era says nothing of erasures
+   *     here
    */
   public record Begin(
       String backup,
@@ -69,7 +71,8 @@ public final class Restores {
       @Nullable List<String> classes,
       @Nullable Losses losses,
       @Nullable Map<String, Set<String>> homes,
-      @Nullable Long revivesThroughMs) {}
+      @Nullable Long revivesThroughMs,
+      @Nullable Boolean foreign) {}
 
   /**
    * What a backup says was lost, of all that is restored.
@@ -137,6 +140,31 @@ public final class Restores {
                     .toList());
   }
 
+  /** The classes for which {@link #put} goes by {@link #lostMarks} too. */
+  public List<String> classesWithLostMarks() {
+    return configView.group().configuration().getClassesList().stream()
+        .filter(type -> rewriter.asksDirectory(type.getTable()))
+        .map(ObjectClass::getName)
+        .toList();
+  }
+
+  /** When the directory has any of these ids as erased, in that era or a later one. */
+  public Async<Map<String, Long>> lostMarks(String className, List<String> ids, int sinceEra) {
+    ids.forEach(Refusals::checkId);
+    int table = configView.objectClass(className).getTable();
+    return Async.all(ids.stream().map(id -> rewriter.lostErasureMs(table, id, sinceEra)).toList())
+        .map(
+            times -> {
+              var marks = new TreeMap<String, Long>();
+              for (int i = 0; i < ids.size(); i++) {
+                if (times.get(i) > 0) {
+                  marks.put(ids.get(i), times.get(i));
+                }
+              }
+              return marks;
+            });
+  }
+
   /** Refuses as {@code RULES_UNMET} unless every heap can take its share of so many new objects. */
   public Async<Done> requireHeaps(List<Growth> growth) {
     return Async.all(
@@ -173,7 +201,8 @@ public final class Restores {
   }
 
   private Restore describe(Begin begin) {
-    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup()).setEra(begin.era());
+    int ownEra = Boolean.TRUE.equals(begin.foreign()) ? 0 : begin.era();
+    Restore.Builder restore = Restore.newBuilder().setBackup(begin.backup()).setEra(ownEra);
     if (begin.revivesThroughMs() != null) {
       restore.setRevivesThroughMs(begin.revivesThroughMs());
     }

@@ -113,15 +113,23 @@ final class Rewriter {
                     : putUnlessBuried(restore, table, home, object));
   }
 
+  private Async<Long> lostErasureMs(int table, String id) {
+    return underWay().hasEra() && asksDirectory(table)
+        ? lostErasureMs(table, id, underWay().getEra())
+        : Async.of(0L);
+  }
+
   /**
    * What the directory has heard of an erasure whose tombstone may be lost. An object that was made
-   * after a loss lacks the mark, so one from before the backup's era does not count. For the same
-   * reason it must not get into a record, where it would count against every backup.
+   * after a loss lacks the mark, so one from before the era of the group's own backup does not
+   * count. For the same reason it must not get into a record, where it would count against all.
    */
-  private Async<Long> lostErasureMs(int table, String id) {
-    return underWay().hasEra() && keepsErasedIds() && configView.losses().mayHaveTakenAny(table)
-        ? directory.erasedMs(table, id, underWay().getEra())
-        : Async.of(0L);
+  Async<Long> lostErasureMs(int table, String id, int sinceEra) {
+    return directory.erasedMs(table, id, sinceEra);
+  }
+
+  boolean asksDirectory(int table) {
+    return keepsErasedIds() && configView.losses().mayHaveTakenAny(table);
   }
 
   /** An object that another group has made under an erased name lacks the mark too. */

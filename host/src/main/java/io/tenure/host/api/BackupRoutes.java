@@ -9,6 +9,7 @@ import io.tenure.core.backup.Holder;
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.backup.Source;
+import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
@@ -113,6 +114,8 @@ public final class BackupRoutes implements RouteSet {
    * @param homes for each cluster that has ever joined, the one that has its objects now
    * @param envelopes whether every host knows letters and open tickets
    * @param classes their names, oldest first; null before release 0.4.1
+   * @param withLostMarks the classes whose erasures only the directory may know; null until every
+   *     host runs 0.4.1
    */
   public record Standing(
       @Nullable String backup,
@@ -120,7 +123,14 @@ public final class BackupRoutes implements RouteSet {
       int era,
       boolean envelopes,
       @Nullable Origin origin,
-      @Nullable List<String> classes) {}
+      @Nullable List<String> classes,
+      @Nullable List<String> withLostMarks) {}
+
+  /** Ids of a backup's objects, and the first era whose erasures count against them. */
+  public record SavedIds(String className, List<String> ids, int sinceEra) {}
+
+  /** When the directory has any of them as erased. */
+  public record Marks(Map<String, Long> erasedMs) {}
 
   /** How many objects of a batch were left out, as their tombstones show them to be erased. */
   public record LeftOut(int erased) {}
@@ -207,12 +217,7 @@ public final class BackupRoutes implements RouteSet {
             node.loop()
                 .toControl()
                 .ask(node.group().operator()::current)
-                .map(
-                    held ->
-                        standing(
-                            held,
-                            restores,
-                            node.loop().views().current().group().runs(Release.V0_4))));
+                .map(held -> standing(held, restores, node.loop().views().current().group())));
     router.post(
         "/v1/restore",
         Role.OPERATOR,
@@ -236,6 +241,17 @@ public final class BackupRoutes implements RouteSet {
             restores
                 .homesOf(body.className(), batch(TransferRoutes.listed("ids", body.ids())))
                 .map(Homes::new));
+    router.post(
+        "/v1/restore/marks",
+        Role.OPERATOR_STEP,
+        SavedIds.class,
+        (_, body) ->
+            restores
+                .lostMarks(
+                    body.className(),
+                    batch(TransferRoutes.listed("ids", body.ids())),
+                    body.sinceEra())
+                .map(Marks::new));
 
     router.get(
         "/v1/restore/plan/{backup}",
@@ -305,16 +321,17 @@ public final class BackupRoutes implements RouteSet {
         Origin.of(under));
   }
 
-  private static Standing standing(Configuration held, Restores restores, boolean envelopes) {
+  private static Standing standing(Configuration held, Restores restores, GroupView group) {
     var homes = new TreeMap<String, String>();
     restores.homes().forEach((cluster, seat) -> homes.put(cluster, seat.getCluster()));
     return new Standing(
         held.hasRestore() ? held.getRestore().getBackup() : null,
         homes,
         held.getEra(),
-        envelopes,
+        group.runs(Release.V0_4),
         Origin.of(held),
-        held.getClassesList().stream().map(each -> each.getName()).toList());
+        held.getClassesList().stream().map(each -> each.getName()).toList(),
+        group.runs(Release.V0_4_1) ? restores.classesWithLostMarks() : null);
   }
 
   private static @Nullable Integer era(@Nullable String text) {

@@ -42,6 +42,9 @@ public final class Keeper {
   private final Duration patience;
   private Map<Name, List<String>> absentHomes = Map.of();
 
+  /** If set, backups are restored as another group's, and names erased up to then come back. */
+  public @Nullable Long foreignThroughMs;
+
   /** Runs before each call, so that the world can go on, or go wrong. */
   public Runnable meanwhile = () -> {};
 
@@ -149,7 +152,16 @@ public final class Keeper {
         (name, clusters) ->
             homes.computeIfAbsent(name.className(), _ -> new HashSet<>()).addAll(clusters));
     var begin =
-        new Restores.Begin(backup.name(), backup.era(), null, null, inPart, losses, homes, null);
+        new Restores.Begin(
+            backup.name(),
+            backup.era(),
+            null,
+            null,
+            inPart,
+            losses,
+            homes,
+            foreignThroughMs,
+            foreignThroughMs != null);
     return call(service -> service.restores().begin(begin, "keeper"));
   }
 

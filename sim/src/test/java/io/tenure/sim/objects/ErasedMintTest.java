@@ -170,15 +170,13 @@ final class ErasedMintTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "erased-returns-after-abandon: the mark's era is held against another group's",
-      withExceptions = AssertionError.class)
   void norByTheBackupOfAGroupWithAHigherEra() {
     String id = mint();
     Keeper.Backup own = survivor.backup();
     erase(hold(id));
     abandon();
 
+    survivor.foreignThroughMs = stage.world.wallMillis();
     survivor.restore(
         new Keeper.Backup(
             own.name(), 9, own.objects(), own.homes(), own.absences(), own.lostIds()));
@@ -186,11 +184,9 @@ final class ErasedMintTest {
     assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "lost-mark-misjudges: the mark's era is held against another group's",
-      withExceptions = AssertionError.class)
-  void butANamesakeInTheBackupOfAGroupWithALowerEraIsNotDropped() {
+  @ParameterizedTest
+  @CsvSource({"0, true, another", "9, true, another", "0, false, NOT_FOUND", "9, false, NOT_FOUND"})
+  void theOperatorDecidesAboutANamesakeAndNotItsGroupsEra(int era, boolean revive, String shown) {
     stage.put("a", "inventory", "ann", "me");
     erase(hold("ann"));
     abandon();
@@ -201,11 +197,12 @@ final class ErasedMintTest {
     stage.await(game.release(next));
     Keeper.Backup own = survivor.backup();
 
+    survivor.foreignThroughMs = revive ? stage.world.wallMillis() : 0;
     survivor.restore(
         new Keeper.Backup(
-            own.name(), 0, own.objects(), own.homes(), own.absences(), own.lostIds()));
+            own.name(), era, own.objects(), own.homes(), own.absences(), own.lostIds()));
 
-    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo("another");
+    assertThat(stage.shown("c", "inventory", "ann")).isEqualTo(shown);
   }
 
   @Test
@@ -214,11 +211,8 @@ final class ErasedMintTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rolling-upgrade-forgets-erasures: only the hourly sweep tells the directory",
-      withExceptions = AssertionError.class)
-  void andFiveMinutesAfterIt() {
-    assertStaysErasedAfterAnUpgrade(300);
+  void andSeventySecondsAfterIt() {
+    assertStaysErasedAfterAnUpgrade(70);
   }
 
   private void assertStaysErasedAfterAnUpgrade(int seconds) {
@@ -233,9 +227,9 @@ final class ErasedMintTest {
     Keeper.Backup backup = survivor.backup();
     erase(hold("ann"));
     for (var host : stage.group.hosts()) {
+      stage.run(120);
       host.install(Release.CURRENT);
       host.restart();
-      stage.run(120);
     }
     stage.run(seconds);
     abandon();

@@ -1,0 +1,194 @@
+package io.tenure.cli.operations;
+
+import static io.tenure.cli.Waiting.until;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.tenure.cli.Main;
+import io.tenure.cli.data.ObjectName;
+import io.tenure.cli.data.Visit;
+import io.tenure.cli.lab.Lab;
+import io.tenure.host.api.BackupRoutes;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A game erases Ann in this group, and another group has an Ann of its own. */
+class NamesakesTest {
+  private static final String COMMON =
+      """
+      shards: 2
+      settings: {standing: 6s, isolation-limit: 6s, host-lease: 3s, session-ttl: 4s}
+      java-options: [-XX:TieredStopAtLevel=1]
+      classes: {inventory: {replicas: 1, survive: rack}}
+      """;
+  private static final String ONE = "clusters: {use: {hosts: 1}}\njoined: [use]";
+  private static final String THREE =
+      "clusters: {use: {hosts: 1}, deu: {hosts: 1}, jpn: {hosts: 1}}\njoined: [use, deu, jpn]";
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path folder;
+
+  private final List<Lab> labs = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    labs.forEach(Lab::close);
+  }
+
+  @Test
+  void anErasureThatOnlyTheDirectoryKnowsIsNamedWhateverTheBackupsEra() throws IOException {
+    Lab ours = start("ours", THREE);
+    Lab theirs = start("theirs", ONE);
+    Terminal operator = at(ours);
+    var players = new Players(ours, "use");
+    new Players(ours, "jpn").save("inventory", "ann", "ours");
+    backUp(ours, "own");
+    erase(ours, "jpn");
+    var ann = new BackupRoutes.SavedIds("inventory", List.of("ann"), 0);
+    var host = ours.host("use/h1").client();
+    until(
+        () ->
+            assertThat(host.post("/v1/restore/marks", ann, BackupRoutes.Marks.class).erasedMs())
+                .isNotEmpty());
+    new Players(theirs, "use").save("inventory", "ann", "theirs");
+    backUp(theirs, "low");
+    at(theirs).run(restore("low"));
+    backUp(theirs, "high");
+    ours.kill("jpn/h1");
+    until(() -> operator.run("config retire jpn --strand"));
+    until(() -> operator.run("config abandon jpn --wait"));
+
+    assertThat(operator.run(restore("own") + " --dry-run --json")).contains("\"broughtBack\":0");
+    for (String backup : List.of("low", "high")) {
+      String command = restore(backup) + " --revive-erased";
+      assertThat(operator.run(command + " --dry-run --json"))
+          .contains("inventory/ann", "\"broughtBack\":0");
+      assertThat(operator.refused(command)).contains("inventory/ann", "--ids", "--force");
+    }
+    String forced = restore("high") + " --revive-erased --force";
+    assertThat(operator.run(forced)).contains("inventory/ann", "0 objects restored");
+    assertThat(players.load("inventory", "ann")).isEqualTo("NOT_FOUND");
+
+    operator.run(forced + " --ids " + listOfAnn());
+    backUp(ours, "revived");
+    operator.run(restore("revived"));
+    assertThat(players.load("inventory", "ann")).isEqualTo("theirs");
+  }
+
+  @Test
+  void soIsOneFromAfterTheBackup() throws IOException {
+    Lab ours = start("ours", ONE);
+    backUpAnotherAnn();
+    erase(ours, "use");
+    String command = restore("backup") + " --revive-erased";
+
+    assertThat(at(ours).refused(command)).contains("inventory/ann", "later backup", "--force");
+    assertThat(at(ours).run(command + " --force")).contains("0 objects restored");
+  }
+
+  @Test
+  void anUnfinishedRestoreIsNotReplacedAsIfThereWereNone() throws IOException {
+    Lab ours = start("ours", ONE);
+    erase(ours, "use");
+    backUpAnotherAnn();
+    var unfinished = Map.of("backup", "another", "era", 0);
+    until(() -> ours.host("use/h1").client().post("/v1/restore", unfinished, Map.class));
+
+    assertThat(at(ours).refused(restore("backup") + " --revive-erased"))
+        .contains("left out", "--force");
+  }
+
+  @Test
+  void hostsThatCannotReviveAreAskedForNoRestore() throws IOException {
+    Lab ours = start("ours", ONE);
+    erase(ours, "use");
+    backUpAnotherAnn();
+    var old = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    old.createContext("/", call -> passOnAsIfMixed(call, ours.host("use/h1").client().url()));
+    old.start();
+    String[] args =
+        "%s --revive-erased --force --ids %s --host 127.0.0.1:%d"
+            .formatted(restore("backup"), listOfAnn(), old.getAddress().getPort())
+            .split(" ", -1);
+    var said = new StringWriter();
+    var out = new PrintWriter(said, true);
+
+    int status = Main.commandLine(args).setOut(out).setErr(out).execute(args);
+    old.stop(0);
+
+    assertThat(said.toString()).contains("inventory/ann", "upgrade").doesNotContain("closed");
+    assertThat(status).isEqualTo(1);
+  }
+
+  /** Leaves out what no host says while any runs 0.4.0. */
+  private static void passOnAsIfMixed(HttpExchange call, String host) throws IOException {
+    try (call;
+        var client = HttpClient.newHttpClient()) {
+      var body = HttpRequest.BodyPublishers.ofByteArray(call.getRequestBody().readAllBytes());
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(host + call.getRequestURI()))
+              .version(HttpClient.Version.HTTP_1_1)
+              .header("Content-Type", "application/json")
+              .method(call.getRequestMethod(), body)
+              .build();
+      var answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+      byte[] told = answer.body().replace(",\"withLostMarks\":[]", "").getBytes(UTF_8);
+      call.sendResponseHeaders(answer.statusCode(), told.length);
+      call.getResponseBody().write(told);
+    }
+  }
+
+  private Lab start(String name, String clusters) throws IOException {
+    Path own = Files.createDirectory(folder.resolve(name));
+    labs.add(
+        Lab.temporary(Files.writeString(own.resolve("lab.yaml"), COMMON + clusters), own, _ -> {}));
+    return labs.getLast();
+  }
+
+  private static Terminal at(Lab lab) {
+    return new Terminal(lab.host("use/h1"));
+  }
+
+  private static void erase(Lab lab, String cluster) {
+    try (var visit =
+        new Visit(lab.host(cluster + "/h1").client(), ObjectName.parse("inventory/ann"))) {
+      visit.erase();
+    }
+  }
+
+  private void backUpAnotherAnn() throws IOException {
+    Lab theirs = start("theirs", ONE);
+    new Players(theirs, "use").save("inventory", "ann", "theirs");
+    backUp(theirs, "backup");
+  }
+
+  private void backUp(Lab lab, String name) {
+    until(() -> at(lab).run("backup " + folder.resolve(name)));
+  }
+
+  private String restore(String backup) {
+    return "restore --overwrite " + folder.resolve(backup);
+  }
+
+  private Path listOfAnn() throws IOException {
+    return Files.writeString(folder.resolve("ids"), "inventory/ann");
+  }
+}
