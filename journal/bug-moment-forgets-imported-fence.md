@@ -8,8 +8,14 @@
 
 **Fix.** It is a step, like any other change to an envelope alone.
 
-**What is left.** An import's fence on a tombstone reaches the archive only with the next base, as a line for it would be the deletion of nothing. A restore into the same group keeps such a fence.
+The first fix left tombstones out, as their line is the deletion of nothing. A moment that was restored in another group then lacked their fences, so they are steps too. Three kinds need care:
 
-**Cost.** One `transfer` line for each such object.
+| Tombstone | What is done |
+|---|---|
+| Imported | It was known by having no stamp. Its stamp may now have the feed's entry, and nothing else |
+| Erased | It takes the next generation. The archive hides the erased ones, and a hidden step would be a hole before the name's next object |
+| `LOST` | It gets no line, which would make it deleted in a moment. Its next object takes no old post in any case |
 
-**Tests.** `FeedTest.aFenceThatAnImportRaises…`, and `soIsOneOnADeletedName`, which is expected to fail.
+**Cost.** One `transfer` line for each such name.
+
+**Tests.** `FeedTest.aFenceThatAnImportRaises…`, `soIsOneOnADeletedName`, and `ImportedFenceTest`.

@@ -326,6 +326,19 @@ class FeedTest {
     assertThat(chronicler.changes().getLast().getStamp().getEntry().getDeleted()).isTrue();
   }
 
+  @Test
+  void suchANameStillGivesWayToItsObjectInAnotherHome() {
+    Chronicler chronicler = archive(SimGroup.INVENTORY);
+    importFence();
+    var sword = new Wrapped(Envelope.getDefaultInstance(), ByteString.copyFromUtf8("sword"));
+    var line = new Importer.Line("ann", sword, 1, "b");
+
+    stage.await(stage.group.node("a").objects().importer().load(RACK, List.of(line), false));
+
+    assertThat(told(chronicler)).containsExactly("", "IMPORT");
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("sword");
+  }
+
   private Envelope importFence() {
     Envelope fenced = Envelope.newBuilder().setPostsAfterMs(9).build();
     var deleted = new Importer.Line("ann", new Wrapped(fenced, ByteString.EMPTY), 1, null);
