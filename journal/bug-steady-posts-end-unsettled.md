@@ -6,7 +6,7 @@
 
 **Wrong guess.** That refusal was first `FULL`. Having it repeated was meant to hide the bound from programs of 0.4.0, but the test had one waiter and no traffic behind it.
 
-**Fix.** The bound is gone. Past 4,096 fresh keys the receiver forgets the oldest, as 0.4.0 does past 2,048. A shorter window was not built: it would starve posts in the same way, at a higher rate.
+**Fix.** The bound is gone. Past 4,096 fresh keys the receiver forgets the oldest, as 0.4.0 does past 2,048. A window of 4 s [starves posts in the same way](bug-flood-ages-posts.md), at 1,000 a second.
 
 **Cost.** [`flood-ages-posts`](bug-flood-ages-posts.md).
 
