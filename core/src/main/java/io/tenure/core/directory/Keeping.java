@@ -12,6 +12,7 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ShardMark;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,7 +56,8 @@ public final class Keeping {
   public static long wholeSince(ConfigView configView, ServedShard served) {
     long since = 0;
     for (ListChain chain : configView.chains(ShardId.DIRECTORY)) {
-      int openFrom = served.mark(ServedShard.seatMark(chain.getSubject())).getOpenFrom();
+      ShardMark mark = served.mark(ServedShard.seatMark(chain.getSubject()));
+      int openFrom = Math.max(mark.getOpenFrom(), mark.getMaybeClosedBelow());
       if (openFrom > 0) {
         long opened =
             chain.getListsList().stream()

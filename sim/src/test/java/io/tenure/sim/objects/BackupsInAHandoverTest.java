@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tenure.core.backup.Backups;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.config.change.DirectorySlots;
+import io.tenure.core.directory.Directory;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.Ids;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -22,6 +25,7 @@ import io.tenure.sim.world.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -63,6 +67,37 @@ class BackupsInAHandoverTest {
     assertThatThrownBy(() -> assertThat(keeper.read(cut).absences()).containsKey(NAME))
         .hasMessageContaining("run this again");
     assertThat(keeper("b").backup().absences()).containsKey(NAME);
+  }
+
+  @Test
+  void evenIfItsKeeperNoLongerKnowsWhetherItHasLetGo() {
+    String id =
+        IntStream.range(0, 100_000)
+            .mapToObj(n -> Forgetting.idIn(INVENTORY, 0, n + "p"))
+            .filter(each -> Ids.hash(Directory.name(INVENTORY, each)) % DirectorySlots.COUNT == 0)
+            .findFirst()
+            .orElseThrow();
+    var inSlotZero = new Keeper.Name("inventory", id);
+    lose(inSlotZero);
+    keepObjectsFromTheDirectorysPrimaries();
+    Keeper keeper = keeper("a");
+    Backups.Taken cut = keeper.cut();
+    moveToB();
+    stage.awaitHandover("b");
+    stage.run(60);
+    // What a ruined pin is mended to, if a power cut has taken the news of the list's end.
+    ShardMark mended =
+        ShardMark.newBuilder()
+            .setVersion(stage.group.configurations().latest().getVersion())
+            .setMaybeClosedBelow(2)
+            .build();
+    stage.await(
+        forgetting
+            .primary("a", new ShardId(DIRECTORY, 0))
+            .commit(new Change.Mark(ServedShard.seatMark(0).bytes(), mended.toByteString())));
+
+    assertThatThrownBy(() -> assertThat(keeper.read(cut).absences()).containsKey(inSlotZero))
+        .hasMessageContaining("run this again");
   }
 
   @Test
@@ -157,10 +192,14 @@ class BackupsInAHandoverTest {
   }
 
   private void loseTheName() {
-    stage.put("a", "inventory", NAME.id(), "sword");
+    lose(NAME);
+  }
+
+  private void lose(Keeper.Name name) {
+    stage.put("a", "inventory", name.id(), "sword");
     forgetting.giveUp("a", INVENTORY, 0);
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
-    assertThat(keeper("a").backup().absences()).containsKey(NAME);
+    assertThat(keeper("a").backup().absences()).containsKey(name);
   }
 
   /** They then have no part of a cut, and hold no entry back for it. */
