@@ -11,7 +11,6 @@ The first suspect, `spread_tables`, was innocent. The earlier test let each clus
 
 **The first version** also counted a standby that only awaited `--unchanged`, and had every write. A second tester so got older states (`keep-older-passes-standby`). Such a doubt no longer counts.
 
-**Not taken.** Keeping it whenever a give-up would write a list off, as with two clusters of three. Their older copies could then be served for the third's objects, of which no operator has spoken.
-So the protected objects of those two are still `LOST` (`two-put-back-lose-protected`), and `theyAreKeptIfOnlyOneStandbyWasPutBack` is expected to fail. No fix for that was built.
+**What it left.** [Two clusters of three](bug-two-put-back-lose-protected.md) still lost theirs, and kept copies [could be served for a cluster whose operator had not spoken](bug-kept-standby-serves-older.md).
 
 **Tests.** `PutBackUnnoticedTest.protectedObjectsAreKept…` and the one after it.

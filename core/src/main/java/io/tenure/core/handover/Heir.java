@@ -215,7 +215,9 @@ public final class Heir implements SeatRecords.Inheritance {
         }
         if (isWrittenOff(list) && !isStillRead(list)) {
           lost.put(list.getHolderSince(), list);
-        } else if (!lost.isEmpty() && list.getMembersCount() > 1 && unfinished.contains(list)) {
+        } else if (!lost.isEmpty()
+            && ConfigView.everHadStandbys(list)
+            && unfinished.contains(list)) {
           // Standbys keep no note of who read them, so what they have may be outdated.
           break;
         } else if (unfinished.contains(list) && !without.contains(list.getHolderSince())) {
@@ -266,7 +268,7 @@ public final class Heir implements SeatRecords.Inheritance {
       // A rebuilt holder has forgotten its owners, and its lost hosts may still be renewing them.
       if (leftNanos > 0
           && holder.getParting()
-          && list.getMembersCount() > 1
+          && ConfigView.everHadStandbys(list)
           && wasRebuilt(holder.getId())) {
         return Async.refused(outwaiting(holder, leftNanos));
       }

@@ -88,7 +88,7 @@ public final class Predecessor {
     }
     KeeperList changedIn = ConfigView.list(record.chain(), head.getList());
     boolean ownerHasStopped =
-        recall.getOutwaited() && changedIn != null && changedIn.getMembersCount() > 1;
+        recall.getOutwaited() && changedIn != null && ConfigView.everHadStandbys(changedIn);
     if (!ownerHasStopped) {
       Refusal owned =
           recall.getIfOwned() == IfOwned.TAKE
@@ -134,7 +134,9 @@ public final class Predecessor {
   private KeeperList recalled(ServedShard served, ClusterRequest request, Recall recall) {
     ListChain chain = configView.chain(request.getTable(), request.getSubject());
     KeeperList list = ConfigView.list(chain, recall.getIndex());
-    if (list == null || ConfigView.current(chain).getIndex() != request.getList()) {
+    if (list == null
+        || !list.getMembersList().contains(request.getToSeat())
+        || ConfigView.current(chain).getIndex() != request.getList()) {
       throw Refusals.superseded();
     }
     // A member that has given up only damaged records hands the rest over, once no owner is left.

@@ -72,6 +72,11 @@ public final class ConfigView {
     return list.getMembersList().subList(1, list.getMembersCount());
   }
 
+  /** Whether its owners needed standing, and an heir may have read it without its holder. */
+  public static boolean everHadStandbys(KeeperList list) {
+    return list.getMembersCount() > 1 || list.getLostStandbysIn() != 0;
+  }
+
   /** Null once the configuration has dropped the list as finished. */
   public static @Nullable KeeperList list(ListChain chain, int index) {
     for (int i = chain.getListsCount() - 1; i >= 0; i--) {

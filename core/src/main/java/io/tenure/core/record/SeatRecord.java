@@ -472,7 +472,7 @@ public final class SeatRecord {
       return list;
     }
     KeeperList last = ConfigView.list(chain(), head.getList());
-    if (last == null || last.getMembersCount() > 1) {
+    if (last == null || ConfigView.everHadStandbys(last)) {
       return list;
     }
     if (!(access instanceof Access.Owner || access instanceof Access.Step)) {

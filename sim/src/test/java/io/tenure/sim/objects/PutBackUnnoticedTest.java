@@ -2,17 +2,27 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,27 +83,16 @@ class PutBackUnnoticedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two-put-back-lose-protected: the third's copies alone are never believed",
-      withExceptions = AssertionError.class)
   void theyAreKeptIfOnlyOneStandbyWasPutBack() {
     Stage stage = withOldState(List.of("a", "b", "c"), "escrow");
 
     recover(stage, List.of("a", "b"));
-    for (String cluster : List.of("a", "b")) {
-      if (!stage.group.node(cluster).shards().unavailable().isEmpty()) {
-        new Forgetting(stage).giveUpRuins(cluster);
-      }
-      stage.run(90);
-    }
+    giveUpTheRest(stage);
 
     assertThat(stage.shown("c", "escrow", "a")).isEqualTo("old");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "keep-older-refuses-itself: it counts as sound while --unchanged could be said",
-      withExceptions = AssertionError.class)
   void aStandbyThatCannotSayUnchangedCanKeepItsCopies() {
     Stage stage = withOldState(List.of("a", "b"), "escrow");
     stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
@@ -103,6 +102,158 @@ class PutBackUnnoticedTest {
 
     assertThat(stage.group.configurations().latest().getRebuilds(0).getKeptTablesList())
         .contains(Forgetting.ESCROW);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, ab", "2, ba", "3, ab", "3, ba"})
+  void soCanTheHomeWhicheverSpeaksFirst(int size, String order) {
+    List<String> clusters = List.of("a", "b", "c").subList(0, size);
+    Stage stage = withOldState(clusters, "escrow");
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+    sayPutBack(stage, "a");
+
+    order.chars().forEach(cluster -> keepOlder(stage, Character.toString(cluster)));
+    giveUpTheRest(stage);
+
+    stage.awaitHandover("a");
+    assertThat(clusters).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aHomeThatHasGivenUpMeanwhileTakesThatStandbysCopies(int size) {
+    List<String> clusters = List.of("a", "b", "c").subList(0, size);
+    Stage stage = withOldState(clusters, "escrow");
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+    recover(stage, "a");
+    new Forgetting(stage).giveUpRuins("a");
+    stage.run(90);
+
+    keepOlder(stage, "b");
+
+    stage.awaitHandover("a");
+    assertThat(clusters).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+  }
+
+  @Test
+  void theThirdClusterKeepsEveryWrite() {
+    Stage stage = withTwoPutBack(_ -> {});
+
+    assertThat(keepOlder(stage, "a")).endsWith("also of escrow");
+    keepOlder(stage, "b");
+
+    stage.awaitHandover("c");
+    assertThat(Stream.of("a", "b", "since").map(id -> stage.shown("b", "escrow", id)))
+        .containsExactly("old", "old", "LOST");
+    stage.darken("c");
+    stage.retire("a", "c", "a");
+    assertThat(stage.get("a", "escrow", "c")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsHeirNeverTakesTheOlderCopies(boolean retiredFirst) {
+    Stage stage = withTwoPutBack(_ -> {});
+    SimNetwork.Fault dark = stage.darken("c");
+    List<Runnable> steps =
+        List.of(
+            () -> keepOlder(stage, "a"),
+            () -> keepOlder(stage, "b"),
+            () -> stage.retire("a", "c", "a"));
+
+    (retiredFirst ? steps.reversed() : steps).forEach(Runnable::run);
+    stage.run(60);
+
+    assertThat(stage.shown("a", "escrow", "c")).isIn("STRANDED", "UNAVAILABLE");
+    dark.heal();
+    stage.awaitHandover("a");
+    assertThat(Stream.of("a", "b", "c").map(id -> stage.shown("a", "escrow", id)))
+        .containsExactly("old", "old", "new");
+  }
+
+  @Test
+  void norDoesAClusterThatOnlyGivesUp() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    undo(stage, () -> stage.put("b", "escrow", "b", "new"));
+    sayPutBack(stage, "a");
+    sayPutBack(stage, "b");
+    keepOlder(stage, "a");
+
+    new Forgetting(stage).giveUpRuins("b");
+    stage.run(90);
+
+    assertThat(stage.shown("b", "escrow", "b")).isEqualTo("LOST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatTheThirdLosesIsLostAndNotOlder(boolean beforeTheWord) {
+    var since = new ArrayList<Holding>();
+    Stage stage =
+        withTwoPutBack(
+            on -> {
+              since.add(on.await(on.client("c").mint("escrow", ByteString.copyFromUtf8("x"))));
+              on.get("a", "escrow", "c");
+              since.add(on.hold("c", "escrow", "c"));
+            });
+    var forgetting = new Forgetting(stage);
+    if (beforeTheWord) {
+      List.of(0, 1).forEach(each -> forgetting.giveUp("c", Forgetting.ESCROW, each));
+    } else {
+      stage.darken("c");
+      List.of("a", "b").forEach(each -> keepOlder(stage, each));
+      forgetting.lose("c", "a");
+    }
+
+    List.of("a", "b").forEach(each -> keepOlder(stage, each));
+    stage.run(90);
+
+    stage.awaitHandover("a");
+    assertThat(Stream.of("a", "b", "c", since.getFirst().id()))
+        .map(id -> stage.shown("a", "escrow", id))
+        .containsExactly("old", "old", "LOST", "LOST");
+    Holding anew =
+        stage.await(stage.client("a").activate("escrow", "c", Claim.FAIL.acceptingLoss()));
+    assertThat(anew.epoch()).isGreaterThan(since.getLast().epoch());
+  }
+
+  @Test
+  void aHomeKeepsItsCopiesIfAStandbyWasAbandoned() {
+    List<String> clusters = List.of("a", "b", "c", "d");
+    Stage stage = withOldState(clusters, "escrow");
+    var standbys = Map.of("a", List.of("b", "c"), "c", List.of("b", "d"));
+    var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
+    stage.awaitHandover("a");
+    sayPutBack(stage, "a");
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.run(60);
+    stage.abandon("b", "c");
+
+    keepOlder(stage, "a");
+    giveUpTheRest(stage);
+
+    stage.awaitHandover("a");
+    assertThat(clusters).map(id -> stage.shown("a", "escrow", id)).containsOnly("old");
+  }
+
+  /** Clusters a and b are put back to before every cluster's last write, and have said so. */
+  private static Stage withTwoPutBack(Consumer<Stage> moreWork) {
+    List<String> clusters = List.of("a", "b", "c");
+    Stage stage = withOldState(clusters, "escrow");
+    undo(
+        stage,
+        Stream.of("a", "b").flatMap(each -> stage.group.hosts(each).stream()).toList(),
+        () -> {
+          clusters.forEach(each -> stage.put(each, "escrow", each, "new"));
+          stage.put("a", "escrow", "since", "sword");
+          moreWork.accept(stage);
+          stage.run(15);
+        });
+    sayPutBack(stage, "a");
+    sayPutBack(stage, "b");
+    return stage;
   }
 
   @Test
@@ -131,6 +282,59 @@ class PutBackUnnoticedTest {
 
     assertThat(Epochs.generationOf(second.hold("a", "inventory", "a").epoch()))
         .isGreaterThan(Epochs.generationOfEra(first.group.configurations().latest().getEra() + 1));
+  }
+
+  @Test
+  void theUndoingOfAForgottenMintDeletesNoOther() {
+    assertThat(mintsBesideAnUndoing(true)).containsOnly("sword");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "put-back-reuses-sessions: the same disks deal out the same session ids",
+      withExceptions = AssertionError.class)
+  void evenIfGamesAreLetInBeforeTheWord() {
+    assertThat(mintsBesideAnUndoing(false)).containsOnly("sword");
+  }
+
+  /** Not every position in a log is a session's, so only some worlds have the id twice. */
+  private static Stream<String> mintsBesideAnUndoing(boolean byTheRunbook) {
+    return IntStream.rangeClosed(1, 10).mapToObj(seed -> mintBesideAnUndoing(seed, byTheRunbook));
+  }
+
+  /** What becomes of a mint by the first session whose id is no lower than the forgotten one's. */
+  private static String mintBesideAnUndoing(int seed, boolean byTheRunbook) {
+    var stage = new Stage(new World(seed), 3, SimGroup::skipComparingMaps, List.of("a"));
+    var unanswered = new ArrayList<SimClient>();
+    var forgotten = new AtomicLong();
+    undo(
+        stage,
+        () -> {
+          IntStream.range(0, 100).forEach(_ -> stage.await(stage.group.client("a").session()));
+          SimClient game = stage.group.client("a");
+          forgotten.set(stage.await(game.session()));
+          SimNetwork.Fault deaf =
+              stage.world.network().cutOneWay(stage.group.hosts(), List.of(game.machine()));
+          var _ = game.mint("inventory");
+          stage.run(1);
+          game.machine().pause();
+          deaf.heal();
+          unanswered.add(game);
+        });
+    stage.run(30);
+    if (byTheRunbook) {
+      recover(stage, "a");
+    }
+    SimClient other = stage.group.client("a");
+    while (stage.await(other.session()) < forgotten.get()) {
+      other = stage.group.client("a");
+    }
+    Holding minted = stage.await(other.mint("inventory", ByteString.copyFromUtf8("sword")));
+    stage.await(other.release(minted));
+
+    unanswered.forEach(game -> game.machine().resume());
+    stage.run(30);
+    return stage.shown("a", "inventory", minted.id());
   }
 
   @Test
@@ -175,7 +379,10 @@ class PutBackUnnoticedTest {
 
   /** Puts every disk back to before the work. */
   private static void undo(Stage stage, Runnable work) {
-    List<Machine<Node>> hosts = stage.group.hosts();
+    undo(stage, stage.group.hosts(), work);
+  }
+
+  private static void undo(Stage stage, List<Machine<Node>> hosts, Runnable work) {
     List<SimDisk.Snapshot> images = hosts.stream().map(host -> host.disk().snapshot()).toList();
     work.run();
     hosts.forEach(Machine::powerOff);
@@ -196,14 +403,31 @@ class PutBackUnnoticedTest {
   }
 
   private static void recover(Stage stage, List<String> clusters) {
-    List<Node> asked = clusters.stream().map(stage.group::node).toList();
-    for (Node each : asked) {
-      stage.await(each.controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
-      stage.run(40);
+    clusters.forEach(each -> sayPutBack(stage, each));
+    clusters.forEach(each -> keepOlder(stage, each));
+  }
+
+  private static void sayPutBack(Stage stage, String cluster) {
+    stage.await(
+        stage.group.node(cluster).controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
+    stage.run(40);
+  }
+
+  private static void giveUpTheRest(Stage stage) {
+    for (String cluster : List.of("a", "b")) {
+      if (!stage.group.node(cluster).shards().unavailable().isEmpty()) {
+        new Forgetting(stage).giveUpRuins(cluster);
+      }
+      stage.run(90);
     }
-    for (Node each : asked) {
-      stage.await(each.aftermath().questions().keepOlder("test"));
-      stage.run(10);
-    }
+  }
+
+  /** Gives what the operator is told. */
+  private static String keepOlder(Stage stage, String cluster) {
+    stage.await(
+        stage.group.persist(
+            () -> stage.group.node(cluster).aftermath().questions().keepOlder("test")));
+    stage.run(10);
+    return stage.group.configurations().latest().getHistoryList().getLast().getSummary();
   }
 }

@@ -55,6 +55,17 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return gaveUpAfter(0, member, table, part);
   }
 
+  /** Whether one change gave up every shard that it had of the table. */
+  boolean gaveUpAll(int member, int table) {
+    return configuration.getLossesList().stream()
+        .filter(loss -> concerns(loss, member))
+        .anyMatch(
+            loss ->
+                loss.getTablesList().stream()
+                    .filter(lost -> lost.getTable() == table && lost.getRuinedCount() == 0)
+                    .anyMatch(lost -> lost.getIndexesCount() == loss.getShardCount()));
+  }
+
   /** Whether it was abandoned, or gave any of them up, in a later version than that one. */
   public boolean wentAfter(long version, int member, int table, Part part) {
     return (isAbandoned(member) && !new Gone(configuration, version).isAbandoned(member))

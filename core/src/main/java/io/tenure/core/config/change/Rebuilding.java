@@ -3,8 +3,8 @@ package io.tenure.core.config.change;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Rebuild;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +94,7 @@ final class Rebuilding {
 
   /**
    * Where other clusters have copies of all, those are the later, so the table is left to give up.
+   * The word stands, and keeps the table if a later one shows that they may be older too.
    */
   static String keepOlder(Configuration.Builder next, ConfigChange.KeepOlder change) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
@@ -102,55 +103,42 @@ final class Rebuilding {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
     }
     inherited.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
-    for (Rebuild.Builder rebuild : rebuilds) {
-      rebuild.setTrustedIn(next.getVersion());
-      for (int table : rebuild.getOlderTablesList()) {
-        List<KeeperList> lists = listsOf(next, table, rebuild);
-        if (hasNoLaterCopies(next, table, lists)) {
-          rebuild.addKeptTables(table);
-        }
-      }
-      doubtOnly(
-          rebuild,
-          table ->
-              !rebuild.getKeptTablesList().contains(table)
-                  && !listsOf(next, table, rebuild).isEmpty());
+    rebuilds.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()).setKeepsOlder(true));
+    for (ObjectClass type : next.getClassesList()) {
+      int table = type.getTable();
+      long putBackIn =
+          rebuilds.isEmpty() || !change.putBack().contains(table)
+              ? 0
+              : rebuilds.getLast().getVersion();
+      List<Rebuild.Builder> asking =
+          next.getRebuildsBuilderList().stream()
+              .filter(each -> each.getKeepsOlder() && !each.getKeptTablesList().contains(table))
+              .filter(
+                  each ->
+                      each.getOlderTablesList().contains(table) || each.getVersion() == putBackIn)
+              .toList();
+      var copies = new OlderCopies(next, table);
+      copies.keep(asking);
+      asking.stream()
+          .filter(each -> each.getKeptTablesList().contains(table) || !copies.areStillListed(each))
+          .forEach(each -> doubtOnly(each, other -> other != table));
     }
-    for (int table : rebuilds.isEmpty() ? List.<Integer>of() : change.putBack()) {
-      Rebuild.Builder last = rebuilds.getLast();
-      if (!last.getKeptTablesList().contains(table)
-          && hasNoLaterCopies(next, table, listsOf(next, table, last))) {
-        last.addKeptTables(table);
-      }
-    }
-    return "keep the older copies of " + change.cluster();
+    return "keep the older copies of " + change.cluster() + protectedOutcome(next, rebuilds);
   }
 
-  /** Whether some of the records have no standby, or every joined keeper's may be as old. */
-  private static boolean hasNoLaterCopies(
-      Configuration.Builder next, int table, List<KeeperList> lists) {
-    return lists.stream().anyMatch(list -> list.getMembersCount() == 1)
-        || (!lists.isEmpty()
-            && lists.stream()
-                .flatMap(list -> list.getMembersList().stream())
-                .map(member -> Seats.byId(next, member).getClusterId())
-                .distinct()
-                .filter(cluster -> Seats.of(next, cluster) != null)
-                .allMatch(cluster -> hasOlderCopies(next, table, cluster)));
-  }
-
-  /**
-   * Whether a rebuild has doubted its copies of the table beyond {@code --unchanged}, and they are
-   * yet to be handed over.
-   */
-  private static boolean hasOlderCopies(Configuration.Builder next, int table, long cluster) {
-    return rebuildsOf(next, cluster).stream()
-        .filter(
-            each ->
-                (each.getOlderTablesList().contains(table)
-                        && !each.getSoundIfUnchangedList().contains(table))
-                    || each.getKeptTablesList().contains(table))
-        .anyMatch(each -> !listsOf(next, table, each).isEmpty());
+  /** An operator cannot tell beforehand what the word does to these classes. */
+  private static String protectedOutcome(Configuration.Builder next, List<Rebuild.Builder> own) {
+    var outcome = new StringBuilder();
+    for (ObjectClass type : next.getClassesList()) {
+      if (own.stream().anyMatch(each -> each.getOlderTablesList().contains(type.getTable()))) {
+        outcome.append(", not of ").append(type.getName());
+      } else if (type.getSurvivesCluster()
+          && !own.isEmpty()
+          && own.getLast().getKeptTablesList().contains(type.getTable())) {
+        outcome.append(", also of ").append(type.getName());
+      }
+    }
+    return outcome.toString();
   }
 
   private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {
@@ -176,18 +164,5 @@ final class Rebuilding {
   private static void doubtOnly(Rebuild.Builder rebuild, Predicate<Integer> tables) {
     List<Integer> left = rebuild.getOlderTablesList().stream().filter(tables).toList();
     rebuild.clearOlderTables().addAllOlderTables(left);
-  }
-
-  /** None if all that the cluster had of the table has been handed over without it. */
-  private static List<KeeperList> listsOf(
-      Configuration.Builder next, int table, Rebuild.Builder rebuild) {
-    return next.getChainsList().stream()
-        .filter(chain -> chain.getTable() == table)
-        .flatMap(chain -> chain.getListsList().stream())
-        .filter(
-            list ->
-                list.getMembersList().stream()
-                    .anyMatch(member -> Rebuilds.concerns(rebuild, Seats.byId(next, member))))
-        .toList();
   }
 }

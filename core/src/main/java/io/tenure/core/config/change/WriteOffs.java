@@ -22,9 +22,10 @@ final class WriteOffs {
     for (ListChain chain : next.getChainsList()) {
       for (KeeperList list : Chains.superseded(chain)) {
         // What was lost while the gate was shut is recorded as it opens.
-        if (!isRecordedElsewhere(chain, list)
-            && (!Gate.isOpen(current)
-                || list.getMembersList().stream().anyMatch(m -> isHit(next, m)))) {
+        if (list.getLostStandbysIn() == next.getVersion()
+            || (!isRecordedElsewhere(chain, list)
+                && (!Gate.isOpen(current)
+                    || list.getMembersList().stream().anyMatch(m -> isHit(next, m))))) {
           subjects
               .computeIfAbsent(
                   new Kind(chain.getTable(), list.getMembersList()), _ -> WriteOff.newBuilder())
