@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * remembers a standing which still runs, or an operator's word.
  *
  * <p>A sole voter that has moved may be a copy, whose original has voted since. So in a larger
- * group too it needs another member of every majority, and until then gives others no standing.
+ * group too it needs another member of every majority, and until then counts for less in a {@link
+ * Quorum}.
  *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.
  */
@@ -70,8 +71,16 @@ public final class ColdStart {
 
   /** Completes once enough of that configuration's clusters have vouched for this one. */
   Async<?> vouched(Configuration configuration, List<Async<StandingReply>> answers) {
-    var enough =
-        Async.first((answers.size() + 1) / 2 + (needsOthers(configuration) ? 1 : 0), answers);
+    int needed = needed(configuration, answers);
+    return unopposed(Quorum.of(needed, answers, StandingReply::getGrantedMaybeByCopy), answers);
+  }
+
+  private int needed(Configuration configuration, List<Async<StandingReply>> answers) {
+    return Quorum.half(answers) + (needsOthers(configuration) ? 1 : 0);
+  }
+
+  private Async<?> unopposed(
+      Async<List<StandingReply>> enough, List<Async<StandingReply>> answers) {
     // The word has done its work, and says nothing of disks that are put back later.
     declaredCurrent &= !lease.active();
     if (lease.vouchesForDisks() || declaredCurrent) {
@@ -90,10 +99,18 @@ public final class ColdStart {
             });
   }
 
-  /** Its own standing is checked as it is {@linkplain #vouched won}. */
+  /** Whether this is a sole voter that has moved, and has had neither standing nor word since. */
+  boolean mayBeCopy() {
+    return !declaredCurrent && !lease.vouchesForDisks() && soleVoters.ownHasMoved();
+  }
+
+  /**
+   * In a group of two no third cluster makes up for a copy, which may hide the other's put-back.
+   */
   boolean mayVouchFor(String cluster) {
     return cluster.equals(parts.ports().self().cluster())
-        || !soleVoters.ownHasMoved()
+        || Seats.joined(parts.held().get()).size() > 2
+        || !mayBeCopy()
         || disksChecked().succeeded();
   }
 
@@ -134,8 +151,9 @@ public final class ColdStart {
           Seats.joined(held).stream()
               .map(seat -> rollbacks.report(seat, held.getVersion()))
               .toList();
+      Async<?> confirmed = unopposed(Async.first(needed(held, answers), answers), answers);
       Async<Done> verdict =
-          Async.first(1, List.of(vouched(held, answers).map(_ -> Done.DONE), callLeader(true)))
+          Async.first(1, List.of(confirmed.map(_ -> Done.DONE), callLeader(true)))
               .map(_ -> Done.DONE);
       // Whoever asks should soon hear why not. An answer that comes later serves the next to ask.
       var inTime = new Async<Done>();

@@ -98,6 +98,7 @@ public final class GroupMember implements Group {
     lease = new HostLease(parts, roster, acceptor, contacts, rollbacks, gathered);
     var soleVoters = new SoleVoters(parts);
     coldStart = new ColdStart(parts, lease, rollbacks, soleVoters);
+    acceptor.serve(coldStart::mayBeCopy);
     var finisher = new Finisher(parts, acceptor, proposer);
     standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart, soleVoters);
     partings = new PartingLeases(parts, acceptor, lease, coldStart);

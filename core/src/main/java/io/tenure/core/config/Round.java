@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -30,6 +32,7 @@ final class Round {
   private final ConfigBallot ballot;
   private final Supplier<Async<Done>> lastCheck;
   private final Async<Configuration> chosen = new Async<>();
+  private final Set<String> moved = new TreeSet<>();
   private long outbidBy;
   private boolean askedForVotes;
 
@@ -56,7 +59,7 @@ final class Round {
           seat.getId(), id -> ask(seat, VoteCommand.newBuilder().setLearn(base)));
     }
     Function<Seat, Async<VoteAnswer>> answer = seat -> answers.get(seat.getId());
-    majority(electors, answer)
+    quorum(electors, answer)
         .then(
             promises ->
                 latestVote(promises)
@@ -93,6 +96,23 @@ final class Round {
     return Async.first(seats.size() / 2 + 1, seats.stream().map(answer).toList());
   }
 
+  private Async<List<VoteAnswer>> quorum(
+      List<Seat> electors, Function<Seat, Async<VoteAnswer>> answer) {
+    return Quorum.of(
+            electors.size() / 2 + 1,
+            electors.stream().map(answer).toList(),
+            given -> given.getOutcome() == VoteAnswer.Outcome.AGREED_MAYBE_BY_COPY)
+        .recover(tooFew -> Async.refused(moved.isEmpty() ? tooFew : withWayOut(tooFew)));
+  }
+
+  private Refusal withWayOut(Refusal tooFew) {
+    return new Refusal(
+        tooFew.code(),
+        ("%s. The only voter of %s has rebooted or moved, and may be a copy, so more clusters must"
+                + " answer. If they stay dark, run `tenure cluster recover` there")
+            .formatted(tooFew.reason(), String.join(" and of ", moved)));
+  }
+
   /** The clusters joined in the base; for the first configuration, the founder alone. */
   private List<Seat> electors(Configuration value) {
     return base.getVersion() > 0
@@ -121,7 +141,7 @@ final class Round {
     }
     askedForVotes = true;
     var vote = ConfigVote.newBuilder().setBallot(ballot).setValue(value).build();
-    return majority(electors, seat -> ask(seat, VoteCommand.newBuilder().setAccept(vote)))
+    return quorum(electors, seat -> ask(seat, VoteCommand.newBuilder().setAccept(vote)))
         .map(votes -> value);
   }
 
@@ -138,6 +158,10 @@ final class Round {
   private Async<VoteAnswer> agreed(Seat seat, VoteAnswer answer) {
     return switch (answer.getOutcome()) {
       case AGREED -> Async.of(answer);
+      case AGREED_MAYBE_BY_COPY -> {
+        moved.add(seat.getCluster());
+        yield Async.of(answer);
+      }
       case OUTBID -> {
         outbidBy = Math.max(outbidBy, answer.getPromised().getRound());
         // Waiting for a dark cluster to make up the majority would only delay the next round.

@@ -127,7 +127,7 @@ final class Standing {
         .report(seat, version)
         .map(
             reply -> {
-              if (reply.getGranted()) {
+              if (reply.getGranted() || reply.getGrantedMaybeByCopy()) {
                 return reply;
               }
               if (reply.hasAccepted()) {
@@ -150,12 +150,13 @@ final class Standing {
               if (version == request.getVersion() && state.hasVote()) {
                 return reply.setAccepted(state.getVote().getValue()).build();
               }
-              return reply
-                  .setGranted(
-                      version == request.getVersion()
-                          && !acceptor.abstains()
-                          && coldStart.mayVouchFor(request.getCluster()))
-                  .build();
+              boolean grants =
+                  version == request.getVersion()
+                      && !acceptor.abstains()
+                      && coldStart.mayVouchFor(request.getCluster());
+              return coldStart.mayBeCopy()
+                  ? reply.setGrantedMaybeByCopy(grants).build()
+                  : reply.setGranted(grants).build();
             });
   }
 }

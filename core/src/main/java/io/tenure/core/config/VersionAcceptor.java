@@ -14,6 +14,7 @@ import io.tenure.core.wire.VoteState;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +56,28 @@ final class VersionAcceptor {
                 VoteCommand.getDefaultInstance(),
                 VoteAnswer.getDefaultInstance(),
                 VoteState.getDefaultInstance());
-    parts.messenger().serve(VoteCommand.class, Messenger.Scope.GROUP, (from, ask) -> answer(ask));
-
     parts.controller().rebuild().noteVoteFrom(this::state);
     parts.held().onChange(this::keepUp);
     parts.held().onDisowned(() -> parts.controller().halt(DISOWNED));
     parts.controller().onLeadership(this::keepUp);
+  }
+
+  void serve(BooleanSupplier mayBeCopy) {
+    parts
+        .messenger()
+        .serve(
+            VoteCommand.class,
+            Messenger.Scope.GROUP,
+            (_, ask) ->
+                (ask.hasPrepare() || ask.hasAccept()) && mayBeCopy.getAsBoolean()
+                    ? answer(ask).map(VersionAcceptor::maybeByCopy)
+                    : answer(ask));
+  }
+
+  private static VoteAnswer maybeByCopy(VoteAnswer answer) {
+    return answer.getOutcome() == VoteAnswer.Outcome.AGREED
+        ? answer.toBuilder().setOutcome(VoteAnswer.Outcome.AGREED_MAYBE_BY_COPY).build()
+        : answer;
   }
 
   VoteState state() {

@@ -9,11 +9,13 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,9 +71,6 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copy-votes: a sole voter that has moved votes before its disk is checked",
-      withExceptions = AssertionError.class)
   void norDoesItVoteWithThatCluster() {
     Machine<Node> original = start(3);
     Machine<Node> copy = group.cloneOf(original);
@@ -103,9 +102,6 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reboots-stop-third-cluster: each outwaits a twin before it gives standing",
-      withExceptions = AssertionError.class)
   void quickRebootsOfTwoStopNoThird() {
     List<Machine<Node>> rebooted = List.of(start(3), group.host("a/h1"));
     Machine<Node> third = group.host("c/h1");
@@ -116,6 +112,77 @@ class SoleVoterCloneTest {
     rebooted.forEach(Machine::start);
 
     assertThat(world.runWithin(ofSeconds(40), () -> !serves(third))).isFalse();
+  }
+
+  @Test
+  void theDarkClusterCanBeRetiredOnThatWord() {
+    Machine<Node> host = start(3);
+    var retire = new ConfigChange.Retire(List.of("a"), true, "c");
+    group.host("a/h1").powerOff();
+    host.powerOff();
+    host.start();
+    world.runFor(ofSeconds(30));
+    assertThatThrownBy(() -> group.change("c", retire))
+        .hasMessageContainingAll("only voter of b", "tenure cluster recover");
+
+    world.await(host.get().group().coldStart().declareCurrent());
+    group.change("c", retire);
+
+    world.runUntil(ofSeconds(10), () -> serves(host) && serves(group.host("c/h1")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aVoteThatAllRebootInIsFinished(int clusters) {
+    start(clusters);
+    SimNetwork.Fault unheard =
+        world
+            .network()
+            .drop(
+                sent ->
+                    sent.body() instanceof VoteCommand command
+                        && command.hasAccept()
+                        && command.getTo() != group.node("a").controller().clusterId());
+    assertThatThrownBy(() -> group.change("a", new ConfigChange.Retire(List.of("b"), false, "a")))
+        .isInstanceOf(Refusal.class);
+    group.hosts().forEach(Machine::powerOff);
+    unheard.heal();
+
+    group.hosts().forEach(Machine::start);
+
+    world.runUntil(
+        ofSeconds(40),
+        () ->
+            serves(group.host("a/h1"))
+                && group.node("a").group().configuration().getVersion() == 2);
+  }
+
+  @Test
+  void aClusterThatHasVotedDoesNotConfirmACopy() {
+    Machine<Node> original = start(3);
+    Machine<Node> copy = group.cloneOf(original);
+    Machine<Node> witness = group.host("a/h1");
+    Machine<Node> retired = group.host("c/h1");
+    world.network().cut(List.of(original), List.of(copy, retired));
+    SimNetwork.Fault apart = world.network().cut(List.of(witness), List.of(retired));
+    // Nobody hears of the outcome, nor of the original's milestone after it.
+    world
+        .network()
+        .drop(
+            sent ->
+                original.running()
+                    ? sent.from().cluster().equals("b")
+                        && original.get().group().configuration().getVersion() == 2
+                    : sent.body() instanceof VoteCommand);
+    var _ = group.inject(original, new ConfigChange.Retire(List.of("c"), true, "a"));
+    world.runUntil(ofSeconds(10), () -> original.get().group().configuration().getVersion() == 2);
+    original.powerOff();
+    apart.heal();
+    world.runFor(ofSeconds(25));
+
+    copy.start();
+
+    assertThat(world.pollWithin(ofSeconds(60), () -> serves(retired))).isFalse();
   }
 
   @Test
