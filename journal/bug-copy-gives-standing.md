@@ -7,7 +7,7 @@
 **Cause.** Only the clusters that a sole voter asked looked at its lock, and only for one standing. The copy and c were two of three, and had not voted.
 
 **Fix.** A sole voter logs its own lock once it has standing. If it starts with another, its own word does not count towards half of the clusters, as was already so in a group of two. It then hears from another member of every majority that the original can have been in.
-Until then it gives no standing, and keeps no standby's copy.
+Until then [the standing that it gives counts for less](bug-copy-votes.md), and it keeps no standby's copy.
 
 **Cost.** On c's side this looks just like a reboot of a while b is dark, so both are refused. A one-host cluster of three that reboots beside a dark one waits for it or for `cluster recover --current`, and the third has no standing meanwhile.
 In a group of four or more, one dark cluster holds nothing up. A restart of the process waits for nothing.

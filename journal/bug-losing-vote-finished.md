@@ -11,5 +11,6 @@ But every controller sees the same if c's vote won, and only the proposing host 
 Dropping the vote does that too. Today the number is reused only once nothing in reach has the first version, which is the smaller harm.
 
 **Left to try.** Skip the number only after every host of every cluster has answered or been declared lost. One dead host would then hold up a disaster's recovery.
+That was not built: it trades this case, which takes a lost vote and the rebuild of a majority, for a wait in any rebuild that finds a vote.
 
 **Tests.** `ForgottenVotesTest.aVoteThatLost…` is expected to fail. `oneThatWon…` failed with the attempt.

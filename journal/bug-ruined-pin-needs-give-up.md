@@ -21,4 +21,7 @@ A leaver may have let go upon news that a power cut has since taken, which looks
 It then hands its entries over and votes with those that it has, but never with a blank, which may be one that it has dropped. It tells nobody that the list is finished.
 So for a new name of slot 0 it counts as a dark keeper until the list ends.
 
+**No bug.** A review saw that `Acceptor.voteAll` lacks this check. It applies to a vote whose proposer still counts an earlier list, and no parcel has such a vote:
+`FastBallots` sends none while a slot changes hands, and all other parcels are decisions.
+
 **Tests.** `RuinedRecordTest.thatNeedsNoOperatorEither`, `norThatOfAKeeperWhichIsLeaving` and `norDoesThePinOfTheDirectory`, and `aCutsMarkHoldsUpNoChangeOfSlotZero` is its control.

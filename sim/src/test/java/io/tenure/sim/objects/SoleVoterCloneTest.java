@@ -9,6 +9,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
@@ -18,6 +19,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,15 +167,20 @@ class SoleVoterCloneTest {
     Machine<Node> retired = group.host("c/h1");
     world.network().cut(List.of(original), List.of(copy, retired));
     SimNetwork.Fault apart = world.network().cut(List.of(witness), List.of(retired));
+    var voting = new AtomicBoolean();
     // Nobody hears of the outcome, nor of the original's milestone after it.
     world
         .network()
         .drop(
-            sent ->
-                original.running()
-                    ? sent.from().cluster().equals("b")
-                        && original.get().group().configuration().getVersion() == 2
-                    : sent.body() instanceof VoteCommand);
+            sent -> {
+              voting.compareAndSet(false, sent.body() instanceof VoteCommand);
+              return original.running()
+                  ? voting.get()
+                      && sent.from().cluster().equals("b")
+                      && !((sent.body() instanceof VoteCommand step && !step.hasLearn())
+                          || sent.body() instanceof VoteAnswer)
+                  : sent.body() instanceof VoteCommand;
+            });
     var _ = group.inject(original, new ConfigChange.Retire(List.of("c"), true, "a"));
     world.runUntil(ofSeconds(10), () -> original.get().group().configuration().getVersion() == 2);
     original.powerOff();
@@ -183,6 +190,8 @@ class SoleVoterCloneTest {
     copy.start();
 
     assertThat(world.pollWithin(ofSeconds(60), () -> serves(retired))).isFalse();
+    assertThat(retired.get().group().configuration().getVersion()).isOne();
+    assertThat(copy.get().controller().isLeftBehind()).isFalse();
   }
 
   @Test
