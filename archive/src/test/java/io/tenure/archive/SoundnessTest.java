@@ -231,6 +231,34 @@ class SoundnessTest {
   }
 
   @Test
+  void anOlderArchiversEndCountsIfTheClusterHasHadOneSeat() throws IOException {
+    seats = Map.of("a", new Coverage.Seat(1, 1), "b", new Coverage.Seat(2, 1));
+    store(A, 2000);
+    joined = List.of("a");
+    store(A, 50_000);
+    seats = Map.of();
+    store(B, 3000);
+    assertThat(tail(0)).isEmpty();
+    seats = Map.of("a", new Coverage.Seat(1, 3), "b", new Coverage.Seat(3, 3));
+    store(A, 60_000);
+    assertThat(tail(0)).containsExactly("gap in b from 3000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old-archiver-never-ends-retired: its end does not say which stay it is of",
+      withExceptions = AssertionError.class)
+  void orTwo() throws IOException {
+    seats = Map.of("a", new Coverage.Seat(1, 1), "b", new Coverage.Seat(3, 1));
+    store(A, 2000);
+    joined = List.of("a");
+    store(A, 50_000);
+    seats = Map.of();
+    store(B, 3000);
+    assertThat(tail(0)).isEmpty();
+  }
+
+  @Test
   void aChangeWaitsForAClusterThatHadEndedAndJoinedAgain() throws IOException {
     joined = List.of("b");
     store(B, 400);
@@ -264,6 +292,25 @@ class SoundnessTest {
     store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
     store(B, FAR_MS);
     afterAGap(Map.of()).seal(cutAt(0));
+    LostDeletions.addOwed(archive);
+    assertThat(printed(""))
+        .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
+        .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
+  }
+
+  @Test
+  void soItIsIfAnOlderArchiversBaseWasTheLastToHaveIt() throws IOException {
+    FeedChange minted = ann(0, 0, 0).toBuilder().setId("~group-1-1").build();
+    var bases = new Bases(archive);
+    bases.addRun(
+        1,
+        CLASS,
+        0,
+        Stream.of(ann(0, 0, 0), minted).map(each -> Change.inBase(atCut(each), "a", 1)).toList());
+    bases.seal(new Base(1, cutAt(0), Map.of(A.toString(), 1L), 1, Map.of(CLASS, 1), null));
+    store(A, FAR_MS, ann(2, 1000, 0), ann(2, 1000, 0).toBuilder().setId(minted.getId()).build());
+    store(B, FAR_MS);
+    afterAGap(Map.of(A.toString(), 1L)).seal(cutAt(0));
     LostDeletions.addOwed(archive);
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())

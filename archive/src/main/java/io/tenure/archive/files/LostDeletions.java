@@ -1,8 +1,10 @@
 package io.tenure.archive.files;
 
 import io.tenure.archive.bucket.Bucket;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.Stamp;
+import io.tenure.protocol.Ids;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +81,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
     List<Gap> span = List.of(new Gap("", gapFromMs, base.cutByMs(), 0));
     Changes known = knownSince(earlier);
     Changes present = Changes.merged(runs(base));
+    List<Series> all = archive.series(className);
     var found = new ArrayList<Change>();
     Change there = present.next();
     for (Change row = known.next(); row != null; ) {
@@ -87,7 +90,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
         there = present.next();
       }
       if (!row.isOfSameObject(next) && !row.isOfSameObject(there) && !row.deleted()) {
-        found.add(deletionOf(row));
+        found.add(deletionOf(row, all));
       }
       if (found.size() >= (next == null ? 1 : MOST_IN_A_FILE)) {
         lastStates.add(found, span);
@@ -131,7 +134,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
   /**
    * It comes last in the last generation that is known. A name that is made again gets a later one.
    */
-  private Change deletionOf(Change last) {
+  private Change deletionOf(Change last, List<Series> all) throws IOException {
     FeedChange.Builder change = FeedChange.newBuilder().setId(last.id());
     change
         .getStampBuilder()
@@ -139,8 +142,33 @@ public record LostDeletions(Archive archive, Base base, String className) {
         .getEntryBuilder()
         .setDeleted(true)
         .setTimeMs(base.cutByMs())
-        .setGeneration(last.isInBase() ? last.serial() : last.generation())
+        .setGeneration(generationOf(last, all))
         .setSequence(Long.MAX_VALUE);
     return Change.of(change.build(), last.cluster(), List.of(), LastStates.BATCH);
+  }
+
+  /**
+   * A base of 0.4.0 has none. Only a restore, which begins an era, brings back an id that was
+   * minted here.
+   */
+  private long generationOf(Change last, List<Series> all) throws IOException {
+    long generation = last.isInBase() ? last.serial() : last.generation();
+    if (generation != 0) {
+      return generation;
+    }
+    if (Ids.isMintedAnywhere(last.id()) && last.id().startsWith("~" + archive.group() + "-")) {
+      return Epochs.generationOfEra(base.manifest().era() + 1) - 1;
+    }
+    for (Series series : all) {
+      for (Series.Piece piece : series.pieces()) {
+        Changes own = archive.read(piece.item(), last.id(), false);
+        for (Change row = own.next(); row != null; row = own.next()) {
+          if (row.batch() <= base.batchOf(series)) {
+            generation = Math.max(generation, row.generation());
+          }
+        }
+      }
+    }
+    return generation;
   }
 }

@@ -94,8 +94,17 @@ public final class Timeline {
 
   private boolean endsLastSeat(String cluster, Coverage coverage) {
     Coverage.Seat seat = coverage.seats().get(cluster);
+    if (seat == null && coverage.clustersSince().containsKey(cluster) && hadOneSeat(cluster)) {
+      return coverage.ended();
+    }
     int ended = seat == null ? earlySeats.getOrDefault(cluster, 0) : seat.number();
     return coverage.ended() && ended == lastSeats.getOrDefault(cluster, 0);
+  }
+
+  /** That is known if every earlier seat is another cluster's latest. */
+  private boolean hadOneSeat(String cluster) {
+    int last = lastSeats.getOrDefault(cluster, 0);
+    return lastSeats.values().stream().filter(number -> number < last).count() == last - 1;
   }
 
   /** What a series goes on from: its own files, or those of other parts if they reach further. */
