@@ -13,4 +13,12 @@
 **What is left.** More than 16 eras since the snapshot, and a snapshot that is put back twice with work in between. The disks, messages and words are the same both times.
 Only a clock or chance could differ, and nine bits can hold neither.
 
+**Tried.** Skipping four more eras for each doubling of the last configuration's age in minutes, so that a later put-back lands higher. In the simulator, a lone cluster began these:
+
+| Age in hours | 1 | 2 | 24 | 25 | 48 | 168 | 169 | 192 |
+|---|---|---|---|---|---|---|---|---|
+| Era | 40 | 44 | 58 | 59 | 62 | 70 | 70 | 70 |
+
+After a week, put-backs a day apart still share an era, and each uses 70 of the 511. It was not kept.
+
 **Tests.** `PutBackUnnoticedTest.noEraThatWasBegunSince…`. `evenIfTheSnapshotWasPutBackBefore` is expected to fail.
