@@ -12,6 +12,8 @@ import io.tenure.host.net.Loop;
 import io.tenure.host.net.Relay;
 import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,10 +27,22 @@ public final class Handlers {
   /** While the core is this far behind, it is given no more large bodies. */
   private static final int MOST_UNTAKEN_BYTES = 16 << 20;
 
+  /** An answer with more takes about a millisecond to encode, and waits its turn for that. */
+  private static final int PROMPT_BYTES = 256 << 10;
+
+  /** Once so much of those is encoded, the thread sees to its sockets again. */
+  private static final int BYTES_PER_TURN = 4 << 20;
+
+  private final Loop connections;
   private final Memory memory;
   private final BiConsumer<Refusal, Consumer<Refusal>> confirm;
   private final Relay requests;
   private final Relay answers;
+
+  /** Only the connections' loop touches this. */
+  private final Queue<Unsent> unsent = new ArrayDeque<>();
+
+  private record Unsent(int bytes, Runnable send) {}
 
   /** An answer, which {@code encode} may finish on any thread. */
   private record Answer(int bytes, boolean changedNothing, Supplier<FullHttpResponse> encode) {
@@ -61,6 +75,7 @@ public final class Handlers {
    */
   public Handlers(
       Loop core, Loop connections, Memory memory, BiConsumer<Refusal, Consumer<Refusal>> confirm) {
+    this.connections = connections;
     this.confirm = confirm;
     this.memory = memory;
     requests = new Relay(connections, core);
@@ -97,14 +112,36 @@ public final class Handlers {
   /** The core is woken to hear that an answer has left only if it counts that answer's memory. */
   private Async<Done> pass(Answer answer, Function<FullHttpResponse, Async<Done>> send) {
     var left = new Async<Done>();
-    answers.pass(
-        answer.bytes(),
+    Runnable encodeAndSend =
         () -> {
           Async<Done> sent = send.apply(answer.encode().get());
           if (Memory.isLarge(answer.bytes())) {
             sent.always(() -> requests.pass(0, () -> left.complete(Done.DONE)));
           }
-        });
+        };
+    int bytes = answer.bytes();
+    answers.pass(
+        bytes,
+        bytes <= PROMPT_BYTES ? encodeAndSend : () -> enqueue(new Unsent(bytes, encodeAndSend)));
     return left;
+  }
+
+  private void enqueue(Unsent answer) {
+    if (unsent.isEmpty()) {
+      connections.after(0, this::sendSome);
+    }
+    unsent.add(answer);
+  }
+
+  private void sendSome() {
+    for (long bytes = 0; bytes < BYTES_PER_TURN && !unsent.isEmpty(); ) {
+      Unsent answer = unsent.remove();
+      bytes += answer.bytes();
+      answer.send().run();
+    }
+    if (!unsent.isEmpty()) {
+      // A timer, unlike a task, waits until the sockets have been polled.
+      connections.after(0, this::sendSome);
+    }
   }
 }

@@ -61,7 +61,10 @@ public final class Listener {
             .option(ChannelOption.AUTO_READ, false)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(acceptsPerTurn))
+                new ServerChannelRecvByteBufAllocator()
+                    // Or epoll takes a new descriptor for a short read, and accepts one in a turn.
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(acceptsPerTurn))
             .childAttr(LISTENER, this)
             .childHandler(
                 new ChannelInitializer<>() {
