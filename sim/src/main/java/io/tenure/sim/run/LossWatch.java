@@ -86,7 +86,9 @@ final class LossWatch {
                               && mayBeLostAt(Ids.seatOf(call.session()), call.object())
                               && call.endUs() > last.startUs();
                       case DELETE ->
-                          call.mayHaveHappened()
+                          call.epoch() >= last.epoch()
+                              && call.startUs() <= claim.endUs()
+                              && mayHaveDeleted(call, calls)
                               && (call.minted()
                                   || (call.epoch() == last.epoch() && leftAnOlderTombstone(call)));
                       case WRITE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
@@ -95,6 +97,24 @@ final class LossWatch {
       throw new BrokenInvariant(
           "ONLY_THE_ABANDONED_ARE_LOST", claim + " though the object was last at " + last);
     }
+  }
+
+  /**
+   * One that went unanswered did not, if its own owner or the next found the object still there.
+   */
+  static boolean mayHaveDeleted(Call delete, List<Call> calls) {
+    boolean ownerWentOn =
+        calls.stream()
+            .filter(call -> call.ok(Call.Op.WRITE) || call.ok(Call.Op.READ))
+            .filter(call -> call.epoch() == delete.epoch())
+            .anyMatch(call -> call.release() || call.startUs() > delete.endUs());
+    boolean inherited =
+        calls.stream()
+            .filter(call -> call.ok(Call.Op.ACTIVATE) && call.epoch() > delete.epoch())
+            .min(Comparator.comparingLong(Call::epoch))
+            .filter(grant -> grant.version() > 0)
+            .isPresent();
+    return delete.ok() || (delete.mayHaveHappened() && !ownerWentOn && !inherited);
   }
 
   /** A tombstone that was kept as an older copy may have been saved over since. */

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directory slots that change hands. The homes proposed here are mere numbers. */
 class PlacesTest {
@@ -287,26 +288,54 @@ class PlacesTest {
 
   /** The leaver's empty sweep finishes a list of two again. One of three needs a ballot. */
   @ParameterizedTest
-  @CsvSource({"ab, false", "abc, false", "ab, true", "abc, true"})
+  @CsvSource({
+    "ab, KILL",
+    "abc, KILL",
+    "ab, POWER_CUT_AND_WAIT",
+    "abc, POWER_CUT_AND_WAIT",
+    "ab, POWER_CUT"
+  })
   void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd(
-      String keepers, boolean reboots) {
+      String keepers, Rig.Crash crash) {
     var rig = new Rig(keepers, "z");
     rig.retire("b", "a");
     rig.awaitRest("z");
     var news = rig.drop(call -> call.is(Step.LEARN));
     assertThat(rig.homeOf("z", NAME, 1)).isEqualTo(1);
 
-    rig.forgetGossip(reboots);
+    rig.forgetGossip(crash);
     news.heal();
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(1);
     rig.awaitRest("a");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "power-cut-holds-sole-voters: each first outwaits its last run",
+      withExceptions = Refusal.class)
+  void norIsItTenSecondsAfterAPowerCutOfThreeKeepers() {
+    aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd("abc", Rig.Crash.POWER_CUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "power-cut-holds-sole-voters: each first outwaits its last run",
+      withExceptions = Refusal.class)
+  void aGroupOfFourKeepersIsRemindedTenSecondsAfterAPowerCut() {
+    aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd("abcd", Rig.Crash.POWER_CUT);
+  }
+
   /** Of four, with one silent, the old list has no quorum without the keeper that closed it. */
   @ParameterizedTest
-  @CsvSource({"ab, false", "abcd, false", "ab, true", "abcd, true"})
-  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers, boolean reboots) {
+  @CsvSource({
+    "ab, KILL",
+    "abcd, KILL",
+    "ab, POWER_CUT_AND_WAIT",
+    "abcd, POWER_CUT_AND_WAIT",
+    "ab, POWER_CUT"
+  })
+  void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers, Rig.Crash crash) {
     var rig = new Rig(keepers, "z");
     // A bare promise, which takes a ballot in the old list each time that it is shipped.
     var votes = rig.drop(call -> call.is(Step.ACCEPT));
@@ -317,7 +346,7 @@ class PlacesTest {
     rig.world.runUntil(() -> rig.entries("a") == 0);
 
     rig.drop(call -> call.from().equals("d") || call.to().equals("d"));
-    rig.forgetGossip(reboots);
+    rig.forgetGossip(crash);
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(2);
     rig.awaitRest("a");

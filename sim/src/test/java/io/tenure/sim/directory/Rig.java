@@ -137,16 +137,19 @@ final class Rig {
         .drop(flight -> flight.to().cluster().equals(cluster) && hasFacts(flight.body()));
   }
 
-  /**
-   * Every host loses what gossip has brought it, as in a crash before it is saved.
-   *
-   * @param reboots whether the machines do. Each is a sole voter, whose last run is then outwaited
-   */
-  void forgetGossip(boolean reboots) {
-    group.hosts().forEach(reboots ? Machine::powerOff : Machine::kill);
+  enum Crash {
+    KILL,
+    POWER_CUT,
+    /** Each host is a sole voter, and is given the time to outwait its last run. */
+    POWER_CUT_AND_WAIT
+  }
+
+  /** Every host loses what gossip has brought it, as in a crash before it is saved. */
+  void forgetGossip(Crash crash) {
+    group.hosts().forEach(crash == Crash.KILL ? Machine::kill : Machine::powerOff);
     group.hosts().forEach(host -> assertThat(host.disk().corrupt("gossip")).isTrue());
     group.hosts().forEach(Machine::start);
-    if (reboots) {
+    if (crash == Crash.POWER_CUT_AND_WAIT) {
       world.runFor(Duration.ofNanos(Settings.outwaitNanos(Settings.DEFAULTS.standing())));
     }
     run(10);

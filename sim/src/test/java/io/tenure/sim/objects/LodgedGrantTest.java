@@ -24,6 +24,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.TermProgress;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -222,9 +223,19 @@ class LodgedGrantTest {
     return claim.now();
   }
 
+  /** If an earlier attempt went unanswered, the last one's code is only in the message. */
+  private static void assertOwned(Refusal refusal) {
+    if (refusal.code() == ErrorCode.UNKNOWN) {
+      assertThat(refusal).hasMessageContaining("the last got OWNED");
+    } else {
+      assertThat(refusal.code()).isEqualTo(ErrorCode.OWNED);
+    }
+  }
+
   private void assertStillOwned(Holding held) {
     assertThatThrownBy(() -> world.await(rival.activate("inventory", id, Claim.FAIL)))
-        .hasMessageContaining("is owned by \"use/game1\"");
+        .hasMessageContaining("is owned by \"use/game1\"")
+        .isInstanceOfSatisfying(Refusal.class, LodgedGrantTest::assertOwned);
     world.await(owner.write(held, "next"));
   }
 

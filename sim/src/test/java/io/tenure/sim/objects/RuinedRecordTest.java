@@ -103,14 +103,24 @@ class RuinedRecordTest {
   }
 
   @Test
-  void inARetiredClusterThatMarkIsGivenUpAndItsObjectsAreKept() {
-    // A cluster that has no such host writes the directory's anew too.
+  void inARetiredClusterThatLeavesNothingToGiveUpAndItsObjectsAreKept() {
+    ruinThePinsOfARetiredCluster(
+        () -> assertThatThrownBy(this::giveUp).hasMessageContaining("has no lost shard"));
+  }
+
+  /** Beside such a host, the directory's pin is not written anew. */
+  @Test
+  void withAnOlderHostThereThatMarkIsGivenUpAndItsObjectsAreKept() {
     stage =
         new Stage(
             new World(1),
             3,
             group -> group.host("a/h1").install(Release.V0_4),
             List.of("a", "b", "c"));
+    ruinThePinsOfARetiredCluster(this::giveUp);
+  }
+
+  private void ruinThePinsOfARetiredCluster(Runnable operator) {
     save("inventory");
     SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.retire("b", "a", "b");
@@ -118,7 +128,7 @@ class RuinedRecordTest {
     ruinMarks("a", 0);
     restartAll("a");
 
-    giveUp();
+    operator.run();
     stalled.heal();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
     stage.awaitHandover("b");

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nine hosts, each of which may be saving about 300 times a second. */
 class PulseTest {
@@ -68,9 +69,28 @@ class PulseTest {
     // The others have joined the question that confirms an earlier save of their shard.
     assertThat(phases.stream().filter(phase -> phase == 0))
         .hasSizeGreaterThan(phases.size() * 3 / 4);
+    assertClaimsAreAsQuickAs(alone);
+    group.check();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "crowds-delay-grants: a grant waits for its busy relay's next round",
+      withExceptions = AssertionError.class)
+  void aClaimBesideThemIsAsQuickAsInAnIdleCluster() {
+    long[] alone = {slowestGrant(), slowestTakeover()};
+
+    gather();
+
+    // Ten tries can all be lucky.
+    for (int round = 0; round < 10; round++) {
+      assertClaimsAreAsQuickAs(alone);
+    }
+  }
+
+  private void assertClaimsAreAsQuickAs(long[] alone) {
     assertThat(slowestGrant()).isLessThan(alone[0] + Pulse.PERIOD_NANOS / 4);
     assertThat(slowestTakeover()).isLessThan(alone[1] + Pulse.PERIOD_NANOS / 2);
-    group.check();
   }
 
   @Test

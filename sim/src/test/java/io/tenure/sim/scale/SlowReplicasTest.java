@@ -100,6 +100,22 @@ class SlowReplicasTest {
     assertThat(world.probe("shard_host_set_aside")).isZero();
   }
 
+  /** A sync takes from half to twice the time given. */
+  @Test
+  @ExpectedToFail(
+      value = "slow-disks-exclude-hosts: a write of 4 s counts as stuck, whatever others take",
+      withExceptions = AssertionError.class)
+  void norExcludedIfEverySyncTakesManySeconds() {
+    start(5);
+    group.hosts().forEach(host -> host.disk().latency(Duration.ofSeconds(6)));
+    for (Holding holding : held.subList(0, 600)) {
+      var _ = game.write(holding, "sword");
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(world.probe("shard_host_blamed")).isZero();
+  }
+
   private void saveWithEverySyncTaking(Duration sync) {
     group.hosts().forEach(host -> host.disk().latency(sync));
     var outcomes = new ArrayList<Boolean>();

@@ -16,39 +16,61 @@ import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One game server among so many that they cannot all be connected to every host. */
 class CrowdTest {
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private SimClient game;
+  private List<Holding> held;
 
-  @Test
-  void itKeepsToAFewHostsAndLosesNothingWithThem() {
+  private void joinACrowd() {
     group.skipComparingMaps();
     group.addCluster("a", 10, 5);
     group.init(32);
     group.found(List.of("a"), List.of(SimGroup.INVENTORY));
-    SimClient game = group.client("a");
-    List<Holding> held =
+    game = group.client("a");
+    held =
         IntStream.range(0, 64)
             .mapToObj(
                 at -> world.await(game.activate("inventory", "p" + at, Claim.FAIL.orCreate())))
             .toList();
-    Runnable saveAll =
-        () -> world.await(Async.all(held.stream().map(each -> game.write(each, "x")).toList()));
     assertThat(group.connections()).isEqualTo(10);
 
     ClusterSessions sessions = group.node("a").sessions();
     world.await(
         Async.all(IntStream.range(0, 30_000).mapToObj(_ -> sessions.open("", "")).toList()));
     world.runFor(ofSeconds(3));
-    saveAll.run();
+  }
+
+  private void saveAll() {
+    world.await(Async.all(held.stream().map(each -> game.write(each, "x")).toList()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "crowd-takes-fourth-connection: a renewal that meets any save takes one of its own",
+      withExceptions = AssertionError.class)
+  void itHasThreeConnectionsWhileItSaves() {
+    joinACrowd();
+
+    for (long end = world.nowNanos() + ofSeconds(10).toNanos(); world.nowNanos() < end; ) {
+      saveAll();
+      assertThat(group.connections()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void itKeepsToAFewHostsAndLosesNothingWithThem() {
+    joinACrowd();
+    saveAll();
     assertKeepsToThreeHosts();
 
     // The crowd has lapsed by the end of this, but may come back.
     for (Machine<Node> host : group.hosts()) {
       host.kill();
-      saveAll.run();
+      saveAll();
       host.start();
       world.runFor(ofSeconds(5));
       assertKeepsToThreeHosts();
