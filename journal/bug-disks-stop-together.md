@@ -10,6 +10,6 @@
 
 **Cost.** A disk that hangs alone in a quiet cluster is set aside two syncs and up to 75 ms later.
 
-**Left.** Peers' complaints have no such check, so if all disks take many seconds for each sync, they can still get a host excluded.
+**Left.** Peers' complaints have no such check, so if all disks take many seconds for each sync, they can still [get a host excluded](bug-slow-disks-exclude-hosts.md).
 
 **Test.** `HungDiskTest.oneThatCannotKnowBetterIsNotSetAside`. On four real hosts, in one run each, the primary was blamed without the fix and not with it. It was still set aside when its disk alone hung.

@@ -17,4 +17,4 @@ But the second turns ran as their confirmations came, past the scheduler that pu
 
 **A lead.** In 256 MiB that burst slows saves to 0.6 s in about half of the runs, with either room, and one in fifty is then shed. States are read, find no room as answers, and are dropped, so the collector takes a third of the time. Charging each to the scheduler's slice did not end that.
 When such callers keep hanging up, so that answers keep being encoded, a renewal on a new HTTP connection waits too. In 1 GiB the slowest took 0.2 to 4.8 s with two thirds of the room (three runs), and 1.1 to 5.6 s with all (four).
-In 256 MiB on a busy machine, such a call took over 8 s or its session ended in 4 of 16 runs with all of the room, and in none of 9 with two thirds. Callers that keep their connection were not held up so.
+In 256 MiB on a busy machine, such a call took over 8 s or its session ended in 4 of 16 runs with all of the room, and in none of 9 with two thirds. Callers that keep their connection were not held up so. [That wait is fixed](bug-large-looks-delay-connections.md).

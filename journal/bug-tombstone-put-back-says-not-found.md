@@ -10,5 +10,6 @@
 
 **Cost.** A name that was deleted there, and never made again, is `LOST` too.
 Seed 740341 at b0da1117 met that, and the simulator's `LossWatch` called it a loss. It now excuses a name only if its last owner deleted it, at a seat whose older copies of that class were kept.
+A delete excuses nothing, even for a minted id, if it went unanswered and later calls found the object still there (`LossWatchTest`).
 
 **Test.** `PutBackUnnoticedTest.soIsOneThatWasSavedOverItsTombstone`.
