@@ -230,7 +230,10 @@ public final class Survey {
   private Async<ClusterAnswer> join(Question question) {
     Async<ClusterAnswer> waiting = unanswered.get(question);
     if (waiting != null) {
-      return waiting;
+      // Each asker is sent a copy, all in one step. Uncounted, those could fill a link.
+      Permit copy = rpc.memory().permit(Memory.Use.SHOWING);
+      waiting.always(() -> rpc.scheduler().soon(copy::close));
+      return waiting.map(copy::keep);
     }
     var shared = new Async<ClusterAnswer>();
     unanswered.put(question, shared);

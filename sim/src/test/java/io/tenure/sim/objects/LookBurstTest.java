@@ -7,11 +7,13 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.sim.world.HeapGauge;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Looks at a large state wait for a paused replica. Of any two hosts, one is such a backup. */
+/** Many callers look at one large state together. */
 final class LookBurstTest {
   private final Stage stage =
       new Stage(
@@ -20,6 +22,7 @@ final class LookBurstTest {
           group -> group.hosts().forEach(host -> host.heap(HeapGauge.HEAP_BYTES)),
           List.of("a"));
 
+  /** They wait for a paused replica. Of any two hosts, one is such a backup. */
   @ParameterizedTest
   @ValueSource(strings = {"a/h2", "a/h3"})
   void theirStatesStayCounted(String paused) {
@@ -36,6 +39,32 @@ final class LookBurstTest {
     stage.group.hosts().forEach(HeapGauge::assertFits);
     stage.group.host(paused).resume();
     stage.run(10);
+    assertThat(stage.group.hosts()).allMatch(host -> host.get().work().memory().statesBytes() == 0);
+  }
+
+  /** A real link that holds 48 MiB drops every packet, other owners' saves too. */
+  @Test
+  void lookUpsThatShareAnAnswerDoNotFillALink() {
+    var held = stage.hold("a", "inventory", "big");
+    stage.await(stage.client("a").write(held, HeapGauge.largestState()));
+    var bytesByInstant = new HashMap<Long, Long>();
+    stage
+        .world
+        .network()
+        .watch(
+            flight ->
+                bytesByInstant.merge(stage.world.nowNanos(), (long) flight.bytes(), Long::sum));
+
+    for (var host : stage.group.hosts()) {
+      for (int n = 0; n < 40; n++) {
+        var _ = host.get().objects().inspector().show("inventory", "big", true, false);
+      }
+      stage.run(10);
+    }
+
+    assertThat(bytesByInstant.values())
+        .anyMatch(bytes -> bytes > 4 << 20)
+        .allMatch(bytes -> bytes < 48 << 20);
     assertThat(stage.group.hosts()).allMatch(host -> host.get().work().memory().statesBytes() == 0);
   }
 }
