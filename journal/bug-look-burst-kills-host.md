@@ -21,3 +21,4 @@ claims.
 others for those 30 s.
 
 **Test.** `ReadBurstTest`.
+On a starved machine its binary case once found a connection closed, after 27 s. Its last callers greeted the host only with their requests, which can be past the 10 s that a handshake may take. They now greet as they connect.

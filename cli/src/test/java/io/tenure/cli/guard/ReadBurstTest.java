@@ -75,7 +75,9 @@ class ReadBurstTest {
   @ValueSource(strings = {"/look", "?state"})
   void overHttp(String call) throws IOException {
     burst(
-        host.http(), ("GET /v1/objects/world/big" + call + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
+        host.http(),
+        "",
+        ("GET /v1/objects/world/big" + call + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
 
     var statuses = new ArrayList<String>();
     for (Socket caller : callers) {
@@ -89,8 +91,8 @@ class ReadBurstTest {
   void overTheBinaryPort() throws IOException {
     byte[] look =
         Request.newBuilder().setId(1).setLook(Requests.name("world", "big")).build().toByteArray();
-    ByteBuffer request = ByteBuffer.allocate(8 + look.length).put("TNC1".getBytes(US_ASCII));
-    burst("//" + host.address(), request.putInt(look.length).put(look).array());
+    ByteBuffer request = ByteBuffer.allocate(4 + look.length);
+    burst("//" + host.address(), "TNC1", request.putInt(look.length).put(look).array());
 
     var outcomes = new ArrayList<String>();
     for (Socket caller : callers) {
@@ -106,11 +108,12 @@ class ReadBurstTest {
   }
 
   /** Half come at once, to fill the heap, and half in a stream, to fill the sockets' buffers. */
-  private void burst(String url, byte[] request) throws IOException {
+  private void burst(String url, String greeting, byte[] request) throws IOException {
     URI port = URI.create(url);
     while (callers.size() < CALLERS) {
       var caller = new Socket(port.getHost(), port.getPort());
       caller.setSoTimeout(60_000);
+      caller.getOutputStream().write(greeting.getBytes(US_ASCII));
       callers.add(caller);
     }
     for (int n = 0; n < CALLERS; n++) {
