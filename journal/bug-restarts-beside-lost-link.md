@@ -7,6 +7,8 @@ One restart already does harm: half a minute after it, 33 logins of 64 were refu
 
 **Cause.** A restarted voter must hear both others before it votes, since its disk may have been put back. The controller's messages take no [bypass](bug-one-link-stops-all-saves.md).
 
-**Not tried.** Its question and the answers could take one. A bypass is chosen from the roster, though, which a restarted host may not have yet.
+**An attempt that was not merged.** `Bypasses` also covered `VoterQuestion` and `VoterAnswer`, and `Consensus` reported voters that were silent for two rounds.
+The test below and the simulator's other tests of the controller passed. It had no run on seeds or real hosts, and it touches every restart.
+A bypass is chosen from the roster, which a restarted host may not have while there is no leader.
 
 **Test.** `LostRouteTest.bothEndsCanBeRestartedInTurn`, which is expected to fail.
