@@ -8,6 +8,6 @@
 
 **Fix.** It must be allowed every class that both ends may hold (`Gatekeeper.mayCarry`). That is checked at each message, so a new rule counts at once.
 
-**Cost.** With no such host there was no bypass for any class, until [an excluded one could be used blind](bug-other-class-bars-bypass.md).
+**Cost.** With no such host there is [no bypass](bug-other-class-bars-bypass.md), for any class. That file has the other options.
 
 **Test.** `LostRouteTest.noStateGoesThroughAHostThatARuleExcludes`.

@@ -10,6 +10,6 @@
 
 **Not taken.** Keeping an excluded host as the last resort. It would be used whenever the allowed host that was drawn had lost its route too.
 
-**Cost.** If only excluded hosts still had the route, there was no bypass, until [they could be used blind](bug-other-class-bars-bypass.md).
+**Cost.** If only excluded hosts still have the route, there is [no bypass](bug-other-class-bars-bypass.md).
 
 **Tests.** `LostRouteTest.copiesToAStandbyAvoidAnExcludedHostToo` and `evenIfNoOtherHasARoute`.

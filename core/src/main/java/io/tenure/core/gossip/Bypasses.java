@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It covers all that goes to other clusters, and all that concerns shards. The controller and
  * the judge of health keep to their own links, since they must know who reaches whom.
- *
- * <p>All classes share a route. A neighbour that the rules of any of them exclude is the last
- * resort, and all that it passes on is hidden from it.
  */
 public final class Bypasses implements Messenger.Paths {
   private static final Logger LOG = LoggerFactory.getLogger(Bypasses.class);
@@ -93,18 +90,12 @@ public final class Bypasses implements Messenger.Paths {
   @Override
   public @Nullable Address via(Address to, Class<? extends Message> type) {
     Route route = underReview.isEmpty() ? null : underReview.get(to);
-    if (route == null || route.via == null || !covers(to, type) || neighbour(route.via) == null) {
+    if (route == null || route.via == null || !covers(to, type) || !isAllowed(route.via, to)) {
       return null;
     }
     ports.probe().count("call_bypassed");
     route.usedNanos = now();
     return route.via;
-  }
-
-  @Override
-  public boolean hidesFrom(Address via, Address to) {
-    Roster.Host third = neighbour(via);
-    return third == null || !mayCarry.test(third, endsInCluster(to));
   }
 
   @Override
@@ -117,7 +108,7 @@ public final class Bypasses implements Messenger.Paths {
   /** A batch's acknowledgement goes back the same way, and need not wait for a second review. */
   @Override
   public void cameThrough(Address from, Address via) {
-    if (neighbour(from) != null && neighbour(via) != null) {
+    if (neighbour(from) != null && isAllowed(via, from)) {
       Route route = doubt(from);
       if (route.via == null && !route.provedDirect) {
         note(from, route, via);
@@ -133,6 +124,11 @@ public final class Bypasses implements Messenger.Paths {
     }
     Roster.Host own = neighbour(to);
     return own == null || (own.up() && Side.handling(type) == Side.SHARDS);
+  }
+
+  private boolean isAllowed(Address via, Address to) {
+    Roster.Host third = neighbour(via);
+    return third != null && mayCarry.test(third, endsInCluster(to));
   }
 
   private List<Roster.Host> endsInCluster(Address to) {
@@ -175,13 +171,8 @@ public final class Bypasses implements Messenger.Paths {
 
   /** Tries all ways at once, as a peer that is merely slow or busy is so by any. */
   private void compareWays(Address to, Route route) {
-    List<Roster.Host> ends = endsInCluster(to);
-    Predicate<Roster.Host> allowed = host -> mayCarry.test(host, ends);
     List<Address> ways =
-        Stream.of(allowed, allowed.negate())
-            .flatMap(kind -> Stream.of(isSick.negate().and(kind), isSick.and(kind)))
-            .flatMap(kind -> drawWays(to, route, kind))
-            .toList();
+        Stream.concat(drawWays(to, route, isSick.negate()), drawWays(to, route, isSick)).toList();
     if (ways.isEmpty()) {
       underReview.remove(to);
       return;
@@ -238,7 +229,7 @@ public final class Bypasses implements Messenger.Paths {
     var byPreference = new TreeMap<Integer, List<Address>>();
     for (Roster.Host host : roster.get().hosts()) {
       Address via = host.peer().address();
-      if (host.up() && !ends.contains(host) && kind.test(host)) {
+      if (host.up() && !ends.contains(host) && kind.test(host) && mayCarry.test(host, ends)) {
         int place = via.equals(route.via) ? Integer.MIN_VALUE : racks.indexOf(host.rack());
         byPreference.computeIfAbsent(place, _ -> new ArrayList<>()).add(via);
       }

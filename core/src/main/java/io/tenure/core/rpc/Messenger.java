@@ -70,11 +70,6 @@ public final class Messenger {
       return null;
     }
 
-    /** Whether what goes that way must be unreadable to the host that it goes through. */
-    default boolean hidesFrom(Address via, Address to) {
-      return false;
-    }
-
     default void unanswered(Address to, Class<? extends Message> type) {}
 
     /** A one-way message has come through a third host. */
@@ -92,11 +87,8 @@ public final class Messenger {
     void receive(Peer from, byte[] bytes, int offset, int length);
   }
 
-  /** A host that passes a packet on, and whether the packet is hidden from it. */
-  private record Carrier(Address address, boolean blind) {}
-
   /** A packet's sender, and the host that passed it on, if one did. */
-  private record Origin(Peer peer, @Nullable Carrier via) {}
+  private record Origin(Peer peer, @Nullable Address via) {}
 
   private record Sibling(Messenger messenger, Hop hop) {}
 
@@ -265,7 +257,7 @@ public final class Messenger {
 
   public void send(Address to, Message body) {
     if (fits(body)) {
-      transmit(to, carrier(paths.via(to, body.getClass()), to), 0, body);
+      transmit(to, paths.via(to, body.getClass()), 0, body);
     }
   }
 
@@ -309,7 +301,7 @@ public final class Messenger {
     long dueNanos = ports.scheduler().nowNanos() + timeoutNanos;
     var call = new Call(to, via == null ? to : via, request, dueNanos, timer);
     calls.put(id, call);
-    transmit(to, carrier(via, to), id, request);
+    transmit(to, via, id, request);
     return call.reply.map(
         body -> {
           if (replyType.isInstance(body)) {
@@ -436,14 +428,10 @@ public final class Messenger {
     }
   }
 
-  private @Nullable Carrier carrier(@Nullable Address via, Address to) {
-    return via == null ? null : new Carrier(via, paths.hidesFrom(via, to));
-  }
-
-  private void transmit(Address to, @Nullable Carrier via, long call, Message body) {
+  private void transmit(Address to, @Nullable Address via, long call, Message body) {
     var packet = head.stamp(call, body);
     if (via != null) {
-      send(via.address(), Relays.wrap(ports.self(), to, packet, via.blind()));
+      send(via, Relays.wrap(ports.self(), to, packet));
     } else if (to.equals(ports.self().address())) {
       ports.scheduler().soon(() -> dispatch(new Origin(ports.self(), null), packet));
     } else {
@@ -462,7 +450,7 @@ public final class Messenger {
       if (packet.call() == 0) {
         paths.cameThrough(sender.address(), lastHop.address());
       }
-      dispatch(new Origin(sender, new Carrier(lastHop.address(), envelope.getHidden())), packet);
+      dispatch(new Origin(sender, lastHop.address()), packet);
     }
   }
 

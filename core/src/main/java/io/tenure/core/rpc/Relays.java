@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Relays {
   private Relays() {}
 
-  static RelayedPacket wrap(Peer from, Address to, Packet packet, boolean hidden) {
+  static RelayedPacket wrap(Peer from, Address to, Packet packet) {
     return RelayedPacket.newBuilder()
         .setFrom(
             LinkHello.newBuilder()
@@ -24,7 +24,6 @@ public final class Relays {
                 .setIncarnation(from.incarnation())
                 .setAddress(from.address().text()))
         .setTo(to.text())
-        .setHidden(hidden)
         .setTypeId(Network.typeId(packet.body()))
         .setGroup(packet.group())
         .setClusterId(packet.clusterId())

@@ -209,8 +209,9 @@ final class Link extends Framed {
       network.deliverFlat(from, stamps, outbox.scratch().lend(frame), frame.readableBytes());
     } else {
       Message body = outbox.scratch().parse(parser, frame);
-      if (body instanceof RelayedPacket envelope) {
-        body = network.opened(Objects.requireNonNull(channel), envelope);
+      if (body instanceof RelayedPacket envelope
+          && !network.guard().isAuthentic(Objects.requireNonNull(channel), envelope)) {
+        throw new InvalidProtocolBufferException("it is relayed, with no proof of who sent it");
       }
       network.deliver(from, new Packet(group, clusterId, version, call, body));
     }

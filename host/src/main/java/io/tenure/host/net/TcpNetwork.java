@@ -69,7 +69,6 @@ public final class TcpNetwork implements Network {
   /** For each address dialled, the hosts that the certificates shown there were bound to. */
   private final Map<Address, Set<Optional<String>>> reached = new HashMap<>();
 
-  private Ciphers ciphers = new Ciphers();
   private @Nullable Receiver receiver;
   private @Nullable Sender sender;
 
@@ -89,11 +88,10 @@ public final class TcpNetwork implements Network {
     loop.every(NAME_REVIEW_NANOS, this::reviewNames);
   }
 
-  /** Has two threads' ports tell each other of the processes that they meet, and share keys. */
+  /** Has two threads' ports tell each other of the processes that they meet. */
   public void pairWith(TcpNetwork other) {
     siblings.add(other);
     other.siblings.add(this);
-    other.ciphers = ciphers;
   }
 
   /** Before any link is made. What keeps leases alive never waits for that thread. */
@@ -115,37 +113,20 @@ public final class TcpNetwork implements Network {
   public void send(Address to, Packet packet) {
     Side far = oneThreaded.contains(to) ? side : Side.of(packet);
     Link link = linkWithRoom(to, new Way(side, far, Lane.of(packet.body())));
-    if (link == null) {
-      return;
+    if (link != null) {
+      link.send(sealed(packet));
     }
+  }
+
+  private Packet sealed(Packet packet) {
     if (packet.body() instanceof RelayedPacket envelope && !envelope.getPassedOn()) {
-      RelayedPacket body = sealed(envelope);
-      if (body != null) {
-        link.send(
-            new Packet(packet.group(), packet.clusterId(), packet.version(), packet.call(), body));
+      RelayedPacket body = guard.seal(envelope);
+      if (body.getSerializedSize() <= MAX_BODY_BYTES) {
+        return new Packet(
+            packet.group(), packet.clusterId(), packet.version(), packet.call(), body);
       }
-    } else {
-      link.send(packet);
     }
-  }
-
-  /** Null for one that is to be hidden, and cannot be. */
-  private @Nullable RelayedPacket sealed(RelayedPacket envelope) {
-    RelayedPacket unsealed = envelope.getHidden() ? ciphers.hide(envelope) : envelope;
-    if (unsealed == null || unsealed.getSerializedSize() > MAX_BODY_BYTES) {
-      return null;
-    }
-    RelayedPacket body = guard.seal(unsealed);
-    return body.getSerializedSize() <= MAX_BODY_BYTES ? body : unsealed;
-  }
-
-  /** An envelope that has come, as its sender wrote it if it is for this host. */
-  RelayedPacket opened(Channel connection, RelayedPacket envelope)
-      throws InvalidProtocolBufferException {
-    if (!guard.isAuthentic(connection, envelope)) {
-      throw new InvalidProtocolBufferException("it is relayed, with no proof of who sent it");
-    }
-    return envelope.getHidden() && envelope.getPassedOn() ? ciphers.reveal(envelope) : envelope;
+    return packet;
   }
 
   @Override

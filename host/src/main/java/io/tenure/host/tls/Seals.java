@@ -9,20 +9,25 @@ import io.tenure.core.wire.Introduction;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.core.wire.PathProbe;
 import io.tenure.core.wire.RelayedPacket;
-import io.tenure.host.net.ProcessKey;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Signer;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
 import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.crypto.KeyAgreement;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * thread may call this.
  */
 final class Seals {
+  private static final String AGREEMENT = "X25519";
   private static final String MAC = "HmacSHA256";
   private static final ByteString PURPOSE = ByteString.copyFromUtf8("Tenure introduction\0");
   private static final int PROBE = Network.typeId(PathProbe.getDefaultInstance());
@@ -40,12 +46,17 @@ final class Seals {
   private record Known(Peer peer, Introduction introduction, Holder holder, SecretKey key) {}
 
   private final CertificateFile file;
-  private final ProcessKey pair = new ProcessKey();
+  private final KeyPair pair;
   private final Map<Address, Known> known = new ConcurrentHashMap<>();
   private volatile @Nullable Own own;
 
   Seals(CertificateFile file) {
     this.file = file;
+    try {
+      pair = KeyPairGenerator.getInstance(AGREEMENT).generateKeyPair();
+    } catch (GeneralSecurityException inEveryJdk) {
+      throw new IllegalStateException(inEveryJdk);
+    }
   }
 
   RelayedPacket seal(RelayedPacket envelope) {
@@ -76,7 +87,7 @@ final class Seals {
     Credentials reading = file.current();
     Own made = own;
     if (made == null || !made.reading().equals(reading)) {
-      ByteString key = pair.publicKey();
+      ByteString key = ByteString.copyFrom(pair.getPublic().getEncoded());
       var introduction =
           Introduction.newBuilder()
               .setCertificate(ByteString.copyFrom(reading.certificate().getEncoded()))
@@ -111,9 +122,18 @@ final class Seals {
         || !Signer.verify(certificate, signed, shown.getSignature().toByteArray())) {
       throw new SignatureException("the introduction is not from " + peer);
     }
-    sender = new Known(peer, shown, holder, pair.agree(shown.getPublicKey(), MAC));
+    sender = new Known(peer, shown, holder, agree(shown.getPublicKey()));
     known.put(peer.address(), sender);
     return sender;
+  }
+
+  private SecretKey agree(ByteString publicKey) throws GeneralSecurityException {
+    var encoded = new X509EncodedKeySpec(publicKey.toByteArray());
+    var agreement = KeyAgreement.getInstance(AGREEMENT);
+    agreement.init(pair.getPrivate());
+    agreement.doPhase(KeyFactory.getInstance(AGREEMENT).generatePublic(encoded), true);
+    return new SecretKeySpec(
+        MessageDigest.getInstance("SHA-256").digest(agreement.generateSecret()), MAC);
   }
 
   private static byte[] signedPart(LinkHello sender, ByteString publicKey) {
