@@ -31,7 +31,8 @@ class SoleVoterCloneTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
 
   private Machine<Node> start(int clusters) {
-    List<String> names = clusters == 1 ? List.of("b") : List.of("a", "b", "c").subList(0, clusters);
+    List<String> names =
+        clusters == 1 ? List.of("b") : List.of("a", "b", "c", "d").subList(0, clusters);
     names.forEach(name -> group.addCluster(name, 1, 1));
     group.skipComparingMaps();
     group.init(2);
@@ -84,6 +85,25 @@ class SoleVoterCloneTest {
 
     assertThatThrownBy(() -> group.change("c", new ConfigChange.Retire(List.of("a"), true, "c")))
         .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copy-in-even-group: a majority with the copy need not meet the original's half",
+      withExceptions = AssertionError.class)
+  void norDoesItServeInTheOtherHalfOfFour() {
+    Machine<Node> original = start(4);
+    Machine<Node> copy = group.cloneOf(original);
+    world
+        .network()
+        .cut(
+            List.of(original, group.host("a/h1")),
+            List.of(copy, group.host("c/h1"), group.host("d/h1")));
+
+    copy.start();
+    world.runFor(ofSeconds(40));
+
+    assertThat(List.of(original, copy)).filteredOn(SoleVoterCloneTest::serves).hasSize(1);
   }
 
   @Test
