@@ -10,6 +10,6 @@
 Until then [the standing that it gives counts for less](bug-copy-votes.md), and it keeps no standby's copy.
 
 **Cost.** On c's side this looks just like a reboot of a while b is dark, so both are refused. A one-host cluster of three that reboots beside a dark one waits for it or for `cluster recover --current`, and the third has no standing meanwhile.
-In a group of four or more, one dark cluster holds nothing up. A restart of the process waits for nothing.
+In a group of five or more, one dark cluster holds nothing up. A restart of the process waits for nothing.
 
 **Tests.** `SoleVoterCloneTest.norDoesItGiveStanding…` and `soARebootBesideADarkCluster…`.

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * remembers a standing which still runs, or an operator's word.
  *
  * <p>A sole voter that has moved may be a copy, whose original has voted since. So in a larger
- * group too it needs another member of every majority, and until then counts for less in a {@link
+ * group too it needs another member of every half, and until then counts for less in a {@link
  * Quorum}.
  *
  * <p>In a group of any size, it gives out no record until it has asked what the others remember.
@@ -76,7 +76,7 @@ public final class ColdStart {
   }
 
   private int needed(Configuration configuration, List<Async<StandingReply>> answers) {
-    return Quorum.half(answers) + (needsOthers(configuration) ? 1 : 0);
+    return needsOthers(configuration) ? Quorum.withCopy(answers) : Quorum.half(answers);
   }
 
   private Async<?> unopposed(

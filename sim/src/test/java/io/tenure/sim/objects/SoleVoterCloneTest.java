@@ -88,9 +88,6 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copy-in-even-group: a majority with the copy need not meet the original's half",
-      withExceptions = AssertionError.class)
   void norDoesItServeInTheOtherHalfOfFour() {
     Machine<Node> original = start(4);
     Machine<Node> copy = group.cloneOf(original);
