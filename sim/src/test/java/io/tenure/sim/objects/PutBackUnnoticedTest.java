@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -9,6 +10,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.protocol.wire.ErrorCode;
@@ -221,10 +223,7 @@ class PutBackUnnoticedTest {
   void aHomeKeepsItsCopiesIfAStandbyWasAbandoned() {
     List<String> clusters = List.of("a", "b", "c", "d");
     Stage stage = withOldState(clusters, "escrow");
-    var standbys = Map.of("a", List.of("b", "c"), "c", List.of("b", "d"));
-    var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
-    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
-    stage.awaitHandover("a");
+    nameStandbys(stage, Map.of("a", List.of("b", "c"), "c", List.of("b", "d")));
     sayPutBack(stage, "a");
     stage.darken("c");
     stage.retire("b", "c", "b");
@@ -236,6 +235,87 @@ class PutBackUnnoticedTest {
 
     stage.awaitHandover("a");
     assertThat(clusters).map(id -> stage.shown("a", "escrow", id)).containsOnly("old");
+  }
+
+  @Test
+  void orIfItWasCopiedToAStandbyWhoseShardsAreStillClosed() {
+    Stage stage = withAChainOfStandbys();
+    sayPutBack(stage, "b");
+    stage.run(60);
+    sayPutBack(stage, "a");
+
+    List.of("a", "b").forEach(each -> keepOlder(stage, each));
+    giveUpTheRest(stage);
+
+    assertThat(stage.shown("c", "escrow", "a")).isEqualTo("old");
+  }
+
+  @Test
+  void aWordTellsOfAnEarlierOneThatItPutsIntoEffect() {
+    Stage stage = withAChainOfStandbys();
+    sayPutBack(stage, "a");
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+
+    assertThat(keepOlder(stage, "a")).endsWith("not of escrow");
+    assertThat(keepOlder(stage, "b")).endsWith("; a now keeps its older copies of escrow");
+  }
+
+  @Test
+  void noListOfARebuiltClusterLosesItsStandbysUntilThatIsUpgraded() {
+    var stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> {
+              group.skipComparingMaps();
+              group.hosts("b").forEach(host -> host.install(Release.V0_4));
+            },
+            List.of("a", "b", "c"));
+    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
+    sayPutBack(stage, "a");
+    sayPutBack(stage, "c");
+
+    assertThat(stage.refusal(stage.group.node("a").aftermath().questions().keepOlder("test")))
+        .isEqualTo(ErrorCode.INVALID);
+
+    for (Machine<Node> host : stage.group.hosts("b")) {
+      host.powerOff();
+      host.install(Release.V0_4_1);
+      host.start();
+      stage.run(30);
+    }
+    assertThat(keepOlder(stage, "a")).endsWith("also of escrow");
+  }
+
+  @Test
+  void olderCopiesAreNotGivenUpBesideADarkStandby() {
+    Stage stage = withAChainOfStandbys();
+    stage.darken("c");
+    sayPutBack(stage, "a");
+    stage.retire("b", "c", "d");
+    keepOlder(stage, "a");
+
+    assertThatThrownBy(() -> new Forgetting(stage).giveUpRuins("a"))
+        .hasMessageContaining("while c is dark");
+    stage.run(60);
+    stage.abandon("b", "c");
+    keepOlder(stage, "a");
+
+    stage.run(90);
+    assertThat(stage.shown("a", "escrow", "a")).isEqualTo("old");
+  }
+
+  private static Stage withAChainOfStandbys() {
+    Stage stage = withOldState(List.of("a", "b", "c", "d", "e"), "escrow");
+    nameStandbys(
+        stage, Map.of("a", List.of("b", "c"), "b", List.of("c", "d"), "c", List.of("d", "e")));
+    return stage;
+  }
+
+  private static void nameStandbys(Stage stage, Map<String, List<String>> standbys) {
+    var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
+    stage.awaitHandover("a");
   }
 
   /** Clusters a and b are put back to before every cluster's last write, and have said so. */

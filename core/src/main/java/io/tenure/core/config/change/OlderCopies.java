@@ -1,10 +1,12 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.ShardLoss;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,6 +42,41 @@ final class OlderCopies {
     }
   }
 
+  /**
+   * 0.4.0 keeps a class whose list has lost its standbys, but then goes on standing by for other
+   * clusters with its older copies.
+   */
+  void requireUpgradedHolders(Surroundings world) {
+    for (KeeperList.Builder list : lists().toList()) {
+      Seat holder = Seats.byId(next, list.getMembers(0));
+      if (list.getLostStandbysIn() == next.getVersion()
+          && Seats.of(next, holder.getClusterId()) != null
+          && closing(holder.getId()).findAny().isPresent()
+          && !world.release(holder.getClusterId()).atLeast(Release.V0_4_1)) {
+        throw NextConfiguration.invalid(
+            "%s was rebuilt too, and has hosts of an earlier release; upgrade them to 0.4.1, and try again",
+            holder.getCluster());
+      }
+    }
+  }
+
+  /** If such a standby is abandoned later, the copies that are given up were the last ones. */
+  void requireNoDarkStandby(Seat holder, Surroundings world) {
+    closing(holder.getId())
+        .flatMap(rebuild -> lists().filter(list -> concerns(rebuild, list.getMembers(0))))
+        .flatMap(OlderCopies::standbys)
+        .map(member -> Seats.byId(next, member))
+        .filter(seat -> seat.getAbandonedVersion() == 0 && !world.isHeard(seat.getClusterId()))
+        .findFirst()
+        .ifPresent(
+            dark -> {
+              throw NextConfiguration.invalid(
+                  "%s has older copies that its standbys cannot replace while %s is dark. Bring that back, or"
+                      + " retire and abandon it and then run `tenure cluster recover --keep-older` here",
+                  holder.getCluster(), dark.getCluster());
+            });
+  }
+
   /** False once all that the cluster had of the class has been handed over. */
   boolean areStillListed(RebuildOrBuilder rebuild) {
     return !listsOf(rebuild).isEmpty();
@@ -72,8 +109,27 @@ final class OlderCopies {
     Gone gone = Gone.in(next);
     return gone.isAbandoned(standby)
         || gone.gaveUpAll(standby, table)
+        || closing(standby).anyMatch(this::isOlder)
         || next.getRebuildsOrBuilderList().stream()
             .anyMatch(each -> concerns(each, standby) && isOlder(each));
+  }
+
+  /**
+   * The rebuilds for which a member's shards are still closed, under any of its cluster's seats.
+   */
+  private Stream<? extends RebuildOrBuilder> closing(int member) {
+    long cluster = Seats.byId(next, member).getClusterId();
+    long lastLoss =
+        next.getLossesList().stream()
+            .filter(loss -> loss.getClusterId() == cluster)
+            .filter(
+                loss -> loss.getTablesList().stream().anyMatch(lost -> lost.getTable() == table))
+            .mapToLong(ShardLoss::getVersion)
+            .max()
+            .orElse(0);
+    return next.getRebuildsOrBuilderList().stream()
+        .filter(each -> each.getClusterId() == cluster && each.getOlderTablesList().contains(table))
+        .filter(each -> each.getVersion() >= lastLoss);
   }
 
   /** Copies that only await {@code --unchanged} are not, until the other word is given instead. */
@@ -93,11 +149,15 @@ final class OlderCopies {
   }
 
   private List<KeeperList.Builder> listsOf(RebuildOrBuilder rebuild) {
-    return next.getChainsBuilderList().stream()
-        .filter(chain -> chain.getTable() == table)
-        .flatMap(chain -> chain.getListsBuilderList().stream())
+    return lists()
         .filter(list -> list.getMembersList().stream().anyMatch(each -> concerns(rebuild, each)))
         .toList();
+  }
+
+  private Stream<KeeperList.Builder> lists() {
+    return next.getChainsBuilderList().stream()
+        .filter(chain -> chain.getTable() == table)
+        .flatMap(chain -> chain.getListsBuilderList().stream());
   }
 
   private static Stream<Integer> standbys(KeeperList.Builder list) {

@@ -6,10 +6,12 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -96,7 +98,8 @@ final class Rebuilding {
    * Where other clusters have copies of all, those are the later, so the table is left to give up.
    * The word stands, and keeps the table if a later one shows that they may be older too.
    */
-  static String keepOlder(Configuration.Builder next, ConfigChange.KeepOlder change) {
+  static String keepOlder(
+      Configuration.Builder next, ConfigChange.KeepOlder change, Surroundings world) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
     List<Rebuild.Builder> inherited = inheritedBy(next, change.clusterId());
     if (rebuilds.isEmpty() && inherited.isEmpty()) {
@@ -104,6 +107,7 @@ final class Rebuilding {
     }
     inherited.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
     rebuilds.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()).setKeepsOlder(true));
+    var elsewhere = new TreeSet<String>();
     for (ObjectClass type : next.getClassesList()) {
       int table = type.getTable();
       long putBackIn =
@@ -122,8 +126,21 @@ final class Rebuilding {
       asking.stream()
           .filter(each -> each.getKeptTablesList().contains(table) || !copies.areStillListed(each))
           .forEach(each -> doubtOnly(each, other -> other != table));
+      copies.requireUpgradedHolders(world);
+      for (Rebuild.Builder each : asking) {
+        Seat seat = Seats.of(next, each.getClusterId());
+        if (seat != null
+            && each.getClusterId() != change.clusterId()
+            && each.getKeptTablesList().contains(table)) {
+          elsewhere.add(
+              "; %s now keeps its older copies of %s".formatted(seat.getCluster(), type.getName()));
+        }
+      }
     }
-    return "keep the older copies of " + change.cluster() + protectedOutcome(next, rebuilds);
+    return "keep the older copies of "
+        + change.cluster()
+        + protectedOutcome(next, rebuilds)
+        + String.join("", elsewhere);
   }
 
   /** An operator cannot tell beforehand what the word does to these classes. */
