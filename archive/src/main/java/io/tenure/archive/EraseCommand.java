@@ -114,7 +114,7 @@ final class EraseCommand implements Callable<Integer> {
         erased.add(new PurgeRoutes.Erased(object.className(), object.id(), reach.generation()));
       } catch (CommandFailure failure) {
         refused.add(object.className() + "/" + object.id());
-        out.progress(refused.getLast() + ": " + failure.getMessage());
+        out.progress(Output.oneLine(refused.getLast()) + ": " + failure.getMessage());
       }
     }
     out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");

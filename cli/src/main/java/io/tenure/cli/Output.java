@@ -53,12 +53,17 @@ public final class Output {
     for (List<?> row : rows) {
       var line = new StringBuilder();
       for (int column = 0; column < row.size(); column++) {
-        String cell = row.get(column).toString().replace('\n', ' ');
+        String cell = oneLine(row.get(column).toString());
         line.append(cell).repeat(' ', widths.get(column) - cell.length() + 2);
       }
       text.append(line.toString().stripTrailing()).append('\n');
     }
     return text.toString();
+  }
+
+  /** An id or a label may have a newline in it, which must not start a line. */
+  public static String oneLine(String text) {
+    return text.replace('\n', ' ');
   }
 
   /** Labels and comments come from users, and must not drive the terminal. */

@@ -36,7 +36,8 @@ abstract class EditCommands implements Callable<Integer> {
     long version = visit.take(create && (ifVersion == null || ifVersion == 0));
     if (ifVersion != null && ifVersion != version) {
       throw CommandFailure.refused(
-          "%s is at version %d, so it was not changed; look at it again".formatted(name, version));
+          "%s is at version %d, so it was not changed; look at it again"
+              .formatted(Output.oneLine(name), version));
     }
     return version;
   }
@@ -55,7 +56,9 @@ abstract class EditCommands implements Callable<Integer> {
       try (var visit = new Visit(host.client(), ObjectName.parse(name))) {
         long version = take(visit, create) + 1;
         visit.write(state);
-        out.print(new Report(name, version), () -> name + " is saved as version " + version);
+        out.print(
+            new Report(name, version),
+            () -> Output.oneLine(name) + " is saved as version " + version);
       }
       return 0;
     }
@@ -83,7 +86,9 @@ abstract class EditCommands implements Callable<Integer> {
       try (var visit = new Visit(host.client(), ObjectName.parse(name))) {
         long version = take(visit, false);
         visit.delete(discard);
-        out.print(new Report(name, version), () -> name + " is deleted, at version " + version);
+        out.print(
+            new Report(name, version),
+            () -> Output.oneLine(name) + " is deleted, at version " + version);
       }
       return 0;
     }

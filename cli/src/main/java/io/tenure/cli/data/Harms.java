@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Output;
 import io.tenure.protocol.wire.ObjectRef;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +20,7 @@ final class Harms {
   /** Adds nothing if there are no names. */
   void add(String harm, Collection<String> names) {
     if (!names.isEmpty()) {
-      add(harm + ": " + String.join(", ", new TreeSet<>(names)));
+      add(harm + ": " + Output.oneLine(String.join(", ", new TreeSet<>(names))));
     }
   }
 

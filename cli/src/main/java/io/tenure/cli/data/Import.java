@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.cli.Output;
 import io.tenure.host.api.CatalogRoutes.Saved;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +37,7 @@ public final class Import {
       return kept == minted
           ? summary
           : "%s\n%d were left alone, since they differ, were deleted, are LOST or have moved: %s"
-              .formatted(summary, kept - minted, String.join(", ", examples));
+              .formatted(summary, kept - minted, Output.oneLine(String.join(", ", examples)));
     }
   }
 

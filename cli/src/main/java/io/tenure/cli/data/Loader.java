@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Output;
 import io.tenure.cli.data.Import.Tally;
 import io.tenure.host.api.CatalogRoutes.Batch;
 import io.tenure.host.api.CatalogRoutes.Outcome;
@@ -173,7 +174,8 @@ final class Loader {
         } else if (Backoff.isPassing(outcome.error()) && (!again.isEmpty() || backoff.pause())) {
           again.add(left.get(i));
         } else {
-          throw CommandFailure.of(outcome.error(), left.get(i).id() + ": " + outcome.message());
+          throw CommandFailure.of(
+              outcome.error(), Output.oneLine(left.get(i).id()) + ": " + outcome.message());
         }
       }
       left = again;

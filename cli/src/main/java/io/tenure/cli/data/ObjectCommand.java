@@ -108,7 +108,7 @@ public final class ObjectCommand implements Subcommand {
               host.client(),
               className,
               progress,
-              id -> out.print(new Stranded(id, true), () -> id));
+              id -> out.print(new Stranded(id, true), () -> Output.oneLine(id)));
       out.progress(
           count + " stranded objects are known. Minted ids that never left their cluster are not.");
     }
@@ -116,7 +116,7 @@ public final class ObjectCommand implements Subcommand {
     private synchronized void print(ObjectInfo object) {
       out.print(
           object,
-          () -> object.id().replace('\n', ' ') + "  " + object.home() + "  " + object.version());
+          () -> Output.oneLine(object.id()) + "  " + object.home() + "  " + object.version());
     }
   }
 }

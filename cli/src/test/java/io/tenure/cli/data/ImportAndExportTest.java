@@ -33,6 +33,7 @@ class ImportAndExportTest {
         renamed: *plain
         old: *plain
         twice: *plain
+        odd: *plain
       """;
 
   @TempDir static Path folder;
@@ -67,6 +68,18 @@ class ImportAndExportTest {
 
     assertThat(resumed.out()).contains("1 created", "1 were left alone", "early");
     assertThat(resumed.status()).isOne();
+  }
+
+  @Test
+  void aNewlineInAnIdStartsNoLine() throws IOException {
+    Path state = Files.writeString(folder.resolve("state"), "other");
+
+    assertThat(run("object", "write", "odd/a\nb", state, "--create").out())
+        .startsWith("odd/a b is saved");
+    assertThat(run("object", "write", "odd/a\nb", state, "--if-version=9").err())
+        .contains("odd/a b is at version");
+    assertThat(run("import", "odd", file(List.of(line("a\\nb", 1)))).out()).contains("a b");
+    assertThat(run("object", "delete", "odd/a\nb").out()).startsWith("odd/a b is deleted");
   }
 
   @Test
