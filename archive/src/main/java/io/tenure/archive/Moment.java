@@ -242,6 +242,7 @@ final class Moment {
       var manifest =
           new BackupFolder.Manifest(
               BackupFolder.FORMAT_WITH_ENVELOPES,
+              null,
               at.toString(),
               saved.version(),
               era.get(),

@@ -87,6 +87,7 @@ class ArchiveTest {
     var manifest =
         new BackupFolder.Manifest(
             1,
+            null,
             Instant.ofEpochMilli(10).toString(),
             1,
             0,

@@ -52,7 +52,7 @@ class ReleasedArchiveTest {
             "bob transfer bob begins",
             "bob write sword",
             "cy erase ");
-    assertThat(archive.erasures().fateOf("inventory", "cy", 0, 0)).isEqualTo(Erased.Fate.ERASED);
+    assertThat(archive.erasures().fateOf("inventory", "cy", 0, 0, 0)).isEqualTo(Erased.Fate.ERASED);
   }
 
   @Test

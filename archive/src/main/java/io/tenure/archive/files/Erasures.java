@@ -7,7 +7,6 @@ import io.tenure.cli.data.Visit;
 import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -19,9 +18,6 @@ public final class Erasures implements Erased {
   private static final String FOLDER = "erased/";
   private static final Pattern FILE =
       Pattern.compile(FOLDER + "([0-9a-f]+)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
-
-  /** A name loses its mark with its tombstone, so a backup that is this much later is believed. */
-  static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
   /** How far the erasure of a minted id reaches if it found no object. */
   public static final long EVERY_GENERATION = Epochs.generationOf(Long.MAX_VALUE);
@@ -100,14 +96,17 @@ public final class Erasures implements Erased {
   }
 
   @Override
-  public Fate fateOf(String className, String id, long mark, long savedMs) {
+  public Fate fateOf(String className, String id, long mark, long askedMs, long takenMs) {
     Erasure erasure = find(className, id);
-    if (erasure == null || savedMs > erasure.timeMs() + CLOCK_ERROR_MS) {
+    if (erasure == null) {
       return Fate.KEPT;
     }
-    Fate byMark = mark > erasure.mark() ? Fate.KEPT : Fate.ERASED;
-    Fate byTime = savedMs > erasure.timeMs() ? Fate.KEPT : Fate.ERASED;
-    return byMark == byTime ? byMark : Fate.UNSURE;
+    if (mark > erasure.mark()) {
+      return takenMs > erasure.timeMs() ? Fate.KEPT : Fate.UNSURE;
+    }
+    // An erasure that found nothing leaves no mark on an id that is minted after it.
+    long savedMs = erasure.generation() == 0 ? takenMs : Math.min(askedMs, takenMs);
+    return savedMs <= erasure.timeMs() ? Fate.ERASED : Fate.UNSURE;
   }
 
   /** Whether any object of that name was erased. */

@@ -2,6 +2,7 @@ package io.tenure.archive.files;
 
 import io.tenure.archive.bucket.Bucket;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -14,6 +15,8 @@ import java.util.function.Consumer;
 public record LastStates(Archive archive, String className) {
   /** They came in no batch, and give way to the same change from one. */
   public static final long BATCH = Long.MAX_VALUE;
+
+  private static final long CLOCK_ERROR_MS = Duration.ofDays(1).toMillis();
 
   /** A cluster's folder has no comma in its name. */
   private String folder() {
@@ -53,7 +56,7 @@ public record LastStates(Archive archive, String className) {
     }
     for (Series series : all) {
       for (Series.Piece piece : series.pieces()) {
-        if (archive.coverage(piece.item()).storedMs() >= fromMs - Erasures.CLOCK_ERROR_MS) {
+        if (archive.coverage(piece.item()).storedMs() >= fromMs - CLOCK_ERROR_MS) {
           sources.add(archive.read(piece.item(), null, false));
         }
       }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasuresTest {
   private static final long HOUR_MS = 3_600_000;
@@ -21,24 +20,30 @@ class ErasuresTest {
     var erasures = new Erasures(bucket, 1, "group");
     long now = System.currentTimeMillis();
 
-    assertThat(erasures.fateOf("inventory", "bob", 5, now - HOUR_MS)).isEqualTo(Fate.ERASED);
-    assertThat(erasures.fateOf("inventory", "bob", 6, now + HOUR_MS)).isEqualTo(Fate.KEPT);
-    assertThat(erasures.fateOf("inventory", "bob", 0, now + HOUR_MS)).isEqualTo(Fate.UNSURE);
-    assertThat(erasures.fateOf("inventory", "bob", 6, now - HOUR_MS)).isEqualTo(Fate.UNSURE);
-    assertThat(erasures.fateOf("inventory", "bob", 0, now + 25 * HOUR_MS)).isEqualTo(Fate.KEPT);
-    assertThat(erasures.fateOf("inventory", "ann", 0, now - HOUR_MS)).isEqualTo(Fate.KEPT);
+    assertThat(fateOf(erasures, "bob", 5, now - HOUR_MS)).isEqualTo(Fate.ERASED);
+    assertThat(fateOf(erasures, "bob", 6, now + HOUR_MS)).isEqualTo(Fate.KEPT);
+    assertThat(fateOf(erasures, "bob", 0, now + HOUR_MS)).isEqualTo(Fate.UNSURE);
+    assertThat(fateOf(erasures, "bob", 6, now - HOUR_MS)).isEqualTo(Fate.UNSURE);
+    assertThat(fateOf(erasures, "bob", 0, now + 25 * HOUR_MS)).isEqualTo(Fate.UNSURE);
+    assertThat(fateOf(erasures, "ann", 0, now - HOUR_MS)).isEqualTo(Fate.KEPT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "backup-during-erasure-refused: a backup's time is a little after its cut",
-      withExceptions = AssertionError.class)
   void orIfItWasErasedJustAfterTheCut(@TempDir Path folder) throws IOException {
     Bucket bucket = Bucket.at(folder.toString());
+    long askedMs = System.currentTimeMillis();
     Erasures.add(bucket, 1, "inventory", "bob", new Visit.Reach(1, 0));
+    Erasures.add(bucket, 1, "inventory", "unminted", new Visit.Reach(0, 0));
     long takenMs = System.currentTimeMillis() + 100;
+    var erasures = new Erasures(bucket, 1, "group");
 
-    assertThat(new Erasures(bucket, 1, "group").fateOf("inventory", "bob", 0, takenMs))
-        .isEqualTo(Fate.ERASED);
+    assertThat(erasures.fateOf("inventory", "bob", 0, askedMs, takenMs)).isEqualTo(Fate.ERASED);
+    assertThat(erasures.fateOf("inventory", "bob", 1, askedMs, takenMs)).isEqualTo(Fate.KEPT);
+    assertThat(erasures.fateOf("inventory", "unminted", 0, askedMs, takenMs))
+        .isEqualTo(Fate.UNSURE);
+  }
+
+  private static Fate fateOf(Erasures erasures, String id, long mark, long savedMs) {
+    return erasures.fateOf("inventory", id, mark, savedMs, savedMs);
   }
 }

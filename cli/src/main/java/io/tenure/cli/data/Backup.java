@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 public record Backup(HostClient named, Predicate<String> classes, Consumer<String> progress) {
   private static final int MOST_CUTS = 3;
 
+  private record Cut(Instant asked, BackupRoutes.Taken taken) {}
+
   public BackupFolder.Manifest take(Path dir) throws IOException {
     makeFolder(dir);
     return save(dir, MOST_CUTS);
@@ -27,9 +29,9 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
 
   /** Fails if the group cannot make a cut now. */
   public BackupFolder.Manifest tryOnce(CutSink sink) throws IOException {
-    BackupRoutes.Taken cut = cut();
+    Cut cut = cut();
     try {
-      return read(only(cut), sink);
+      return read(only(cut.taken()), cut.asked(), sink);
     } catch (CommandFailure failure) {
       sink.discard();
       throw failure;
@@ -47,15 +49,16 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
     }
   }
 
-  private BackupRoutes.Taken cut() {
-    return named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class);
+  private Cut cut() {
+    Instant asked = Instant.now();
+    return new Cut(asked, named.post("/v1/backup?losses=true", Map.of(), BackupRoutes.Taken.class));
   }
 
   private BackupFolder.Manifest save(Path dir, int cutsLeft) throws IOException {
-    BackupRoutes.Taken cut = Pending.begin(progress, this::cut);
+    Cut cut = Pending.begin(progress, this::cut);
     var sink = new BackupFolder(dir);
     try {
-      return read(only(cut), sink);
+      return read(only(cut.taken()), cut.asked(), sink);
     } catch (CommandFailure failure) {
       if (failure.code() != ErrorCode.CONFLICT || cutsLeft == 1) {
         throw failure;
@@ -66,7 +69,8 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
     }
   }
 
-  private BackupFolder.Manifest read(BackupRoutes.Taken cut, CutSink sink) throws IOException {
+  private BackupFolder.Manifest read(BackupRoutes.Taken cut, Instant asked, CutSink sink)
+      throws IOException {
     String taken = Instant.now().toString();
     try (var reader = new CutReader(named, cut, CutReader.PATIENCE, progress);
         var absent = sink.absentWriter()) {
@@ -80,6 +84,7 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
       var manifest =
           new BackupFolder.Manifest(
               sink.format(lostIds != null && (absentIds > 0 || !lostIds.isEmpty())),
+              asked.toString(),
               taken,
               cut.version(),
               cut.era(),

@@ -81,6 +81,7 @@ public final class BackupFolder implements CutSink {
   /**
    * What a backup has.
    *
+   * @param asked when the cut was asked for; null for a moment, or before release 0.4.1
    * @param version of the configuration at the cut
    * @param losses null if a release before 0.3.1 took part
    * @param feeds for each feed of a class with history, the serial of its last change in the cut
@@ -89,6 +90,7 @@ public final class BackupFolder implements CutSink {
    */
   public record Manifest(
       int format,
+      @Nullable String asked,
       String taken,
       long version,
       int era,

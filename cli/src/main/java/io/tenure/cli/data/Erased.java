@@ -32,6 +32,6 @@ public interface Erased {
     ERASED
   }
 
-  /** What has become of the object that had this {@linkplain #markIn mark} at that time. */
-  Fate fateOf(String className, String id, long mark, long savedMs);
+  /** What has become of the object that had this {@linkplain #markIn mark} between these times. */
+  Fate fateOf(String className, String id, long mark, long askedMs, long takenMs);
 }

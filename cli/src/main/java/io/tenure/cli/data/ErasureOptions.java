@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Output;
 import io.tenure.host.api.BackupRoutes.Line;
 import io.tenure.host.api.BackupRoutes.Origin;
 import io.tenure.host.api.PurgeRoutes.ErasureList;
@@ -71,7 +72,8 @@ final class ErasureOptions {
     if (lists.isEmpty()) {
       return (_, _) -> false;
     }
-    long savedMs = Instant.parse(backup.taken()).toEpochMilli();
+    long takenMs = Instant.parse(backup.taken()).toEpochMilli();
+    long askedMs = backup.asked() == null ? takenMs : Instant.parse(backup.asked()).toEpochMilli();
     List<Erased> own =
         lists.stream()
             .filter(
@@ -80,11 +82,20 @@ final class ErasureOptions {
             .toList();
     return (className, line) -> {
       long mark = Erased.markIn(line.envelope());
-      Function<Erased, Erased.Fate> fate = list -> list.fateOf(className, line.id(), mark, savedMs);
+      // Only its own group marks an object that is made anew while the cut is under way.
+      Function<Erased, Erased.Fate> fate =
+          list ->
+              list.fateOf(
+                  className,
+                  line.id(),
+                  mark,
+                  isOf(backup.origin(), list) ? askedMs : takenMs,
+                  takenMs);
       List<Erased.Fate> fates = lists.stream().map(fate).toList();
       boolean erased = fates.contains(Erased.Fate.ERASED);
       if (!erased && !revive && fates.contains(Erased.Fate.UNSURE)) {
-        throw CommandFailure.refused(className + "/" + line.id() + UNSURE + WAY_OUT);
+        throw CommandFailure.refused(
+            className + "/" + Output.oneLine(line.id()) + UNSURE + WAY_OUT);
       }
       if (erased && own.stream().map(fate).noneMatch(Erased.Fate.ERASED::equals)) {
         erasedByStrangers.add(Requests.name(className, line.id()));
@@ -128,7 +139,7 @@ final class ErasureOptions {
       }
       doubt =
           "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
-              + String.join(", ", found.before());
+              + Output.oneLine(String.join(", ", found.before()));
     } catch (CommandFailure unread) {
       doubt = unread.getMessage();
     }

@@ -301,6 +301,7 @@ class SavedTransfersTest {
     backup.seal(
         new BackupFolder.Manifest(
             backup.format(false),
+            empty.asked(),
             empty.taken(),
             empty.version(),
             empty.era(),
