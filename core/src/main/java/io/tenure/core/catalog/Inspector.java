@@ -2,7 +2,6 @@ package io.tenure.core.catalog;
 
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Fate;
@@ -64,15 +63,15 @@ public final class Inspector {
     return findRecord(table, id, peek).map(found -> describe(table, id, peek, withoutPart(found)));
   }
 
-  /**
-   * Since 0.4.1, an atomic write is not acknowledged while any object has yet to apply its part.
-   */
-  private Found withoutPart(Found found) {
-    if (found.head().getWrapping() != Head.Wrapping.PREPARED
-        || !configView.groupRuns(Release.V0_4_1)) {
+  /** A part from before the upgrade to 0.4.1 stays, as its write may have been acknowledged. */
+  private static Found withoutPart(Found found) {
+    if (found.head().getWrapping() != Head.Wrapping.PREPARED) {
       return found;
     }
     Wrapped body = Wrapped.of(Head.Wrapping.PREPARED, found.answer().getBody());
+    if (!body.envelope().getPrepared().getAwaited()) {
+      return found;
+    }
     var before = new Wrapped(body.envelope().toBuilder().clearPrepared().build(), body.state());
     return new Found(
         found.seat(),

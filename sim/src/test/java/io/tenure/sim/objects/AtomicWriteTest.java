@@ -14,6 +14,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.SavedObject;
@@ -33,6 +34,7 @@ import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,9 +47,9 @@ class AtomicWriteTest {
   private static final String BOB = Exchanges.inShard(1, "bob");
   private static final String CAT = Exchanges.inShard(1, "cat");
 
-  private final Stage stage = Stage.of("a", "b", "c");
-  private final Exchanges story = new Exchanges(stage);
-  private final SimClient client = stage.client("a");
+  private Stage stage = Stage.of("a", "b", "c");
+  private Exchanges story = new Exchanges(stage);
+  private SimClient client = stage.client("a");
   private Holding ann;
   private Holding bob;
   private Holding cat;
@@ -92,12 +94,51 @@ class AtomicWriteTest {
     unheard(BOB);
     decideOnly(part(ann, 2, "new"), part(bob, 2, "new"));
 
+    assertThat(stage.await(listBob()))
+        .extracting(ObjectInfo::version, ObjectInfo::state, ObjectInfo::envelope)
+        .containsExactly(1L, "Ym93", null);
+  }
+
+  @Test
+  void butNotBeforeAPartThatAnOlderReleaseMayHaveAcknowledged() {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_4)),
+            List.of("a", "b", "c"));
+    story = new Exchanges(stage);
+    client = stage.client("a");
+    hold(RACK);
+    SimNetwork.Fault unheard = unheard(BOB);
+    // A real host of 0.4.0 acknowledges this.
+    decideOnly(part(ann, 2, "new"), part(bob, 2, "new"));
+    for (var host : stage.group.hosts()) {
+      host.install(Release.CURRENT);
+      host.restart();
+      stage.run(30);
+    }
+    stage.run(60);
+    assertThat(stage.group.node("b").group().groupRuns(Release.V0_4_1)).isTrue();
+
+    assertThat(listedVersionOfBob()).isEqualTo("UNAVAILABLE");
+    unheard.heal();
+    stage.run(60);
+    assertThat(listedVersionOfBob()).isEqualTo("2");
+  }
+
+  private String listedVersionOfBob() {
+    return stage.await(
+        listBob()
+            .map(info -> String.valueOf(info.version()))
+            .recover(refusal -> Async.of(refusal.code().name())));
+  }
+
+  private Async<ObjectInfo> listBob() {
     var host = stage.group.hosts("b").getFirst();
     var listed = new Async<ObjectInfo>();
     host.submit(() -> host.get().objects().inspector().list(RACK, BOB, true).forwardTo(listed));
-    assertThat(stage.await(listed))
-        .extracting(ObjectInfo::version, ObjectInfo::state, ObjectInfo::envelope)
-        .containsExactly(1L, "Ym93", null);
+    return listed;
   }
 
   /** For a write that is decided, and that a fault keeps some object from applying. */
