@@ -1,9 +1,9 @@
-# A backup that is taken during an erasure can need `--revive-erased`
+# A backup that was taken during an erasure needed `--revive-erased`
 
-**Open. Found by** a model tester, twice on real hosts. The restore exited 1, unsure whether the backup had an erased object or its successor. Nothing is lost. Give the option, and erase that object again.
+**Found by** a model tester, twice on real hosts. The restore exited 1, unsure whether the backup had an erased object or its successor.
 
-**Cause.** A backup's time is read after its cut. An object that is erased in between is the erased one by its mark, and a later one by the clocks.
+**Cause.** A backup's time is read after its cut. An object that was erased in between was the erased one by its mark, and a later one by the clocks.
 
-**No fix was built.** The manifest could also say when the cut was asked for. Or the mark alone could decide for the group's own backup, if no era began between the erasure and the cut. Either turns a refusal into an object that is left out, so it needs a tester.
+**Fix.** The manifest also says when the cut was asked for. An erasure by the backup's own group after that goes by the mark. The tester's case has not been run again on real hosts.
 
-**Test.** `ErasuresTest.orIfItWasErasedJustAfterTheCut`, which is expected to fail.
+**Test.** `ErasuresTest.orIfItWasErasedJustAfterTheCut`.

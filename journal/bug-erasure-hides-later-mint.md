@@ -8,6 +8,6 @@
 
 **Fix.** It covers none at first. Once the hosts have given up all their changes, it covers all if the archive has a row of that id and there is still no object.
 
-**Cost.** One more look through the archive for each such id. The id is listed either way, so for a day a restore of a backup that has it asks for `--revive-erased`.
+**Cost.** One more look through the archive for each such id. The id is listed either way, so a restore of a backup that has it asks for `--revive-erased`.
 
 **Test.** `ErasureTest.anIdThatIsErasedBeforeItIsMintedKeepsItsHistory`.
