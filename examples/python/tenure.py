@@ -286,6 +286,8 @@ class Tenure:
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
             undo.withdraw = True
             session.let_go(name, slot, None if refused else undo)
+            if slot.unclaimed:  # A shutdown cancels every task, and so the first wait too.
+                self._before_closing(slot.settled.wait())
             if (
                 isinstance(error, TenureError)
                 and error.last.code == wire.NOT_JOINED

@@ -373,6 +373,22 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         kinds = [call.WhichOneof("call") for call in host.calls]
         self.assertIn("delete", kinds[: kinds.index("close_session")])
 
+    async def test_even_if_the_game_cancels_every_task(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 1
+        async with Tenure(host.address) as tenure:
+            before = asyncio.all_tasks()  # The host's must go on.
+            mint = asyncio.create_task(tenure.mint("c"))
+            await asyncio.sleep(0)
+            started = asyncio.all_tasks() - before
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            for task in started:
+                task.cancel()
+            await asyncio.wait([mint])
+        kinds = [call.WhichOneof("call") for call in host.calls]
+        self.assertIn("delete", kinds[: kinds.index("close_session")])
+
     async def test_so_it_is_if_its_session_ends(self) -> None:
         host = self.hosts[0]
         host.slow["mint"] = 1
