@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatTest {
   private final Rig rig = new Rig();
@@ -319,6 +320,20 @@ class RepeatTest {
     rig.pass(16_000);
 
     assertThat(closed).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("refused-deletion-leaves-mint: only an ended session's mints are tried again")
+  void aMintIsUndoneThoughItsDeletionIsRefusedWhileTheSessionLasts() {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(MINT).refuse(ErrorCode.UNKNOWN);
+    rig.next(MINT).refuse(ErrorCode.RULES_UNMET);
+    rig.next(ACTIVATE).grant(1);
+
+    rig.next(DELETE).refuse(ErrorCode.RULES_UNMET);
+
+    rig.next(ACTIVATE).grant(2);
+    assertThat(rig.next(DELETE).request().getDelete().getEpoch()).isEqualTo(2);
   }
 
   private void endTheSessionDuringAMint() {
