@@ -7,7 +7,7 @@ One restart already does harm: half a minute after it, 33 logins of 64 were refu
 
 **Cause.** A restarted voter must hear both others before it votes, since its disk may have been put back. The controller's messages take no [bypass](bug-one-link-stops-all-saves.md).
 
-**An attempt that was not merged.** `Bypasses` also covered `VoterQuestion` and `VoterAnswer`, and `Consensus` reported voters that were silent for two rounds.
+**An attempt that was not merged.** In [the patch](../experiments/rejoining-by-bypass/README.md), `Bypasses` also covered `VoterQuestion` and `VoterAnswer`, and `Consensus` reported voters that were silent for two rounds.
 The test below and the simulator's other tests of the controller passed. It had no run on seeds or real hosts, and it touches every restart.
 A bypass is chosen from the roster, which a restarted host may not have while there is no leader.
 
