@@ -13,7 +13,7 @@ Without the copy, those still meet every majority that the original can have bee
 
 **Cost.** If a one-host cluster of three reboots beside a dark one, retiring that takes `cluster recover --current` first, and the refusal says so. Hosts of 0.4.0 take a marked vote for an abstention. Nothing new is stored.
 
-**Left, from reading.** The count allows for one copy at a time. A drained host that has no vote does not mark what it passes on to its sole voter.
+**Left.** [Three kinds of copy](bug-unmarked-copy-votes.md) still vote. From reading, a drained host that has no vote does not mark what it passes on to its sole voter.
 
 **Tests.** `SoleVoterCloneTest.norDoesItVoteWithThatCluster` and `theDarkClusterCanBeRetiredOnThatWord` fail without the fix. `aVoteThatAllRebootInIsFinished` guards against the endless wait.
 On real hosts the second version 2 was refused, and after an honest reboot `--current` let the dark cluster be retired.
