@@ -1,10 +1,17 @@
-# A cancelled mint stays if its undoing fails while the session lasts
+# A cancelled mint stayed if its undoing failed while the session lasted
 
 **Found by** a model tester. Ten mints committed and their answers were lost. One of three hosts was killed, and the game cancelled them.
 With the host back after 7 s, Java and Python left all ten objects, under ids that nobody knew. After 25 s, so did C++.
 
 **Cause.** The delete was refused with `RULES_UNMET`. Only a session that had ended handed the id to the deletion that repeats.
 
-**Untried fix.** Hand it over whenever the withdrawal or the delete ends with no final answer.
+**Fix.** All three clients also hand it over when the withdrawal or the delete ends with a failure that may pass. Both of those runs then left none.
 
-**Test.** `RepeatTest.aMintIsUndoneThoughItsDeletionIsRefusedWhileTheSessionLasts`, expected to fail.
+**Cost.** While the class cannot be saved, each such mint is claimed, refused and released about once a second, and a close waits until its timeout.
+
+**Tests.** `RepeatTest.aMintIsUndoneThoughItsDeletionIsRefusedWhileTheSessionLasts`, and the conformance suite's two cases that end in `IsRefused`.
+
+**Still open,** with nothing built:
+
+- By reading: a grant that arrives although its mint was cancelled is deleted by one ordinary call, in Java's `Mints.start` and the native `RunningClient`. If that is refused, the object stays. It could go to the same deletion.
+- Seen once by the same tester: Java's `close()` fails uncancelled mints under way as `UNKNOWN`, and leaves their objects. Python and C++ wait for them. `Mints.afterDeletions` waits only for those whose future is done.

@@ -115,7 +115,7 @@ class Session:
         orphaned: Callable[[Name], None],
     ) -> None:
         self.hosts, self.timeout = hosts, timeout
-        self._orphaned = orphaned  # Told of a mint that this session ended too soon to undo.
+        self._orphaned = orphaned  # Told of a mint that this session failed to undo.
         self.id, self.mint_prefix = lease.session, lease.mint_prefix
         self.requests = itertools.count(1)
         self.slots: dict[Name, Slot] = {}
@@ -215,15 +215,17 @@ class Session:
 
     async def _free(self, name: Name, slot: Slot, undo: wire.Activate | None) -> None:
         may_be_minted = slot.unclaimed and bool(undo or slot.grant)
+        last = wire.Response()
         if undo:
-            found = await self._try(wire.Request(activate=undo), name)
-            slot.grant = found.grant if found.HasField("grant") else None
-            slot.ungranted = found.failure.code == wire.STALE_EPOCH
+            last = await self._try(wire.Request(activate=undo), name)
+            slot.grant = last.grant if last.HasField("grant") else None
+            slot.ungranted = last.failure.code == wire.STALE_EPOCH
         if slot.grant:
             hold = self.hold(name, slot.grant.epoch)
             end = wire.Request(delete=hold) if slot.unclaimed else wire.Request(release=hold)
-            await self._try(end, name)
-        if may_be_minted and not self.valid():
+            last = await self._try(end, name)
+        unfinished = last.failure.code in (*PASSING, wire.RULES_UNMET)
+        if may_be_minted and (unfinished or not self.valid()):
             self._orphaned(name)
         del self.slots[name]
         slot.vacated.set()

@@ -66,7 +66,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   /// attempt for that name may have been granted.
   void session_ended(const ObjectName& name, bool unknown);
 
-  /// For the object of a mint whose session ended before the game learned its id.
+  /// For the object of a mint that was not undone, and whose id the game never learned.
   void delete_orphan(const ObjectName& name);
 
   void grant(const std::shared_ptr<Holding>& holding);

@@ -10,6 +10,11 @@ namespace {
 /// How long a call that nobody waits for is repeated. After that, the next notice starts another.
 constexpr Duration kTidyingEffort = 120s;
 
+/// Whether a call failed, and a later try may not.
+bool is_unfinished(const Response& verdict, const Failure& last) {
+  return verdict.has_failure() && (is_passing(last) || last.code() == RULES_UNMET);
+}
+
 }  // namespace
 
 void Slot::prove(uint64_t epoch, Hold& proof) const {
@@ -58,7 +63,9 @@ void Slot::let_go(uint64_t epoch, const ClaimantPtr& mint) {
   auto request = std::make_shared<Request>();
   prove(epoch, mint ? *request->mutable_delete_() : *request->mutable_release());
   tidy(request, mint,
-       [self = shared_from_this(), mint](const Response&, const Failure&) { self->tidied(mint); });
+       [self = shared_from_this(), mint](const Response& verdict, const Failure& last) {
+         self->tidied(mint, is_unfinished(verdict, last));
+       });
 }
 
 void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& claimant) {
@@ -70,7 +77,7 @@ void Slot::withdraw(std::shared_ptr<Request> withdrawal, const ClaimantPtr& clai
          // A session that has lapsed may have missed a revocation.
          claimant->withdrawn(last.code() == STALE_EPOCH && self->session_->valid());
          if (!verdict.has_grant()) {
-           self->tidied(mint);
+           self->tidied(mint, is_unfinished(verdict, last));
            return;
          }
          if (verdict.grant().created()) self->untold_ = Creation{verdict.grant().epoch(), claimant};
@@ -86,17 +93,17 @@ void Slot::tidy(std::shared_ptr<Request> request, const ClaimantPtr& mint,
   leaving_ = true;
   watch_expiries();
   if (!session_->valid()) {
-    if (mint) tidied(mint);
+    if (mint) tidied(mint, true);
     return;
   }
   if (mint) finish = context().saves.track(std::move(finish));
   call(std::move(request), context().now() + kTidyingEffort, std::move(finish))->start();
 }
 
-void Slot::tidied(const ClaimantPtr& mint) {
+void Slot::tidied(const ClaimantPtr& mint, bool unfinished) {
   const auto self = shared_from_this();
   vacate();
-  if (mint && !session_->valid()) mint->delete_orphan(name_);
+  if (mint && (unfinished || !session_->valid())) mint->delete_orphan(name_);
 }
 
 void Slot::vacate() {

@@ -70,7 +70,7 @@ class Slot : public std::enable_shared_from_this<Slot> {
   /// `mint` is the claimant whose object is to be deleted, if any.
   void let_go(uint64_t epoch, const ClaimantPtr& mint);
   void tidy(std::shared_ptr<Request> request, const ClaimantPtr& mint, FixedCall::Finish finish);
-  void tidied(const ClaimantPtr& mint);
+  void tidied(const ClaimantPtr& mint, bool unfinished);
   void clear();
 
   bool is_queued(const ClaimantPtr& claimant) const;

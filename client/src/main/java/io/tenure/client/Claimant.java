@@ -178,13 +178,17 @@ final class Claimant implements Callback<Session> {
     }
   }
 
-  /** For the object of a mint whose session ended before the application learned its id. */
+  static boolean mayPass(Failure failure) {
+    return Repeats.passing(failure) || failure.getCode() == ErrorCode.RULES_UNMET;
+  }
+
+  /** For the object of a mint that was not undone, and whose id the application never learned. */
   static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
     keeper.unwantedMints().add(name);
     Runnable over = () -> keeper.unwantedMints().remove(name);
     Consumer<Failure> again =
         failure -> {
-          if (Repeats.passing(failure) || failure.getCode() == ErrorCode.RULES_UNMET) {
+          if (mayPass(failure)) {
             context
                 .ports()
                 .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, name));

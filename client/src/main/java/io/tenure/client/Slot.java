@@ -250,8 +250,13 @@ final class Slot {
   }
 
   void vacate() {
+    vacate(false);
+  }
+
+  /** A tidying is unfinished if it failed, and a later try may not. */
+  void vacate(boolean unfinished) {
     boolean undidMint = leaving != null && leaving.undoesMint;
-    boolean orphaned = undidMint && !session.valid();
+    boolean orphaned = undidMint && (unfinished || !session.valid());
     clear();
     leaving = null;
     // One that is out of time would be sent with none for an answer, and end unknown.

@@ -21,6 +21,10 @@ abstract class Tidying extends Call {
     this.undoesMint = undoesMint;
   }
 
+  final boolean unfinished(Response verdict) {
+    return verdict.hasFailure() && Claimant.mayPass(lastFailure());
+  }
+
   /** Releases or deletes a known grant. */
   static final class LetGo extends Tidying {
     private final Slot slot;
@@ -41,7 +45,7 @@ abstract class Tidying extends Call {
 
     @Override
     void finish(Response verdict) {
-      slot.vacate();
+      slot.vacate(unfinished(verdict));
     }
   }
 
@@ -78,7 +82,7 @@ abstract class Tidying extends Call {
         // Nobody learned a minted id, so nobody else could ever delete its object.
         slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), claimant.mints()));
       } else {
-        slot.vacate();
+        slot.vacate(unfinished(verdict));
       }
     }
   }

@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatTest {
   private final Rig rig = new Rig();
@@ -323,7 +322,6 @@ class RepeatTest {
   }
 
   @Test
-  @ExpectedToFail("refused-deletion-leaves-mint: only an ended session's mints are tried again")
   void aMintIsUndoneThoughItsDeletionIsRefusedWhileTheSessionLasts() {
     rig.client.mint("c", new Rig.Result<>());
     rig.next(MINT).refuse(ErrorCode.UNKNOWN);

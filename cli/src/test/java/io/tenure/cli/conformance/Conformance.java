@@ -245,6 +245,43 @@ abstract class Conformance {
     assertAbsent(minted);
   }
 
+  @Test
+  void deletesItInTheSameSessionThoughItsDeletionIsRefused() {
+    String minted = mintAndRefuseTheFirst(Request::hasDelete);
+    until(() -> assertAbsent(minted));
+  }
+
+  @Test
+  void deletesItBeforeItQuitsThoughItsWithdrawalIsRefused() {
+    String minted = mintAndRefuseTheFirst(request -> request.getActivate().getWithdraw());
+    assertThat(client.quit()).isZero();
+    assertAbsent(minted);
+  }
+
+  /** Gives the id, which the game never learns. */
+  private String mintAndRefuseTheFirst(Predicate<Request> step) {
+    var minted = new AtomicReference<String>();
+    var steps = new AtomicInteger();
+    tap.filter(
+        call -> {
+          if (call.request().hasMint() && call.response().hasGrant()) {
+            minted.set(call.response().getGrant().getId());
+            return refuseForAMinute(call, ErrorCode.UNKNOWN);
+          }
+          if (step.test(call.request()) && steps.incrementAndGet() == 1) {
+            return refuse(call, ErrorCode.RULES_UNMET);
+          }
+          var answer = call.response().toBuilder();
+          if (call.request().getActivate().getWithdraw() && answer.hasGrant()) {
+            // The tap passes every request on. Under a wrong epoch, the delete has no effect.
+            answer.getGrantBuilder().setEpoch(answer.getGrant().getEpoch() + 100);
+          }
+          return answer.build();
+        });
+    assertThat(client.ask("mint inventory coins")).isEqualTo("error UNKNOWN");
+    return minted.get();
+  }
+
   private void assertAbsent(String minted) {
     assertThatThrownBy(() -> rival.look("inventory", minted)).hasMessageContaining("NOT_FOUND");
   }
