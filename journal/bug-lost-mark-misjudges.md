@@ -15,7 +15,7 @@ A review found four more ways to drop a namesake with no refusal:
 |---|---|
 | `--revive-erased` only stands in for an archive | It names them, and needs `--force` |
 | The name was erased after the backup | The same |
-| The restore replaces an unfinished one, so the group cannot be read | It says so, and needs the same options as if it had found some |
+| The restore replaces an unfinished one, so the group cannot be read | It says so, and [needs `--force`](bug-unread-marks-misjudge.md) |
 | The backup is from before 0.4.0, and names no group | It is checked as another group's |
 
 **Not taken.** Ignoring the marks for another group's backup would revive the erased from any copy of this group.

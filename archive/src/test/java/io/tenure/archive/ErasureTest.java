@@ -116,6 +116,14 @@ class ErasureTest {
       run(0, "object delete inventory/cy" + here);
       restore(0, "with-cy", here + both + " --revive-erased");
       run(0, "object show inventory/cy" + here);
+
+      // A closed group cannot tell which names it has erased since the backup.
+      var unfinished = Map.of("backup", "another", "era", 0);
+      first.host("use/h1").client().post("/v1/restore", unfinished, Map.class);
+      assertThat(restore(1, "with-cy", here + both + " --revive-erased"))
+          .contains("since the backup", "--force");
+      restore(0, "with-cy", here + both + " --force");
+      run(1, "object show inventory/cy" + here);
     }
   }
 

@@ -29,6 +29,17 @@ record Namesakes(
   /** Those that were erased before the backup was taken, and since. */
   record Found(SortedSet<String> before, SortedSet<String> since) {}
 
+  /** A group that is half restored cannot be read, so there may be any. */
+  static Harms inAClosedGroup(boolean revived) {
+    var harms = new Harms();
+    harms.add(
+        "While a restore is unfinished, this group cannot tell which names it has erased. "
+            + (revived
+                ? "Objects whose names it has erased since the backup would be left out. The others are restored, so erase again any that should stay erased"
+                : "Objects of those names would be left out"));
+    return harms;
+  }
+
   Found find(List<ClassSize> parts, Set<String> liveClasses) {
     var found = new Found(new TreeSet<>(), new TreeSet<>());
     parts.stream()

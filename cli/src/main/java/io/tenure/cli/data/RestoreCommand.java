@@ -177,6 +177,21 @@ public final class RestoreCommand implements Subcommand, Runnable {
                 .formatted(restored, manifest.taken()));
   }
 
+  /** A run keeps what earlier ones of its name have put, so the name says what they may revive. */
+  private String withRevivals(String name, BackupRoutes.Standing standing) {
+    // Release 0.4.0 added nothing for the option, and what it began must be able to end.
+    if (!erasures.revive || (name.equals(standing.backup()) && !canReplace())) {
+      return name;
+    }
+    return name
+        + (revivesThroughMs(standing) > 0 ? "-reviving-namesakes" : "-reviving")
+        + (erasures.nameAny() ? "" : "-no-archive");
+  }
+
+  private boolean canReplace() {
+    return overwrite && selection.isAll();
+  }
+
   private Selection select(Harms harms) {
     Set<String> saved = manifest.classes().keySet();
     BackupFolder.OfMoment moment = moment();
@@ -276,18 +291,19 @@ public final class RestoreCommand implements Subcommand, Runnable {
 
   /** Gives how many of the objects the group now has. */
   private long restore(
-      String name,
+      String plainName,
       BackupRoutes.Standing standing,
       SavedClasses saved,
       Map<String, String> homes,
       long objects) {
     String unfinished = standing.backup();
+    String name = withRevivals(plainName, standing);
     // The group is looked at once more while it is closed, under a name that cannot rewrite it.
-    String look = name + ConfigView.ONLY_LOOKS;
+    String look = plainName + ConfigView.ONLY_LOOKS;
     boolean ours = name.equals(unfinished) || look.equals(unfinished);
-    if (unfinished != null && !ours && !(overwrite && selection.isAll())) {
+    if (unfinished != null && !ours && !canReplace()) {
       throw CommandFailure.refused(
-          "the restore of backup %s is unfinished; run that again, or replace it with a whole backup and --overwrite"
+          "the restore of backup %s is unfinished; run that again, with --revive-erased and --archive as before, or replace it with a whole backup and --overwrite"
               .formatted(unfinished));
     }
     boolean mustBeEmpty = !overwrite && !name.equals(unfinished);
@@ -347,16 +363,18 @@ public final class RestoreCommand implements Subcommand, Runnable {
   }
 
   private void judgeNamesakes(BackupRoutes.Standing standing, Set<String> live) {
-    if (ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
-      var namesakes = new Namesakes(named, folder, manifest, selection, lostMarks(standing));
-      erasures
-          .judge(
-              () -> namesakes.find(parts(), live),
-              isUpgraded(standing),
-              revivesThroughMs(standing) > 0,
-              out::progress)
-          .requireAccepted(force || dryRun, out::progress);
+    if (!ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
+      return;
     }
+    var namesakes = new Namesakes(named, folder, manifest, selection, lostMarks(standing));
+    boolean revived = isUpgraded(standing) && revivesThroughMs(standing) > 0;
+    String unfinished = standing.backup();
+    Harms harms =
+        unfinished == null || unfinished.endsWith(ConfigView.ONLY_LOOKS)
+            ? erasures.judge(
+                () -> namesakes.find(parts(), live), isUpgraded(standing), revived, out::progress)
+            : Namesakes.inAClosedGroup(revived);
+    harms.requireAccepted(force || dryRun, out::progress);
   }
 
   /** Another group counts eras of its own. */

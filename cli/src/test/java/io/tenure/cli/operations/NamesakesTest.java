@@ -29,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A game erases Ann in this group, and another group has an Ann of its own. */
 class NamesakesTest {
@@ -109,11 +110,23 @@ class NamesakesTest {
     Lab ours = start("ours", ONE);
     erase(ours, "use");
     backUpAnotherAnn();
-    var unfinished = Map.of("backup", "another", "era", 0);
-    until(() -> ours.host("use/h1").client().post("/v1/restore", unfinished, Map.class));
+    close(ours);
 
     assertThat(at(ours).refused(restore("backup") + " --revive-erased"))
         .contains("left out", "--force");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unread-marks-misjudge: a closed group cannot tell which names it has erased",
+      withExceptions = AssertionError.class)
+  void andThoseThatItWouldLeaveOutAreNamed() throws IOException {
+    Lab ours = start("ours", ONE);
+    erase(ours, "use");
+    backUpAnotherAnn();
+    close(ours);
+
+    assertThat(at(ours).refused(restore("backup") + " --revive-erased")).contains("inventory/ann");
   }
 
   @Test
@@ -121,27 +134,63 @@ class NamesakesTest {
     Lab ours = start("ours", ONE);
     erase(ours, "use");
     backUpAnotherAnn();
-    var old = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    old.createContext("/", call -> passOnAsIfMixed(call, ours.host("use/h1").client().url()));
-    old.start();
-    String[] args =
-        "%s --revive-erased --force --ids %s --host 127.0.0.1:%d"
-            .formatted(restore("backup"), listOfAnn(), old.getAddress().getPort())
-            .split(" ", -1);
-    var said = new StringWriter();
-    var out = new PrintWriter(said, true);
+    String command = restore("backup") + " --revive-erased --force --ids " + listOfAnn();
 
-    int status = Main.commandLine(args).setOut(out).setErr(out).execute(args);
-    old.stop(0);
-
-    assertThat(said.toString()).contains("inventory/ann", "upgrade").doesNotContain("closed");
-    assertThat(status).isEqualTo(1);
+    assertThat(runThrough(Proxy.AS_IF_MIXED, ours, command, 1))
+        .contains("inventory/ann", "upgrade")
+        .doesNotContain("closed");
   }
 
-  /** Leaves out what no host says while any runs 0.4.0. */
-  private static void passOnAsIfMixed(HttpExchange call, String host) throws IOException {
+  @Test
+  void butTheirUnfinishedRestoreCanBeReplaced() throws IOException {
+    Lab ours = start("ours", ONE);
+    backUpAnotherAnn();
+    close(ours);
+    String command = restore("backup") + " --revive-erased --force";
+
+    assertThat(runThrough(Proxy.AS_IF_MIXED, ours, command, 0))
+        .contains("would be left out", "1 objects restored");
+  }
+
+  @Test
+  void aRunWithoutTheOptionDoesNotFinishOneThatRevives() throws IOException {
+    Lab ours = start("ours", ONE);
+    new Players(ours, "use").save("inventory", "ann", "ours");
+    backUp(ours, "own");
+    String command = restore("own") + " --force --ids " + listOfAnn();
+    runThrough(Proxy.NEVER_OPENS, ours, command + " --revive-erased", 1);
+
+    assertThat(at(ours).refused(command)).contains("unfinished", "--revive-erased");
+    assertThat(at(ours).run(command + " --revive-erased")).contains("The group is open");
+  }
+
+  private enum Proxy {
+    /** Leaves out what no host says while any runs 0.4.0. */
+    AS_IF_MIXED,
+    NEVER_OPENS
+  }
+
+  private static String runThrough(Proxy proxy, Lab lab, String command, int expectedStatus)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", call -> passOn(proxy, call, lab.host("use/h1").client().url()));
+    server.start();
+    String[] args = (command + " --host 127.0.0.1:" + server.getAddress().getPort()).split(" ", -1);
+    var said = new StringWriter();
+    var out = new PrintWriter(said, true);
+    int status = Main.commandLine(args).setOut(out).setErr(out).execute(args);
+    server.stop(0);
+    assertThat(status).as(said.toString()).isEqualTo(expectedStatus);
+    return said.toString();
+  }
+
+  private static void passOn(Proxy proxy, HttpExchange call, String host) throws IOException {
     try (call;
         var client = HttpClient.newHttpClient()) {
+      if (proxy == Proxy.NEVER_OPENS && call.getRequestURI().getPath().endsWith("/finish")) {
+        call.sendResponseHeaders(403, -1);
+        return;
+      }
       var body = HttpRequest.BodyPublishers.ofByteArray(call.getRequestBody().readAllBytes());
       HttpRequest request =
           HttpRequest.newBuilder(URI.create(host + call.getRequestURI()))
@@ -150,7 +199,8 @@ class NamesakesTest {
               .method(call.getRequestMethod(), body)
               .build();
       var answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-      byte[] told = answer.body().replace(",\"withLostMarks\":[]", "").getBytes(UTF_8);
+      String unsaid = proxy == Proxy.AS_IF_MIXED ? ",\"withLostMarks\":[]" : "";
+      byte[] told = answer.body().replace(unsaid, "").getBytes(UTF_8);
       call.sendResponseHeaders(answer.statusCode(), told.length);
       call.getResponseBody().write(told);
     }
@@ -161,6 +211,11 @@ class NamesakesTest {
     labs.add(
         Lab.temporary(Files.writeString(own.resolve("lab.yaml"), COMMON + clusters), own, _ -> {}));
     return labs.getLast();
+  }
+
+  private static void close(Lab lab) {
+    var unfinished = Map.of("backup", "another", "era", 0);
+    until(() -> lab.host("use/h1").client().post("/v1/restore", unfinished, Map.class));
   }
 
   private static Terminal at(Lab lab) {
