@@ -215,7 +215,9 @@ class ErasureTest {
 
   private void history(boolean on, String host) throws IOException {
     String classes = "classes: {inventory: {replicas: 1, survive: rack, history: " + on + "}}";
-    run(0, "class apply " + Files.writeString(folder.resolve("classes.yaml"), classes) + host);
+    run(
+        0,
+        "class apply --wait " + Files.writeString(folder.resolve("classes.yaml"), classes) + host);
   }
 
   private String restore(int status, String backup, String options) {

@@ -62,7 +62,11 @@ public record Wrapped(Envelope envelope, ByteString state) {
     if (envelope.equals(NONE) && head.getPostsAfterMs() == 0 && erasedMs == 0) {
       return ByteString.EMPTY;
     }
-    return envelope.toBuilder()
+    Envelope.Builder exported = envelope.toBuilder();
+    if (envelope.hasPrepared()) {
+      exported.getPreparedBuilder().clearAwaited();
+    }
+    return exported
         .clearLastWrite()
         .clearAtomicEpoch()
         .setErasedMs(Math.max(envelope.getErasedMs(), erasedMs))

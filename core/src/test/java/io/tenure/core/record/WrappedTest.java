@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.DecidedWrite;
 import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.PreparedWrite;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Letter;
@@ -27,6 +28,17 @@ class WrappedTest {
     assertThat(Wrapped.of(bare.wrapping(), bare.body())).isEqualTo(bare);
     var twice = new Wrapped(WITH_LETTER.envelope(), lookalike);
     assertThat(Wrapped.of(twice.wrapping(), twice.body())).isEqualTo(twice);
+  }
+
+  /** 0.4.0 refuses an envelope with a field that it does not know. */
+  @Test
+  void anExportedPartDoesNotSayThatItIsAwaited() {
+    var envelope = Envelope.newBuilder().setPrepared(PreparedWrite.newBuilder().setTicket(1));
+    ByteString older = envelope.build().toByteString();
+    envelope.getPreparedBuilder().setAwaited(true);
+
+    assertThat(new Wrapped(envelope.build(), STATE).exported(Head.getDefaultInstance()))
+        .isEqualTo(older);
   }
 
   @Test
