@@ -62,3 +62,13 @@ A standby now [countersigns each protected grant](bug-frozen-cluster-grants.md),
 | Its activation p99, ms | 25; 26; 25 | 76; 59; 89 |
 
 Protected cycles were 27, 18 and 29% below the old runs before them. They were not timed earlier, so the other fixes' part in that is unknown. Other tenants held up the first two old runs most.
+
+## All fixes up to 6065dbc2
+
+| Flat out | Old | New |
+|---|---|---|
+| `survive: rack`, cycles per core-second | 13,050; 13,790; 15,430 | 13,370; 11,890; 13,300 |
+| `survive: cluster`, cycles per core-second | 4,295; 4,561; 4,427 | 3,509; 3,366; 3,525 |
+| Its activation p99, ms | 25; 25; 24 | 60; 70; 76 |
+
+Plain cycles were 2% above, and then twice 14% below, the old runs before them. Protected ones were 18, 26 and 20% below. Nothing was made faster, so the difference from the last table is noise. Other tenants held up the first old run most.
