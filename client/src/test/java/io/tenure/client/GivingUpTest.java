@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that the game or the client ends before a host has seen them. */
 @Timeout(60)
@@ -36,6 +37,24 @@ class GivingUpTest {
     try (Tenure other = cluster.connect()) {
       assertThatThrownBy(() -> other.look("purse", next)).hasMessageStartingWith("NOT_FOUND");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "close-leaves-open-mint: a close waits only for mints that were given up",
+      withExceptions = AssertionError.class)
+  void aCloseWaitsForAMintThatIsUnderWay() throws InterruptedException {
+    client.mint("purse").close();
+    loop.execute(resume::join);
+    CompletableFuture<Owned> mint = client.mintAsync("purse", new byte[1]);
+    var closer = new Thread(client::close);
+    closer.start();
+    while (closer.getState() == Thread.State.RUNNABLE) {
+      Thread.yield();
+    }
+    resume.complete(true);
+    closer.join();
+    assertThat(mint.handle((owned, failure) -> failure).join()).isNull();
   }
 
   @Test

@@ -305,6 +305,32 @@ class PutBackUnnoticedTest {
     assertThat(stage.shown("a", "escrow", "a")).isEqualTo("old");
   }
 
+  @Test
+  void aGiveUpDoesNotWaitForAnAbandonmentThatWaitsForIt() {
+    assertThat(afterAGiveUpBesideADarkThird().shown("b", "escrow", "b")).isEqualTo("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "dark-standby-counts-as-sound: that give-up drops the last copies",
+      withExceptions = AssertionError.class)
+  void andItLosesNoProtectedObject() {
+    assertThat(afterAGiveUpBesideADarkThird().shown("b", "escrow", "a")).isEqualTo("old");
+  }
+
+  private static Stage afterAGiveUpBesideADarkThird() {
+    Stage stage = withOldState(List.of("a", "b", "c"), "escrow");
+    sayPutBack(stage, "a");
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    keepOlder(stage, "a");
+    new Forgetting(stage).giveUpRuins("a");
+    stage.run(90);
+    stage.abandon("b", "c");
+    stage.run(90);
+    return stage;
+  }
+
   private static Stage withAChainOfStandbys() {
     Stage stage = withOldState(List.of("a", "b", "c", "d", "e"), "escrow");
     nameStandbys(

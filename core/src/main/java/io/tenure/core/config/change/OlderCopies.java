@@ -67,6 +67,7 @@ final class OlderCopies {
         .flatMap(OlderCopies::standbys)
         .map(member -> Seats.byId(next, member))
         .filter(seat -> seat.getAbandonedVersion() == 0 && !world.isHeard(seat.getClusterId()))
+        .filter(dark -> !isHandedOverThrough(dark, holder))
         .findFirst()
         .ifPresent(
             dark -> {
@@ -75,6 +76,26 @@ final class OlderCopies {
                       + " retire and abandon it and then run `tenure cluster recover --keep-older` here",
                   holder.getCluster(), dark.getCluster());
             });
+  }
+
+  /** Its abandonment would then wait for the very shards that only the give-up opens. */
+  private boolean isHandedOverThrough(Seat dark, Seat other) {
+    return next.getChainsList().stream()
+        .filter(chain -> !ChainId.isDirectory(chain))
+        .flatMap(
+            chain ->
+                chain.getListsList().stream()
+                    .filter(list -> isOf(dark, list.getMembers(0)))
+                    .flatMap(
+                        list ->
+                            Stream.concat(
+                                list.getMembersList().stream(),
+                                Stream.of(Seats.holder(next, chain).getId()))))
+        .anyMatch(member -> isOf(other, member));
+  }
+
+  private boolean isOf(Seat cluster, int member) {
+    return Seats.byId(next, member).getClusterId() == cluster.getClusterId();
   }
 
   /** False once all that the cluster had of the class has been handed over. */
