@@ -195,6 +195,25 @@ class ElectionTest {
     assertThat(rig.write(leader, "carries on")).isPositive();
   }
 
+  /** The leader then has no better placed voter to give way to. */
+  @Test
+  void norWhenNoVoterReachesTheSpare() {
+    Rig rig = Rig.formed(10, 4, 4);
+    Machine<Host> leader = rig.leader();
+    var deaf = List.of(rig.followers().getFirst(), rig.spares().getFirst());
+    rig.world.network().cutOneWay(rig.without(deaf), deaf);
+    rig.world.runFor(Duration.ofSeconds(60));
+    assertThat(rig.world.probe("controller_voter_removed")).isZero();
+
+    leader.kill();
+    leader.disk().wipe();
+    leader.start();
+    rig.world.network().heal();
+
+    rig.settle();
+    assertThat(rig.write(leader, "carries on")).isPositive();
+  }
+
   @Test
   void halfOfAnEvenGroupCommitsNothing() {
     Rig rig = Rig.formed(11, 5, 5);

@@ -25,6 +25,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
 import io.tenure.protocol.wire.Written;
 import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.Keeper.Name;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -63,6 +64,30 @@ class BackupTest {
       Couriers.assertAllItems(backup.objects());
       couriers.assertCausal(backup.objects(), began);
     }
+  }
+
+  /** With no grant between them, two saves fit in the time that a pause takes to spread. */
+  @Test
+  void noCutHasASaveWithoutTheOneThatWasAnsweredBeforeItElsewhere() {
+    var owners = List.of(stage.client("use"), stage.client("jpn"));
+    var held = new ArrayList<Holding>();
+    for (var owner : owners) {
+      held.add(stage.await(owner.activate("inventory", "p" + held.size(), Claim.FAIL.orCreate())));
+      stage.await(owner.write(held.getLast(), "first"));
+    }
+    saveInTurn(owners, held, 0);
+    for (int round = 0; round < 5; round++) {
+      var objects = keeper.read(keeper.cut()).objects();
+      long far = objects.get(new Name("inventory", "p1")).getVersion();
+      assertThat(objects.get(new Name("inventory", "p0")).getVersion()).isBetween(far, far + 1);
+    }
+  }
+
+  private static void saveInTurn(List<SimClient> owners, List<Holding> held, int turn) {
+    owners
+        .get(turn)
+        .write(held.get(turn), "next")
+        .whenDone(_ -> saveInTurn(owners, held, 1 - turn), _ -> {});
   }
 
   @ParameterizedTest

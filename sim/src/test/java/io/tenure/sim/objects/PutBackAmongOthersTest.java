@@ -54,6 +54,16 @@ class PutBackAmongOthersTest {
   void aNearClusterThatMissedTheSaveDoesNotOutrunAFarOneThatHeard(long seed) {
     Stage stage = stage(seed);
     stage.world.network().roundTrip("b", "c", Duration.ofMillis(300));
+    // Or b would pass on what it has heard.
+    SimNetwork.Fault untold =
+        stage
+            .world
+            .network()
+            .drop(
+                sent ->
+                    sent.body() instanceof StandingRequest
+                        && sent.from().cluster().equals("b")
+                        && sent.to().cluster().equals("a"));
     SimNetwork.Fault cut = stage.world.network().cut(stage.group.site("a"), stage.group.site("c"));
     undo(stage, () -> stage.put("c", "inventory", "p", "new"));
     cut.heal();
@@ -66,6 +76,7 @@ class PutBackAmongOthersTest {
                 () -> hosts.stream().anyMatch(host -> host.get().group().active())))
         .as("a host may grant")
         .isFalse();
+    untold.heal();
     assertStopsUntilAnOperatorKeepsTheOlder(stage);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.ShardEntry;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CompactionCrashTest {
@@ -29,5 +30,23 @@ class CompactionCrashTest {
       garbled += rig.world.probe("sim_page_garbled");
     }
     assertThat(garbled).isPositive();
+  }
+
+  @Test
+  void noCompactionEndsWithoutANewMark() {
+    var rig = new Rig(1, 4L << 20);
+    var disk = rig.machine.disk();
+    for (int key = 0; key < 2; key++) {
+      rig.put(1, key, 100);
+      rig.sync();
+    }
+    for (int swept = 0; swept < 8; swept++) {
+      var marks = List.of(disk.contents("mark-0"), disk.contents("mark-1"));
+      while (rig.world.probe("store_swept") <= swept) {
+        rig.put(1, 2, rig.random.nextInt(3_000));
+        rig.world.runFor(Duration.ofNanos(rig.random.nextInt(1_000_000)));
+      }
+      assertThat(List.of(disk.contents("mark-0"), disk.contents("mark-1"))).isNotEqualTo(marks);
+    }
   }
 }

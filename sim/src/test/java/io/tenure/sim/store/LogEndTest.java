@@ -29,8 +29,10 @@ class LogEndTest {
     rig.restart();
     ShardEntry record = rig.put(1, 7, 20_000);
     rig.sync();
+    ByteString sector = disk.contents("log-2").substring(0, 512);
     disk.spoil("log-2", 0, 512, how);
     assertKeptForGood(record);
+    assertThat(disk.contents("log-2").startsWith(sector)).as("mended on the disk").isTrue();
   }
 
   @ParameterizedTest

@@ -54,6 +54,28 @@ class LostReplicasTest {
     assertThat(unnoted).isGreaterThan(50);
   }
 
+  /** No frame is damaged then, and replay meets no gap. */
+  @Test
+  void norDoesOneWhoseFileBeganTheLogAndIsMissing() {
+    var rig = new Rig(1, 1L << 30);
+    rig.put(1, 1, 50_000);
+    rig.sync();
+    rig.restart();
+    rig.put(2, 1, 50_000);
+    rig.sync();
+    rig.machine.kill();
+    rig.machine.disk().wipe(name -> name.equals("log-1") || name.startsWith("mark-"));
+    rig.noteLoss =
+        () -> {
+          notes.incrementAndGet();
+          return Async.DONE;
+        };
+    rig.machine.start();
+
+    assertThat(rig.store().replicas()).noneMatch(replica -> replica.id() == 1);
+    assertThat(notes).hasValue(1);
+  }
+
   @Test
   void aCrashBeforeTheNoteHasSyncedFindsTheLossAgain() {
     var rig = new Rig(1, 1L << 30);
