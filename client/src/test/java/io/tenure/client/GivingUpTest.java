@@ -50,7 +50,7 @@ class GivingUpTest {
     var closer = new Thread(client::close);
     closer.start();
     while (closer.getState() == Thread.State.RUNNABLE) {
-      Thread.yield();
+      closer.join(1);
     }
     resume.complete(true);
     closer.join();
