@@ -52,6 +52,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -100,7 +101,16 @@ public final class Host implements AutoCloseable {
   // Used on control's thread only.
   private @Nullable Node running;
 
-  private Host(HostSpec spec, Consumer<Throwable> onBug) throws IOException {
+  private volatile boolean closing;
+
+  private Host(HostSpec spec, Consumer<Throwable> report) throws IOException {
+    // The loops close in turn, and Netty refuses work for the connections of those that have.
+    Consumer<Throwable> onBug =
+        cause -> {
+          if (!(closing && cause instanceof RejectedExecutionException)) {
+            report.accept(cause);
+          }
+        };
     control = new Loop("control", onBug).openToQuestions();
     loop = new Loop(onBug);
     door = new Loop("door", onBug);
@@ -185,6 +195,7 @@ public final class Host implements AutoCloseable {
   /** Frees the ports and the folder, as abruptly as a crash. */
   @Override
   public void close() throws IOException {
+    closing = true;
     chores.shutdownNow();
     http.close();
     door.close();

@@ -189,11 +189,7 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public void post(Runnable task) {
-    try {
-      execute(task);
-    } catch (RejectedExecutionException hostIsClosing) {
-      // Nobody is left to do the work.
-    }
+    execute(task);
   }
 
   @Override
@@ -225,10 +221,14 @@ public final class Loop implements Scheduler, Executor, AutoCloseable {
     beforeEachTask.run();
   }
 
-  /** The way in from another thread. */
+  /** The way in from another thread. A closed loop drops the task, as a crash would. */
   @Override
   public void execute(Runnable task) {
-    thread.execute(() -> guard(task));
+    try {
+      thread.execute(() -> guard(task));
+    } catch (RejectedExecutionException hostIsClosing) {
+      // Nobody is left to do the work.
+    }
   }
 
   /**

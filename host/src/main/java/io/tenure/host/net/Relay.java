@@ -2,7 +2,6 @@ package io.tenure.host.net;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Passes work from one loop to another in order, with one wake-up for all that gathers meanwhile.
@@ -54,14 +53,9 @@ public final class Relay {
     }
     bundle = new ArrayList<>();
     bundleBytes = 0;
-    try {
-      if (first) {
-        // A stream of tasks would keep the other loop from its sockets; a timer waits for their
-        // turn.
-        to.execute(() -> to.after(0, this::take));
-      }
-    } catch (RejectedExecutionException hostIsClosing) {
-      // Nobody is left to do the work.
+    if (first) {
+      // A stream of tasks would keep the other loop from its sockets; a timer waits for their turn.
+      to.execute(() -> to.after(0, this::take));
     }
   }
 

@@ -57,6 +57,20 @@ class LoopTest {
   }
 
   @Test
+  void workForALoopThatHasClosedIsDroppedAndItsSenderGoesOn() {
+    var closed = new Loop("closed", bug::complete);
+    closed.close();
+    var wentOn = new CompletableFuture<String>();
+    loop.execute(
+        () -> {
+          closed.execute(() -> wentOn.complete("ran"));
+          closed.soon(() -> wentOn.complete("ran"));
+          wentOn.complete("went on");
+        });
+    assertThat(CompletableFuture.anyOf(wentOn, bug).join()).isEqualTo("went on");
+  }
+
+  @Test
   void aComputationLeavesTheThreadFreeAndItsResultComesBackToIt() {
     var loopsThread = new CompletableFuture<Thread>();
     var back = new CompletableFuture<Boolean>();
