@@ -298,7 +298,9 @@ class SocketTest {
   private void serve(Socket socket) throws IOException {
     var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    assertThat(in.readNBytes(4)).asString().isEqualTo("TNC1");
+    var greeting = new byte[4];
+    in.readFully(greeting); // A client hangs up on a slow handshake, and then dials again.
+    assertThat(greeting).asString().isEqualTo("TNC1");
     ByteString saved = ByteString.EMPTY;
     while (true) {
       Request request = Request.parseFrom(in.readNBytes(in.readInt()));
