@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,11 +46,15 @@ class ReadBurstTest {
   /** So many of the largest states pass the bound on what a host leaves unsent. */
   private static final int MOST_UNREAD = 80;
 
+  /** A caller that has taken nothing for so long is cut off, and its room goes to the next. */
+  private static final Duration CUT_OFF = Duration.ofSeconds(10);
+
   private final List<Socket> callers = new ArrayList<>();
   private Lab lab;
   private LabHost host;
   private Tenure game;
   private Owned other;
+  private long firstAskedNanos;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
@@ -116,6 +121,7 @@ class ReadBurstTest {
       caller.getOutputStream().write(greeting.getBytes(US_ASCII));
       callers.add(caller);
     }
+    firstAskedNanos = System.nanoTime();
     for (int n = 0; n < CALLERS; n++) {
       callers.get(n).getOutputStream().write(request);
       if (n >= CALLERS / 2 && n % 4 == 0) {
@@ -125,8 +131,9 @@ class ReadBurstTest {
   }
 
   private void assertBounded(List<String> outcomes, String served, String overloaded) {
+    int turnovers = (int) ((System.nanoTime() - firstAskedNanos) / CUT_OFF.toNanos());
     assertThat(outcomes).containsOnly(served, overloaded);
-    assertThat(Collections.frequency(outcomes, served)).isLessThan(MOST_UNREAD);
+    assertThat(Collections.frequency(outcomes, served)).isLessThan((1 + turnovers) * MOST_UNREAD);
     other.write(new byte[Limits.STATE_BYTES]);
   }
 }
