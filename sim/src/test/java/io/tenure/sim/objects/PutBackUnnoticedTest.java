@@ -305,30 +305,129 @@ class PutBackUnnoticedTest {
     assertThat(stage.shown("a", "escrow", "a")).isEqualTo("old");
   }
 
-  @Test
-  void aGiveUpDoesNotWaitForAnAbandonmentThatWaitsForIt() {
-    assertThat(afterAGiveUpBesideADarkThird().shown("b", "escrow", "b")).isEqualTo("old");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "dark-standby-counts-as-sound: that give-up drops the last copies",
-      withExceptions = AssertionError.class)
-  void andItLosesNoProtectedObject() {
-    assertThat(afterAGiveUpBesideADarkThird().shown("b", "escrow", "a")).isEqualTo("old");
-  }
-
-  private static Stage afterAGiveUpBesideADarkThird() {
-    Stage stage = withOldState(List.of("a", "b", "c"), "escrow");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norBesideOneThatHasOneHostLeft(boolean rebuilt) {
+    Stage stage = withAChainOfStandbys();
+    stage.put("a", "escrow", "a", "new");
+    stage.run(5);
+    stage.group.hosts("c").subList(0, 2).forEach(Machine::powerOff);
+    stage.run(8);
     sayPutBack(stage, "a");
-    stage.darken("c");
-    stage.retire("b", "c", "b");
+    stage.retire("b", "c", "d");
     keepOlder(stage, "a");
-    new Forgetting(stage).giveUpRuins("a");
+
+    assertGiveUpWaitsForC(stage);
+    if (rebuilt) {
+      stage.rebuild("c");
+      new Forgetting(stage).giveUpRuins("a");
+    } else {
+      stage.group.host("c/h3").powerOff();
+      stage.abandon("b", "c");
+      keepOlder(stage, "a");
+    }
+
     stage.run(90);
+    assertThat(stage.shown("b", "escrow", "a")).isEqualTo("new");
+  }
+
+  @Test
+  void norByAClusterThatIsRetired() {
+    Stage stage = withAChainOfStandbys();
+    SimNetwork.Fault away = stage.darken("a");
+    stage.darken("c");
+    stage.group.change("b", new ConfigChange.Retire(List.of("a", "c"), true, "d"));
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    away.heal();
+    stage.run(15);
+    sayPutBack(stage, "a");
+    stalled.heal();
+    keepOlder(stage, "a");
+
+    assertGiveUpWaitsForC(stage);
     stage.abandon("b", "c");
-    stage.run(90);
+    keepOlder(stage, "a");
+
+    stage.awaitHandover("b");
+    assertThat(List.of("a", "c")).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+  }
+
+  /** Unless c has outlived the word, its list counts on copies that a has forgotten. */
+  @ParameterizedTest
+  @CsvSource({"a, true, new", "b, true, new", "a, false, LOST", "b, false, LOST"})
+  void norBesideOneWhoseHandoverWaitsForThem(String heir, boolean outlivesTheWord, String ofC) {
+    Stage stage = withADarkThird(heir, outlivesTheWord);
+    stage.abandon("b", "c");
+
+    assertThat(keepOlder(stage, "a")).endsWith("also of escrow");
+
+    stage.awaitHandover("a");
+    assertThat(Stream.of("a", "b", "c", "since").map(id -> stage.shown("b", "escrow", id)))
+        .containsExactly("old", "new", ofC, ofC);
+  }
+
+  @Test
+  void ifThatReturnsEveryWriteDoes() {
+    Stage stage = withADarkThird("b", true);
+    stage.group.hosts("c").forEach(Machine::start);
+    stage.run(40);
+
+    new Forgetting(stage).giveUpRuins("a");
+
+    stage.awaitHandover("a");
+    assertThat(List.of("a", "b", "c", "since"))
+        .map(id -> stage.shown("b", "escrow", id))
+        .containsOnly("new");
+  }
+
+  @Test
+  void itsAbandonmentLosesNothingThatItsHeirHasYetToTake() {
+    Stage stage = withOldState(List.of("a", "b", "c", "d"), "escrow");
+    nameStandbys(stage, Map.of("a", List.of("b", "c"), "c", List.of("b", "d")));
+    stage.darken("c");
+    sayPutBack(stage, "a");
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
+    stage.retire("b", "c", "d");
+    assertGiveUpWaitsForC(stage);
+
+    stage.abandon("b", "c");
+    stalled.heal();
+    keepOlder(stage, "a");
+
+    stage.awaitHandover("a");
+    assertThat(List.of("a", "c")).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+  }
+
+  /** Of three clusters, a is put back to before everyone's last write, and c is off and retired. */
+  private static Stage withADarkThird(String heir, boolean outlivesTheWord) {
+    List<String> clusters = List.of("a", "b", "c");
+    Stage stage = withOldState(clusters, "escrow");
+    undo(
+        stage,
+        stage.group.hosts("a"),
+        () -> {
+          clusters.forEach(each -> stage.put(each, "escrow", each, "new"));
+          stage.put("c", "escrow", "since", "new");
+          stage.run(15);
+        });
+    if (outlivesTheWord) {
+      sayPutBack(stage, "a");
+      stage.group.hosts("c").forEach(Machine::powerOff);
+    } else {
+      stage.group.hosts("c").forEach(Machine::powerOff);
+      sayPutBack(stage, "a");
+      stage.await(stage.group.node("a").group().ignoreSilentClusters());
+    }
+    stage.run(40);
+    stage.retire("b", "c", heir);
+    keepOlder(stage, "a");
+    assertGiveUpWaitsForC(stage);
     return stage;
+  }
+
+  private static void assertGiveUpWaitsForC(Stage stage) {
+    assertThatThrownBy(() -> new Forgetting(stage).giveUpRuins("a"))
+        .hasMessageContaining("while c is dark");
   }
 
   private static Stage withAChainOfStandbys() {

@@ -32,7 +32,9 @@ final class Abandonment {
     Seat latest = Collections.max(seats, Comparator.comparingLong(Seat::getRemovedVersion));
     requireOutwaited(next.getLeases(), latest, world);
     var handovers = new Handovers(next.build(), world);
-    requireNothingToSave(handovers, seats);
+    if (!holdsUpAGiveUp(next, seats)) {
+      requireNothingToSave(handovers, seats);
+    }
     seats.stream()
         .filter(seat -> !handovers.safeToSwitchOff(seat.getClusterId()))
         .forEach(seat -> requireOutOfEveryonesSight(next, seat, world));
@@ -135,6 +137,15 @@ final class Abandonment {
             2_000);
       }
     }
+  }
+
+  /**
+   * Its handover may then need the very shards that stay closed until it is abandoned. A list that
+   * can finish without the cluster still does.
+   */
+  private static boolean holdsUpAGiveUp(Configuration.Builder next, List<Seat> seats) {
+    return next.getClassesList().stream()
+        .anyMatch(type -> new OlderCopies(next, type.getTable()).waitForAny(seats));
   }
 
   /**

@@ -30,12 +30,8 @@ final class GivingUp {
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
   static String apply(Configuration.Builder next, ConfigChange.GiveUp change, Surroundings world) {
-    Seat seat = Seats.of(next, change.clusterId());
-    if (seat != null) {
-      change
-          .shards()
-          .keySet()
-          .forEach(table -> new OlderCopies(next, table).requireNoDarkStandby(seat, world));
+    for (int table : change.shards().keySet()) {
+      new OlderCopies(next, table).requireNoDarkStandby(change, world);
     }
     ShardLoss loss = record(next, change);
     // An earlier release would give the places back to the seat that forgot.

@@ -51,7 +51,7 @@ final class OlderCopies {
       Seat holder = Seats.byId(next, list.getMembers(0));
       if (list.getLostStandbysIn() == next.getVersion()
           && Seats.of(next, holder.getClusterId()) != null
-          && closing(holder.getId()).findAny().isPresent()
+          && closing(holder.getClusterId()).findAny().isPresent()
           && !world.release(holder.getClusterId()).atLeast(Release.V0_4_1)) {
         throw NextConfiguration.invalid(
             "%s was rebuilt too, and has hosts of an earlier release; upgrade them to 0.4.1, and try again",
@@ -61,41 +61,33 @@ final class OlderCopies {
   }
 
   /** If such a standby is abandoned later, the copies that are given up were the last ones. */
-  void requireNoDarkStandby(Seat holder, Surroundings world) {
-    closing(holder.getId())
-        .flatMap(rebuild -> lists().filter(list -> concerns(rebuild, list.getMembers(0))))
-        .flatMap(OlderCopies::standbys)
-        .map(member -> Seats.byId(next, member))
-        .filter(seat -> seat.getAbandonedVersion() == 0 && !world.isHeard(seat.getClusterId()))
-        .filter(dark -> !isHandedOverThrough(dark, holder))
+  void requireNoDarkStandby(ConfigChange.GiveUp change, Surroundings world) {
+    standbysReliedOn(change.clusterId())
+        .filter(seat -> !world.answers(seat.getClusterId()))
         .findFirst()
         .ifPresent(
             dark -> {
               throw NextConfiguration.invalid(
-                  "%s has older copies that its standbys cannot replace while %s is dark. Bring that back, or"
-                      + " retire and abandon it and then run `tenure cluster recover --keep-older` here",
-                  holder.getCluster(), dark.getCluster());
+                  "%s has older copies that its standbys cannot replace while %s is dark. Bring that back or"
+                      + " rebuild it. Or retire it, switch it off and abandon it, and then run"
+                      + " `tenure cluster recover --keep-older` here",
+                  change.cluster(), dark.getCluster());
             });
   }
 
-  /** Its abandonment would then wait for the very shards that only the give-up opens. */
-  private boolean isHandedOverThrough(Seat dark, Seat other) {
-    return next.getChainsList().stream()
-        .filter(chain -> !ChainId.isDirectory(chain))
-        .flatMap(
-            chain ->
-                chain.getListsList().stream()
-                    .filter(list -> isOf(dark, list.getMembers(0)))
-                    .flatMap(
-                        list ->
-                            Stream.concat(
-                                list.getMembersList().stream(),
-                                Stream.of(Seats.holder(next, chain).getId()))))
-        .anyMatch(member -> isOf(other, member));
+  /** Whether {@link #requireNoDarkStandby} refuses some cluster while one of these is dark. */
+  boolean waitForAny(List<Seat> seats) {
+    return next.getRebuildsList().stream()
+        .flatMap(rebuild -> standbysReliedOn(rebuild.getClusterId()))
+        .anyMatch(seats::contains);
   }
 
-  private boolean isOf(Seat cluster, int member) {
-    return Seats.byId(next, member).getClusterId() == cluster.getClusterId();
+  private Stream<Seat> standbysReliedOn(long cluster) {
+    return closing(cluster)
+        .flatMap(rebuild -> lists().filter(list -> concerns(rebuild, list.getMembers(0))))
+        .flatMap(OlderCopies::standbys)
+        .map(member -> Seats.byId(next, member))
+        .filter(seat -> seat.getAbandonedVersion() == 0);
   }
 
   /** False once all that the cluster had of the class has been handed over. */
@@ -130,16 +122,13 @@ final class OlderCopies {
     Gone gone = Gone.in(next);
     return gone.isAbandoned(standby)
         || gone.gaveUpAll(standby, table)
-        || closing(standby).anyMatch(this::isOlder)
+        || closing(Seats.byId(next, standby).getClusterId()).anyMatch(this::isOlder)
         || next.getRebuildsOrBuilderList().stream()
             .anyMatch(each -> concerns(each, standby) && isOlder(each));
   }
 
-  /**
-   * The rebuilds for which a member's shards are still closed, under any of its cluster's seats.
-   */
-  private Stream<? extends RebuildOrBuilder> closing(int member) {
-    long cluster = Seats.byId(next, member).getClusterId();
+  /** The rebuilds for which a cluster's shards are still closed, under any of its seats. */
+  private Stream<? extends RebuildOrBuilder> closing(long cluster) {
     long lastLoss =
         next.getLossesList().stream()
             .filter(loss -> loss.getClusterId() == cluster)
