@@ -9,6 +9,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
+import io.tenure.cli.Patience;
 import io.tenure.cli.data.Backoff;
 import io.tenure.cli.data.ObjectName;
 import io.tenure.cli.data.Pending;
@@ -62,7 +63,8 @@ final class EraseCommand implements Callable<Integer> {
       names = "--timeout",
       paramLabel = "TIME",
       defaultValue = "1h",
-      description = "How long to wait for the hosts. Default: 1h.")
+      description =
+          "How long to wait for the hosts, not counting deletions that succeed. Default: 1h.")
   Duration timeout;
 
   @Option(
@@ -74,13 +76,19 @@ final class EraseCommand implements Callable<Integer> {
   List<String> switchedOff = new ArrayList<>();
 
   private String group;
+  private Patience patience;
 
   private record Report(int erased, int hosts) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<ObjectName> objects = names.stream().map(ObjectName::parse).distinct().toList();
-    HostClient named = host.client();
+    patience = new Patience(timeout);
+    HostClient named =
+        host.client()
+            .within(
+                patience,
+                "the objects are not yet erased; run this again, perhaps with a longer --timeout");
     Map<String, ClassEntry> classes = named.get("/v1/classes", ClassRoutes.Listing.class).classes();
     Map<String, List<String>> ids =
         objects.stream()
@@ -105,6 +113,7 @@ final class EraseCommand implements Callable<Integer> {
     var erased = new ArrayList<PurgeRoutes.Erased>();
     var refused = new ArrayList<String>();
     for (ObjectName object : objects) {
+      Duration left = patience.left();
       var visit = new Visit(named, object);
       try (visit) {
         Visit.Reach reach = visit.erase();
@@ -115,15 +124,23 @@ final class EraseCommand implements Callable<Integer> {
       } catch (CommandFailure failure) {
         refused.add(object.className() + "/" + object.id());
         out.progress(Output.oneLine(refused.getLast()) + ": " + failure.getMessage());
+        continue;
       }
+      // Or else a long list would run out of time at the same name in every run.
+      patience.restore(left);
     }
     out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");
     // Hosts keep a change until it is archived, so after this none is on its way there.
     int hosts = purge(named, erased);
+    // The work in the archive is no wait for the hosts.
+    Duration left = patience.left();
     for (PurgeRoutes.Erased each : List.copyOf(erased)) {
       if (each.generation() == Erasures.EVERY_GENERATION
           && new Upkeep(archive).knows(each.className(), each.id())) {
-        if (isGone(named, new ObjectName(each.className(), each.id()))) {
+        patience.restore(left);
+        boolean gone = isGone(named, new ObjectName(each.className(), each.id()));
+        left = gone ? left : patience.left();
+        if (gone) {
           archive.noteErased(each.className(), each.id(), new Visit.Reach(each.generation(), 0));
         } else {
           erased.remove(each);
@@ -134,6 +151,7 @@ final class EraseCommand implements Callable<Integer> {
     for (var each : ids.entrySet()) {
       new Upkeep(archive).scrub(each.getKey(), each.getValue());
     }
+    patience.restore(left);
     if (era(named) != era) {
       throw CommandFailure.refused(
           "a restore or a loss may have brought objects back meanwhile; run this again");
@@ -179,15 +197,13 @@ final class EraseCommand implements Callable<Integer> {
 
   private int purge(HostClient named, List<PurgeRoutes.Erased> erased) throws InterruptedException {
     int hosts = 0;
-    long deadline = System.nanoTime() + timeout.toNanos();
     for (PurgeRoutes.Wish wish : wishes(erased)) {
-      hosts = purge(named, wish, deadline);
+      hosts = purge(named, wish);
     }
     return hosts;
   }
 
-  private int purge(HostClient named, PurgeRoutes.Wish wish, long deadline)
-      throws InterruptedException {
+  private int purge(HostClient named, PurgeRoutes.Wish wish) throws InterruptedException {
     var ticker = new Ticker(out::progress);
     while (true) {
       var awaited = new ArrayList<String>();
@@ -202,7 +218,7 @@ final class EraseCommand implements Callable<Integer> {
         }
         awaited.add(named.url() + ": " + unheard.getMessage());
       }
-      if (System.nanoTime() - deadline > 0) {
+      if (patience.left().isNegative()) {
         throw CommandFailure.refused(
             "the objects are deleted, but not yet erased; run this again. " + awaited.getFirst());
       }

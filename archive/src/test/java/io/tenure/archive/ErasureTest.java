@@ -17,6 +17,8 @@ import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.json.Json;
 import io.tenure.host.status.Status;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -188,6 +190,15 @@ class ErasureTest {
         archiver.interrupt();
         archiver.join();
       }
+    }
+  }
+
+  @Test
+  void aFrozenHostIsNotAwaitedPastTheTimeout() throws IOException {
+    try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String options = " --archive %s --host 127.0.0.1:%d".formatted(folder, frozen.getLocalPort());
+      assertThat(run(1, "history erase inventory/ann --timeout 1ms" + options))
+          .contains("ran out of time", "not yet erased", "--timeout");
     }
   }
 

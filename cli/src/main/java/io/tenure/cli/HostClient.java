@@ -33,12 +33,22 @@ public final class HostClient {
   /** Longer than any call may wait at a host. */
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
 
-  private static final int CONNECT_MS = 5_000;
+  /** For the last calls, so that a command can say what it was waiting for. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final int PIECE_BYTES = 64 << 10;
 
   private final String base;
   private final Duration timeout;
   private final @Nullable SSLContext tls;
+  private final @Nullable Limit limit;
+
+  private record Limit(Patience patience, String wayOut) {
+    Duration left() {
+      return patience.left().plus(GRACE);
+    }
+  }
 
   public HostClient(String url) {
     this(url, null, USUAL_TIMEOUT);
@@ -50,17 +60,27 @@ public final class HostClient {
     this.base = checked((url.contains("://") ? url : scheme + url).replaceFirst("/+$", ""));
     this.timeout = timeout;
     tls = base.startsWith("https:") ? load(certificate) : null;
+    limit = null;
   }
 
-  private HostClient(HostClient model, String url, Duration timeout) {
+  private HostClient(HostClient model, String url, Duration timeout, @Nullable Limit limit) {
     this.base = checked(url);
     this.timeout = timeout;
+    this.limit = limit;
     tls = model.tls;
   }
 
-  /** A client for another host of the same group, with the same certificate. */
+  /** A client for another host of the same group, with the same certificate and deadline. */
   public HostClient at(String url, Duration timeout) {
-    return new HostClient(this, url, timeout);
+    return new HostClient(this, url, timeout, limit);
+  }
+
+  /**
+   * A client whose calls all fail from five seconds after the deadline, even those under way. The
+   * failure has no code, so nothing repeats it.
+   */
+  public HostClient within(Patience patience, String wayOut) {
+    return new HostClient(this, base, timeout, new Limit(patience, wayOut));
   }
 
   public String url() {
@@ -90,14 +110,15 @@ public final class HostClient {
   }
 
   private <T> T call(String method, String path, @Nullable Object body, Class<T> answerType) {
+    requireTime();
     try {
       var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection(Proxy.NO_PROXY);
       if (tls != null && http instanceof HttpsURLConnection https) {
         https.setSSLSocketFactory(tls.getSocketFactory());
       }
       http.setRequestMethod(method);
-      http.setConnectTimeout(CONNECT_MS);
-      http.setReadTimeout((int) timeout.toMillis());
+      http.setConnectTimeout(millisOf(CONNECT_TIMEOUT));
+      http.setReadTimeout(millisOf(timeout));
       if (body != null) {
         send(http, Json.write(body));
       }
@@ -118,6 +139,7 @@ public final class HostClient {
     } catch (SSLHandshakeException refused) {
       throw CommandFailure.refused(base + ": " + TlsFailures.explain(refused));
     } catch (IOException broken) {
+      requireTime();
       throw CommandFailure.refused(
           "no answer from %s (%s)%s"
               .formatted(
@@ -128,6 +150,18 @@ public final class HostClient {
       throw CommandFailure.refused(
           base + " does not answer as a Tenure host does: " + Json.explain(foreign));
     }
+  }
+
+  private void requireTime() {
+    if (limit != null && !limit.left().isPositive()) {
+      throw CommandFailure.refused("ran out of time at " + base + ": " + limit.wayOut());
+    }
+  }
+
+  /** A wait that the deadline shortens ends after it, and is never 0, which means for ever. */
+  private int millisOf(Duration usual) {
+    long left = limit == null ? Long.MAX_VALUE : limit.left().toMillis() + 2;
+    return (int) Math.min(usual.toMillis(), Math.max(1, left));
   }
 
   private void send(HttpURLConnection http, byte[] body) throws IOException {
@@ -156,7 +190,7 @@ public final class HostClient {
             });
     Thread.startVirtualThread(write);
     try {
-      write.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      write.get(millisOf(timeout), TimeUnit.MILLISECONDS);
     } catch (ExecutionException failed) {
       throw failed.getCause() instanceof IOException broken ? broken : new IOException(failed);
     } catch (TimeoutException stuck) {

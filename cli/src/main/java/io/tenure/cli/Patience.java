@@ -11,17 +11,27 @@ public final class Patience {
   private static final long LONGEST_GAP_NANOS = 1_000_000_000;
 
   private final Duration limit;
-  private final long startNanos = System.nanoTime();
+  private volatile long startNanos = System.nanoTime();
 
   public Patience(Duration limit) {
     this.limit = limit;
+  }
+
+  /** Negative once the deadline has passed. */
+  public Duration left() {
+    return limit.minusNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Moves the deadline, so that the time since {@link #left} gave this does not count. */
+  public void restore(Duration left) {
+    startNanos = System.nanoTime() - limit.minus(left).toNanos();
   }
 
   /** Asks until there is no obstacle. The last one is the reason given for failing. */
   public void await(Supplier<@Nullable String> obstacle) {
     long gap = FIRST_GAP_NANOS;
     for (String found = obstacle.get(); found != null; found = obstacle.get()) {
-      if (System.nanoTime() - startNanos > limit.toNanos()) {
+      if (left().isNegative()) {
         throw CommandFailure.refused("gave up after " + limit.toSeconds() + " s: " + found);
       }
       LockSupport.parkNanos(gap);

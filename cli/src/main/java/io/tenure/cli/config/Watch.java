@@ -3,6 +3,7 @@ package io.tenure.cli.config;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
+import io.tenure.cli.Patience;
 import io.tenure.core.config.GroupStatus;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 /** Follows a change until it is settled and all that can be handed over has been. */
 final class Watch {
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final String GOES_ON =
+      "stopped waiting, but the change goes on; see `tenure status`";
 
   private final HostClient client;
   private final Output out;
@@ -21,7 +24,7 @@ final class Watch {
   Watch(HostClient client, Output out) {
     this.client = client;
     this.out = out;
-    ending = new Ending(status());
+    ending = new Ending(status(client));
   }
 
   /**
@@ -29,9 +32,10 @@ final class Watch {
    */
   void until(long version, Duration limit, boolean mayStrand) {
     long start = System.nanoTime();
+    HostClient limited = client.within(new Patience(limit), GOES_ON);
     String last = "";
     while (true) {
-      GroupStatus status = status();
+      GroupStatus status = status(limited);
       var waited = Duration.ofNanos(System.nanoTime() - start);
       String progress = progress(status);
       if (!progress.equals(last)) {
@@ -46,14 +50,13 @@ final class Watch {
         return;
       }
       if (waited.compareTo(limit) > 0) {
-        throw CommandFailure.refused(
-            "stopped waiting, but the change goes on; see `tenure status`");
+        throw CommandFailure.refused(GOES_ON);
       }
       LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 
-  private GroupStatus status() {
+  private static GroupStatus status(HostClient client) {
     return client.get("/v1/config/status", GroupStatus.class);
   }
 

@@ -3,6 +3,7 @@ package io.tenure.cli.lab;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
 import io.tenure.cli.Patience;
 import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController.Member;
@@ -60,7 +61,7 @@ record Founding(
             .orElseThrow();
     if (found.hosts().isEmpty()) {
       Integer shards = wanted.shards() != null ? wanted.shards() : topology.shards();
-      host.client()
+      client(host)
           .post(
               "/v1/cluster/init", shards == null ? Map.of() : Map.of("shards", shards), Map.class);
     }
@@ -72,9 +73,9 @@ record Founding(
   }
 
   private @Nullable String foundGroup(LabHost host) {
-    if (host.client().get("/v1/config", ConfigDocument.class).version() == 0) {
+    if (client(host).get("/v1/config", ConfigDocument.class).version() == 0) {
       // Directory slots are shared out by the clusters' sizes.
-      for (var found : host.client().get("/v1/config/status", GroupStatus.class).clusters()) {
+      for (var found : client(host).get("/v1/config/status", GroupStatus.class).clusters()) {
         Topology.Cluster wanted = topology.clusters().get(found.name());
         if (wanted != null && found.hosts() < wanted.hosts()) {
           return "%s has %d of %d hosts".formatted(found.name(), found.hosts(), wanted.hosts());
@@ -83,7 +84,7 @@ record Founding(
       var first =
           new ChangeBodies.Inject(
               topology.joined(), 0L, "lab up", false, null, topology.classes(), null, false);
-      host.client().post("/v1/config", first, ConfigDocument.class);
+      client(host).post("/v1/config", first, ConfigDocument.class);
     }
     return null;
   }
@@ -112,19 +113,23 @@ record Founding(
   }
 
   /** Which clusters are joined may have changed since the file founded the group. */
-  private static @Nullable String unhealthy(LabHost host) {
-    ConfigDocument held = host.client().get("/v1/config", ConfigDocument.class);
+  private @Nullable String unhealthy(LabHost host) {
+    ConfigDocument held = client(host).get("/v1/config", ConfigDocument.class);
     if (held.version() == 0) {
       return "it has no configuration";
     }
     if (held.clusters().contains(host.cluster())) {
-      host.client().get("/health", Map.class);
+      client(host).get("/health", Map.class);
     }
     return null;
   }
 
-  private static Status status(LabHost host) {
-    return host.client().get("/v1/status", Status.class);
+  private HostClient client(LabHost host) {
+    return host.client().within(patience, "see its log, or give a longer --timeout");
+  }
+
+  private Status status(LabHost host) {
+    return client(host).get("/v1/status", Status.class);
   }
 
   private void await(LabHost host, Supplier<@Nullable String> obstacle) {

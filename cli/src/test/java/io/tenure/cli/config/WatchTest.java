@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.tenure.cli.HostClient;
+import io.tenure.cli.Output;
 import io.tenure.core.config.GroupStatus;
+import io.tenure.host.json.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class WatchTest {
@@ -79,6 +87,32 @@ class WatchTest {
             "version 2 is on 3 of 4 hosts; not settled, waiting for use/h4; unfinished lists: 1");
     assertThat(Watch.conclusions(status(true, STRANDED)))
         .containsExactly("stranded until jpn returns: mail", "aus is safe to switch off");
+  }
+
+  @Test
+  void aHostThatFreezesIsNotAwaitedPastTheLimit() throws IOException {
+    byte[] answer = Json.write(status(true));
+    var frozen = new AtomicBoolean();
+    var host = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    host.createContext(
+        "/",
+        exchange -> {
+          if (!frozen.getAndSet(true)) {
+            try (exchange) {
+              exchange.sendResponseHeaders(200, answer.length);
+              exchange.getResponseBody().write(answer);
+            }
+          }
+        });
+    host.start();
+    try {
+      var watch =
+          new Watch(new HostClient("127.0.0.1:" + host.getAddress().getPort()), new Output());
+      assertThatThrownBy(() -> watch.until(3, Duration.ZERO, false))
+          .hasMessageContainingAll("ran out of time", "the change goes on");
+    } finally {
+      host.stop(0);
+    }
   }
 
   /** Of a change that found things as they are. */
