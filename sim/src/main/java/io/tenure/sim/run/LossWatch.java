@@ -16,6 +16,9 @@ import io.tenure.sim.group.SimGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +38,10 @@ final class LossWatch {
   private final List<Call> history;
   private final List<Request> requests = new ArrayList<>();
 
+  /** Each version, by the time of the first message after any host had it. */
+  private final NavigableMap<Long, Configuration> versionsByUs =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, Configuration.getDefaultInstance()));
+
   LossWatch(SimGroup group) {
     this.group = group;
     history = group.history();
@@ -43,6 +50,7 @@ final class LossWatch {
         .network()
         .watch(
             flight -> {
+              noteVersion();
               if (flight.body() instanceof ClusterRequest remote
                   && (remote.getFetch().hasClaim() || remote.hasScout())) {
                 requests.add(
@@ -53,6 +61,13 @@ final class LossWatch {
                         group.world().nowNanos() / 1000));
               }
             });
+  }
+
+  private void noteVersion() {
+    Configuration latest = group.configurations().latest();
+    if (latest.getVersion() != versionsByUs.lastEntry().getValue().getVersion()) {
+      versionsByUs.put(group.world().nowNanos() / 1000, latest);
+    }
   }
 
   void check() {
@@ -90,7 +105,8 @@ final class LossWatch {
                               && call.startUs() <= claim.endUs()
                               && mayHaveDeleted(call, calls)
                               && (call.minted()
-                                  || (call.epoch() == last.epoch() && leftAnOlderTombstone(call)));
+                                  || (call.epoch() == last.epoch()
+                                      && leftAnOlderTombstone(call, claim)));
                       case WRITE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
                     });
     if (!explained && !askedAwayAfter(lastSeenAtHome(last, calls))) {
@@ -117,14 +133,17 @@ final class LossWatch {
     return delete.ok() || (delete.mayHaveHappened() && !ownerWentOn && !inherited);
   }
 
-  /** A tombstone that was kept as an older copy may have been saved over since. */
-  private boolean leftAnOlderTombstone(Call delete) {
-    Configuration latest = group.configurations().latest();
-    Rebuild rebuild = Rebuilds.of(latest, Ids.seatOf(delete.session()));
+  /**
+   * A tombstone that was kept as an older copy may have been saved over since. That excuses no
+   * answer from before it was kept.
+   */
+  private boolean leftAnOlderTombstone(Call delete, Call claim) {
+    Configuration then = versionsByUs.floorEntry(claim.endUs()).getValue();
+    Rebuild rebuild = Rebuilds.of(then, Ids.seatOf(delete.session()));
     return rebuild != null
         && rebuild.getKeptTablesList().stream()
             .anyMatch(
-                table -> delete.object().startsWith(latest.getClasses(table - 1).getName() + "/"));
+                table -> delete.object().startsWith(then.getClasses(table - 1).getName() + "/"));
   }
 
   /** The last call to succeed under the grant. The object had not left when that was sent. */

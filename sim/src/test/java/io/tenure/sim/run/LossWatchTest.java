@@ -1,14 +1,27 @@
 package io.tenure.sim.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
+import io.tenure.client.Claim;
+import io.tenure.core.Node;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A delete under epoch 5 has ended with no answer. */
+/** Which deletes excuse a loss. */
 class LossWatchTest {
+  /** It has ended with no answer. */
   private static final Call DELETE = call(Op.DELETE, 5, 10).ended(20, Call.UNKNOWN);
 
   @Test
@@ -36,6 +49,38 @@ class LossWatchTest {
   @Test
   void norIfASaveEndedItsEpoch() {
     assertThat(mayHaveDeleted(call(Op.WRITE, 5, 15).releasing(true))).isFalse();
+  }
+
+  @Test
+  void aDeletedNameMayBeLostOnlyOnceOlderCopiesHaveBeenKept() {
+    var world = new World(1);
+    var group = new SimGroup(world, Settings.DEFAULTS);
+    List.of("a", "b").forEach(cluster -> group.addCluster(cluster, 1, 1));
+    group.init(2);
+    group.skipComparingMaps();
+    group.found(List.of("a", "b"), List.of(new ClassSpec("inventory", 1, false, List.of())));
+    var watch = new LossWatch(group);
+    SimClient game = group.client("b");
+    world.await(game.delete(world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()))));
+    long deletedUs = world.nowNanos() / 1000;
+    Machine<Node> host = group.host("b/h1");
+    SimDisk.Snapshot older = host.disk().snapshot();
+    group.change("a", new ConfigChange.Inject(List.of("a", "b"), false, null));
+    world.runFor(Duration.ofSeconds(5));
+    host.kill();
+    host.disk().restore(older);
+    host.start();
+    world.runFor(Duration.ofSeconds(15));
+    world.await(host.get().controller().recover(List.of(), true));
+    world.runFor(Duration.ofSeconds(20));
+    group.change("b", new ConfigChange.KeepOlder("b", host.get().controller().clusterId()));
+
+    assertThatThrownBy(() -> world.await(group.client("b").activate("inventory", "p", Claim.FAIL)));
+    assertThat(group.history()).extracting(Call::outcome).contains("LOST");
+    watch.check();
+
+    group.history().add(call(Op.ACTIVATE, 0, deletedUs + 1).ended(deletedUs + 2, "LOST"));
+    assertThatThrownBy(watch::check).hasMessageContaining("though the object was last at");
   }
 
   private static boolean mayHaveDeleted(Call... others) {
