@@ -47,3 +47,19 @@ A model ran all 235 [planted bugs](../experiments/planted-bugs/README.md) before
 A run of all 315 missed seven. Three tests had been blunted by other fixes, and two were not yet aimed at their bugs; those five are caught again.
 `leader-counts-its-own-pause` was missed because a pause of 5 s is within the grace that a stalled leader gives itself. A case of 30 s catches it.
 `rebuilt-holder-ends-the-minute` was missed because a rebuilt cluster now stays closed for an hour anyway. Its rule matters after a wrong `--switched-off`, and a test with that word catches it.
+
+## Before 0.4.1
+
+A run of all 424 at 6065dbc2 missed 15. Six got a new or stricter test. Five were made to remove a second guard as well, which a review rejected: nothing then showed that the first was needed.
+Those five are one edit each again, and they and the last four are caught. Each line still had an effect, and no product code changed.
+
+| Planted | Why it was missed | Now |
+|---|---|---|
+| `pointer-outdates-its-object`, `any-word-makes-a-copy-older` | The object's own survey had begun 2 s before the pointer was committed, and met the old one | That survey's question is dropped until then |
+| `renewal-is-given-up-after-a-second` | When every host lags, the voters can renew in the leader's place (from reading) | A test in which only the leader's answer is late, so that they abstain |
+| `sweep-forgets-open-tickets`, `refused-sweep-is-dropped` | The shard's note of tickets outlasted the power cut, so the search for tickets found the letter and no sweep was needed | The test takes the note back first. The second guard is a bug of its own, `unfinished-sweep-is-dropped` |
+| `logs-end-passes-for-a-milestone`, `milestone-before-standing` | A milestone's run shows the same | Both stories again on 0.4.0, whose milestones name no run |
+| `envelopes-beside-an-older-host` | The client library holds the call back, by its lease's API level | A look past the library |
+| `repeated-mint-calls-its-state-saved` | A dark standby does not countersign either | A repeat after the class was protected, whose record no standby has yet |
+
+**A wrong guess.** For the mint, dropping only the copies caught nothing: a record that is marked as unconfirmed is sent again before any turn.

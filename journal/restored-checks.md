@@ -23,3 +23,12 @@ The case in which an ignored witness runs on needed no restoring: `SecondCluster
 A second review read every test that the fixes of 0.4.1 had changed by then, and found two weaker. Both are mended, though the restore command's check of heaps has no test of its own, and `ColdStartTest` still copies no folder back. It also noted that one rebuild excuses every later gap in the versions.
 
 Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, since nothing is in doubt. After a give-up of the whole shard the objects are rightly `LOST`, since they may have arrived and been saved.
+
+## A third review
+
+| Changed since 0.4.0 | Verdict |
+|---|---|
+| Five planted bugs that removed two guards | Weaker. [Each is one edit again](bug-planted-bugs-are-missed.md#before-041) |
+| `PutBackAmongOthersTest.aNearCluster…` | Its new fault had replaced the case in which the far cluster passes on what it heard. Both cases run |
+| `LossWatch`, for heirs and minted ids | Stricter. It follows only some of the heirs that it did, and fewer deletes excuse a loss |
+| `LossWatch`, for names | It excuses one more thing, [on purpose](bug-tombstone-put-back-says-not-found.md): a deleted name among older copies. It also excused such a `LOST` from before the copies were kept, and no longer does (`LossWatchTest`) |

@@ -7,21 +7,29 @@ import static io.tenure.sim.objects.Exchanges.state;
 import static io.tenure.sim.objects.Exchanges.step;
 import static io.tenure.sim.objects.Exchanges.stepAnswerTo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.port.Release;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Change;
+import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.TransferStep.KindCase;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
@@ -178,6 +186,7 @@ class LetterTest {
   void aSweepFindsTheFirstLetterOfAShardThatHadNoTimeToNoteIt() {
     SimNetwork.Fault lost = story.drop(step(KindCase.BOOK));
     stage.await(story.give("a", ann, "bob"));
+    takeBackTheNoteOfTickets();
     stage.group.hosts("a").forEach(Machine::powerOff);
     stage.killClient("a");
     SimNetwork.Fault unconfirmed = stage.darken("a");
@@ -187,6 +196,18 @@ class LetterTest {
     unconfirmed.heal();
     stage.run(45);
     assertThat(story.inbox("b", bob)).containsExactly("sword");
+  }
+
+  /** It commits just after the letter, so whether a power cut comes between them is a race. */
+  private void takeBackTheNoteOfTickets() {
+    stage.run(1);
+    ByteString key = ServedShard.SHARD_MARK.bytes();
+    var id = new ShardId(Forgetting.INVENTORY, Ids.shard(Ids.hash("ann"), 2));
+    PrimaryHandle shard = new Forgetting(stage).primary("a", id);
+    ShardMark noted = assertDoesNotThrow(() -> ShardMark.parseFrom(shard.head(key)));
+    assertThat(noted.getHadTickets()).isTrue();
+    ShardMark before = noted.toBuilder().clearHadTickets().build();
+    stage.await(shard.commit(new Change.Mark(key, before.toByteString())));
   }
 
   @Test
@@ -491,6 +512,10 @@ class LetterTest {
     assertThat(mixed.refusal(early.give("a", cat, "dan"))).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(early.post("a", RACK, "cat", "k", 1)).isEqualTo("UNKNOWN");
     assertThat(apiLevel(mixed)).isLessThan(Requests.TRANSFERS_LEVEL);
+    var look = Request.newBuilder().setLook(ObjectRef.newBuilder().setClassName(RACK).setId("cat"));
+    assertThat(mixed.raw("a", look).getFailure().getMessage())
+        .as("to a client that pays no heed to that level")
+        .contains("once every host of the group runs release 0.4.0");
 
     Machine<Node> old = mixed.group.host("b/h2");
     old.kill();

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ShardBatch;
@@ -15,6 +17,8 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.SimNetwork.Flight;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,6 +152,24 @@ class MintTest {
     assertThat(stage.raw("a", request).hasGrant()).isTrue();
     stage.darken("b", "c");
     assertThat(stage.raw("a", request).hasGrant()).isFalse();
+  }
+
+  /** Nothing in the record says that it lacks a copy, until the sweep comes to it. */
+  @Test
+  void norIfItsClassHasGotStandbysSinceTheFirstTry() {
+    Mint.Builder call = mint(500).setClassName("inventory").setState(COINS);
+    Request.Builder request = Request.newBuilder().setMint(call);
+    assertThat(stage.raw("a", request).hasGrant()).isTrue();
+    SimNetwork.Fault uncopied = stage.drop(ClusterRequest.KindCase.COPY, (_, _) -> true);
+    var protect = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules());
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(protect)));
+
+    assertThat(stage.raw("a", request).hasGrant()).isFalse();
+    // Until its owner must know of the change, the record is kept from standbys anyway.
+    stage.run(30);
+    assertThat(stage.raw("a", request).hasGrant()).isFalse();
+    uncopied.heal();
+    assertThat(stage.raw("a", request).getGrant().getState()).isEqualTo(COINS);
   }
 
   /** Gives the id. */

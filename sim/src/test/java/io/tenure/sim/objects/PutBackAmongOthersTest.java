@@ -15,6 +15,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster c's disks are put back to when an object's state was "old", and cluster a wants it. */
@@ -50,18 +51,19 @@ class PutBackAmongOthersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void aNearClusterThatMissedTheSaveDoesNotOutrunAFarOneThatHeard(long seed) {
+  @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+  void aNearClusterThatMissedTheSaveDoesNotOutrunAFarOneThatHeard(long seed, boolean passedOn) {
     Stage stage = stage(seed);
     stage.world.network().roundTrip("b", "c", Duration.ofMillis(300));
-    // Or b would pass on what it has heard.
+    // With its requests, b passes on what it has heard.
     SimNetwork.Fault untold =
         stage
             .world
             .network()
             .drop(
                 sent ->
-                    sent.body() instanceof StandingRequest
+                    !passedOn
+                        && sent.body() instanceof StandingRequest
                         && sent.from().cluster().equals("b")
                         && sent.to().cluster().equals("a"));
     SimNetwork.Fault cut = stage.world.network().cut(stage.group.site("a"), stage.group.site("c"));

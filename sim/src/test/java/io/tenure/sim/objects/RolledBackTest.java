@@ -9,6 +9,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
 import io.tenure.sim.group.SimClient;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,13 +30,20 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RolledBackTest {
   private static final String REFUSED = "refused";
 
-  private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
-  private final Machine<Node> host;
-  private final SimDisk.Snapshot copy;
+  private World world;
+  private SimGroup group;
+  private Machine<Node> host;
+  private SimDisk.Snapshot copy;
 
   RolledBackTest() {
+    foundAnew(Release.CURRENT);
+  }
+
+  private void foundAnew(Release release) {
+    world = new World(1);
+    group = new SimGroup(world, Settings.DEFAULTS);
     List.of("a", "b").forEach(cluster -> group.addCluster(cluster, 1, 1));
+    group.hosts().forEach(each -> each.install(release));
     group.init(2);
     group.skipComparingMaps();
     group.found(List.of("a", "b"), List.of(new ClassSpec("inventory", 1, false, List.of())));
@@ -107,8 +116,10 @@ class RolledBackTest {
     assertStopped();
   }
 
-  @Test
-  void restartsWhileItIsCutOffDoNotHideIt() {
+  @ParameterizedTest
+  @MethodSource("releases")
+  void restartsWhileItIsCutOffDoNotHideIt(Release release) {
+    foundAnew(release);
     SimDisk.Snapshot before = snapshotAndSave(Duration.ofSeconds(10));
     world.runFor(Duration.ofSeconds(3));
     long reached = host.get().controller().position();
@@ -124,8 +135,10 @@ class RolledBackTest {
     assertStopped();
   }
 
-  @Test
-  void norDoesASnapshotFromBeforeItsFirstMilestone() {
+  @ParameterizedTest
+  @MethodSource("releases")
+  void norDoesASnapshotFromBeforeItsFirstMilestone(Release release) {
+    foundAnew(release);
     SimClient owner = group.client("b");
     Holding holding = world.await(owner.activate("inventory", "p", Claim.FAIL));
     SimDisk.Snapshot before = host.disk().snapshot();
@@ -140,6 +153,11 @@ class RolledBackTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertStopped();
+  }
+
+  /** Milestones name no run until every host has 0.4.1, so until then only positions show it. */
+  static List<Release> releases() {
+    return List.of(Release.V0_4, Release.CURRENT);
   }
 
   @Test

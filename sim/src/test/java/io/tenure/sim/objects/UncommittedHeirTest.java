@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
  * An object's seat passes from b to c, whose copy no standby gets, and on to a, which is rebuilt.
  */
 class UncommittedHeirTest {
+  private static final int SEAT_OF_A = 1;
+
   private boolean pointerCommitted;
 
   @Test
@@ -92,6 +94,12 @@ class UncommittedHeirTest {
                       && clusterOf(stage, request.getSubject()).equals("b")
                   : request.hasRecallCopy();
             });
+    // The object's own survey must meet a's new pointer, and not the one that it replaces.
+    faults.drop(
+        request ->
+            !pointerCommitted
+                && request.getPeek().getCandidates()
+                && request.getSubject() == SEAT_OF_A);
     unread.heal();
     stage.run(60);
     assertThat(pointerCommitted).isTrue();

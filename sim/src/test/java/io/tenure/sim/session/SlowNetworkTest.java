@@ -14,6 +14,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
+import io.tenure.protocol.wire.Lease;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -78,6 +79,23 @@ class SlowNetworkTest {
     group.check();
   }
 
+  /** The voters hear the leader, and no host lags, so nobody renews in its place. */
+  @Test
+  void aLeadersAnswerThatTakesSecondsStillRenews() {
+    start(5);
+    Node follower = follower();
+    long session = world.await(follower.sessions().open("game", "")).getSession();
+    SimNetwork.Fault late = world.network().hold(flight -> flight.body() instanceof Lease);
+
+    Async<Lease> renewed = follower.sessions().renew(session, "");
+    world.runFor(ofSeconds(3));
+    assertThat(renewed.isDone()).as("given up, or answered by another").isFalse();
+    late.heal();
+
+    assertThat(world.await(renewed).getSession()).isEqualTo(session);
+    assertThat(world.probe("session_renewed_by_voters")).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"400, 1000", "500, 625"})
   void hostsKeepTheirLeasesAndAskNoMoreOftenThanThatNeeds(int lateMs, int gapMs) {
@@ -122,12 +140,7 @@ class SlowNetworkTest {
   void aSessionOpensOnceAtAHostThatDoesNotLead() {
     start(5);
     slowDown(group.hosts(), 400);
-    Node follower =
-        group.hosts().stream()
-            .map(Machine::get)
-            .filter(node -> !node.controller().leading())
-            .findFirst()
-            .orElseThrow();
+    Node follower = follower();
 
     world.await(follower.sessions().open("game", ""));
 
@@ -189,6 +202,14 @@ class SlowNetworkTest {
         group.inject(group.host("a/h2"), new ConfigChange.Retire(List.of("c"), false, null)));
 
     assertThat(group.configurations().latest().getVersion()).isEqualTo(2);
+  }
+
+  private Node follower() {
+    return group.hosts().stream()
+        .map(Machine::get)
+        .filter(node -> !node.controller().leading())
+        .findFirst()
+        .orElseThrow();
   }
 
   private void startThreeClusters() {
