@@ -159,6 +159,35 @@ class SoundnessTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "clock-step-misorders-feed: a file's time vouches for changes that come after it",
+      withExceptions = AssertionError.class)
+  void changesStayInOrderAfterTheClocksAreSetBack() throws IOException {
+    store(A, 20_000, ann(1, 19_000, 0));
+    store(B, 20_000);
+    store(A, 20_000, afterOneInB(ann(3, 13_000, 12_000)));
+    store(A, 20_000, afterOneInB(ann(5, 15_000, 14_000)));
+    store(B, 20_000, ann(2, 12_000, 19_000));
+    store(B, 20_000, ann(4, 14_000, 13_000));
+    assertThat(tail(0)).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clock-step-misorders-feed: only its time tells whether a change is still to come",
+      withExceptions = AssertionError.class)
+  void evenIfTheEarlierOneHasYetToBeStored() throws IOException {
+    var lines = new ArrayList<String>();
+    Tail live = tailInto(lines);
+    store(A, 20_000);
+    store(B, 20_000, ann(2, 12_000, 11_000));
+    live.catchUp(() -> {});
+    store(A, 21_000, ann(1, 11_000, 0));
+    live.catchUp(() -> {});
+    assertThat(lines).containsExactly("1", "2");
+  }
+
+  @Test
   void aRestoreWaitsForTheSavesThatItUndidElsewhere() throws IOException {
     FeedChange.Builder restored = ann(2, 2000, 0).toBuilder();
     restored.getStampBuilder().setCause(Stamp.Cause.RESTORE);
@@ -620,15 +649,23 @@ class SoundnessTest {
 
   private List<String> tail(long nowMs) throws IOException {
     var lines = new ArrayList<String>();
-    new Tail(
-            archive,
-            CLASS,
-            Tail.Position.START,
-            row -> lines.add(Long.toString(row.version())),
-            gap -> lines.add("gap in %s from %d".formatted(gap.cluster(), gap.fromMs())))
-        .at(nowMs)
-        .catchUp(() -> {});
+    tailInto(lines).at(nowMs).catchUp(() -> {});
     return lines;
+  }
+
+  private Tail tailInto(List<String> lines) {
+    return new Tail(
+        archive,
+        CLASS,
+        Tail.Position.START,
+        row -> lines.add(Long.toString(row.version())),
+        gap -> lines.add("gap in %s from %d".formatted(gap.cluster(), gap.fromMs())));
+  }
+
+  private static FeedChange afterOneInB(FeedChange change) {
+    FeedChange.Builder moved = change.toBuilder();
+    moved.getStampBuilder().getEntryBuilder().setPreviousSeat(2);
+    return moved.build();
   }
 
   private static FeedChange ann(int version, long timeMs, long previousMs) {
