@@ -161,10 +161,12 @@ test("refuses inline code and markup from strings, and serves only its own files
 test("has every metric that the alerts and the manual name", async () => {
   // A sick host's series exists only while there is one, and only at its cluster's leader.
   lab.run("slow", "use/h4", "--late", "200ms");
-  const session = await openSession(DESK, "");
+  const sick = /host_sick\{.*peer="h4"/;
   const hosts = ["deu/h1", "use/h1", "use/h2", "use/h3"];
   let text = "";
-  for (const end = Date.now() + 60_000; Date.now() < end && !text.includes("host_sick{");) {
+  for (const end = Date.now() + 60_000; Date.now() < end && !sick.test(text);) {
+    // Only calls show a host to be slow, and that can take longer than a session lasts.
+    const session = await openSession(DESK, "");
     await Promise.all(Array.from({ length: 16 }, () => activate(DESK, session, `new-${request}`)));
     text = (await Promise.all(hosts.map(scrape))).join("\n");
   }
