@@ -22,6 +22,7 @@ import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.crypto.KeyAgreement;
@@ -114,8 +115,7 @@ final class Seals {
         (X509Certificate)
             CertificateFactory.getInstance("X.509")
                 .generateCertificate(shown.getCertificate().newInput());
-    reading.vouchFor(certificate);
-    Holder holder = Holder.of(certificate, reading);
+    Holder holder = Holder.checked(List.of(certificate), reading);
     byte[] signed = signedPart(envelope.getFrom(), shown.getPublicKey());
     if (holder.identity().kind() != Identity.Kind.HOST
         || !holder.names().allow(peer)

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
@@ -202,8 +203,7 @@ public final class TlsGuard implements Guard {
       return true;
     }
     try {
-      own.vouchFor(holder.certificate());
-      connection.attr(HOLDER).set(Holder.of(holder.certificate(), own));
+      connection.attr(HOLDER).set(Holder.checked(holder.shown(), own));
       return true;
     } catch (CertificateException unfit) {
       Complaints.about(connection.remoteAddress(), unfit.getMessage());
@@ -249,9 +249,12 @@ public final class TlsGuard implements Guard {
   private void identify(
       Channel connection, SSLEngine engine, Credentials voucher, Handshakes.Handshake steps) {
     try {
-      var certificate = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+      List<X509Certificate> shown =
+          Stream.of(engine.getSession().getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toList();
       // The file may have changed during the handshake, and a resumed session was checked long ago.
-      if (review(connection, Holder.of(certificate, voucher))) {
+      if (review(connection, Holder.of(shown, voucher))) {
         secured.add(connection);
         Listener.proved(connection);
         steps.proved();

@@ -7,7 +7,9 @@ import java.security.cert.CertificateException;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -34,6 +36,21 @@ final class ChainDates extends PKIXCertPathChecker {
       throw new CertificateException(
           "the certificate's authority expired at " + end + "; make it again under a new one");
     }
+  }
+
+  /** The certificate and the authorities between it and the root, for a peer that lacks those. */
+  List<X509Certificate> withIntermediates(X509Certificate certificate) {
+    var chain = new ArrayList<>(List.of(certificate));
+    for (int i = 0; i < chain.size(); i++) {
+      X509Certificate link = chain.get(i);
+      authorities.stream()
+          .filter(a -> a.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
+          .filter(a -> !a.getSubjectX500Principal().equals(a.getIssuerX500Principal()))
+          .filter(a -> !chain.contains(a) && signed(a, link))
+          .max(Comparator.comparing(this::expiry))
+          .ifPresent(chain::add);
+    }
+    return chain;
   }
 
   /** Of an authority's several certificates, as after a renewal, the longest counts. */

@@ -57,28 +57,34 @@ public record Credentials(
     // This store never leaves memory, and PKCS12 would spend 50 ms on stretching its password.
     var keyStore = KeyStore.getInstance("JKS");
     keyStore.load(null, null);
-    keyStore.setKeyEntry("own", key, new char[0], new Certificate[] {own});
+    Identity identity = Identity.of(own);
+    // A host's must do by itself, since that is all that its relayed packets carry.
+    List<X509Certificate> shown =
+        identity.kind() == Identity.Kind.HOST
+            ? List.of(own)
+            : new ChainDates(authorities).withIntermediates(own);
+    keyStore.setKeyEntry("own", key, new char[0], shown.toArray(Certificate[]::new));
     var keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(keyStore, new char[0]);
 
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
     var credentials =
-        new Credentials(
-            Identity.of(own), own, authorities, revocations, trust, context, new Signer(key));
+        new Credentials(identity, own, authorities, revocations, trust, context, new Signer(key));
     credentials.vouchFor(own);
     return credentials;
   }
 
   /**
    * Throws the reason unless the certificate is in date, not revoked, and signed by one of the
-   * authorities.
+   * authorities, or by way of the intermediate ones that were shown after it.
    */
-  public void vouchFor(X509Certificate other) throws CertificateException {
+  public void vouchFor(X509Certificate... shown) throws CertificateException {
+    X509Certificate other = shown[0];
     new ChainDates(authorities).requireInDate(other);
     new Revocations(revocations).requireUnrevoked(other);
     try {
-      trust.checkClientTrusted(new X509Certificate[] {other}, other.getPublicKey().getAlgorithm());
+      trust.checkClientTrusted(shown, other.getPublicKey().getAlgorithm());
     } catch (CertificateException untrusted) {
       throw new CertificateException(
           "the certificate is not for client authentication, or is from another authority",
