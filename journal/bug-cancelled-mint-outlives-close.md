@@ -4,7 +4,7 @@ Model testers cancelled a mint and closed the client, in C, C# and Python. The o
 
 **Cause.** The client deletes such an object once its grant arrives, and closing did not wait for that.
 
-**Fix.** The native and Python clients wait for mints that are under way, and for their withdrawals and deletes. Java, whose `close` waits for nothing else, waits only for mints that were given up or ended `UNKNOWN`. The first fix missed the latter, as another model tester showed.
+**Fix.** The native and Python clients wait for mints that are under way, and for their withdrawals and deletes. Java [at first](bug-close-leaves-open-mint.md) waited only for mints that were given up or ended `UNKNOWN`. The first fix missed the latter, as another model tester showed.
 A review then saw that Java went on repeating a cancelled mint, only to delete its object, so that one which was being refused held `close` up for its whole timeout. It is now withdrawn at once, as in the other clients.
 `tenure_cancel` of a mint after `tenure_close` is `TENURE_CLOSED`, since the session may be gone by then.
 

@@ -11,7 +11,4 @@ With the host back after 7 s, Java and Python left all ten objects, under ids th
 
 **Tests.** `RepeatTest.aMintIsUndoneThoughItsDeletionIsRefusedWhileTheSessionLasts`, and the conformance suite's two cases that end in `IsRefused`.
 
-**Still open,** with nothing built:
-
-- By reading: a grant that arrives although its mint was cancelled is deleted by one ordinary call, in Java's `Mints.start` and the native `RunningClient`. If that is refused, the object stays. It could go to the same deletion.
-- `close-leaves-open-mint`, seen twice, and shown by `GivingUpTest.aCloseWaitsForAMint…`: Java's `close()` fails uncancelled mints under way as `UNKNOWN`, and leaves their objects. Python and C++ wait for them. `Mints.afterDeletions` waits only for those whose future is done.
+[A grant that came despite the cancel](bug-late-cancel-leaves-mint.md) and [a close during a mint](bug-close-leaves-open-mint.md) were bugs of their own.

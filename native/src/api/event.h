@@ -49,6 +49,8 @@ struct Event {
 
   /// The call's arguments. Once it has begun, only the client's thread touches them.
   core::Claim claim;
+  /// A delete that undoes a cancelled mint, and so is repeated if it fails.
+  bool undoes_mint = false;
   std::shared_ptr<core::Holding> holding;
   Part draft;
   std::vector<core::AtomicWrite::Entry> entries;

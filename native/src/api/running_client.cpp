@@ -80,6 +80,7 @@ void RunningClient::start(const EventPtr& call) {
       return holding->release(ending(call));
     case TENURE_CALL_DELETE:
     case TENURE_CALL_DELETE_WITH_LETTERS:
+      if (call->undoes_mint) return core_->delete_unclaimed(*holding);
       return holding->erase(ending(call), call->call == TENURE_CALL_DELETE_WITH_LETTERS);
     default:
       return start_claim(call);
@@ -150,7 +151,7 @@ void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::
     Handles<Object>::all().remove(handle);
     // At once, since a close may be waiting only for this claim.
     const core::Reply unheard = [](const Response&) {};
-    call->call == TENURE_CALL_MINT ? holding->erase(unheard) : holding->release(unheard);
+    call->call == TENURE_CALL_MINT ? core_->delete_unclaimed(*holding) : holding->release(unheard);
   }
 }
 
@@ -170,6 +171,7 @@ void RunningClient::discard(const std::shared_ptr<core::Holding>& holding, bool 
   if (holding->ownership().letting_go.exchange(true)) return;
   const EventPtr call = new_call(erase ? TENURE_CALL_DELETE : TENURE_CALL_RELEASE, 0);
   call->holding = holding;
+  call->undoes_mint = erase;
   call->ended = true;
   pass_on(call);
 }

@@ -11,6 +11,28 @@ namespace {
 
 constexpr int kMaxRenumberings = 2;
 
+void claim_orphan(Context& context, SessionKeeper& keeper, const ObjectName& name);
+
+void try_orphan_again(Context& context, SessionKeeper& keeper, const ObjectName& name,
+                      const Failure& why) {
+  if (!is_passing(why) && why.code() != RULES_UNMET && why.code() != SESSION_EXPIRED) return;
+  const Task repeat = [&context, &keeper, name] { claim_orphan(context, keeper, name); };
+  context.ports.after(std::chrono::seconds(1), context.saves.track(repeat));
+}
+
+void claim_orphan(Context& context, SessionKeeper& keeper, const ObjectName& name) {
+  Claim claim;
+  claim.class_name = name.class_name();
+  claim.id = name.id();
+  claim.if_owned = WAIT;
+  const ClaimReply erase = [&context, &keeper, name](const std::shared_ptr<Holding>& orphan,
+                                                     const Failure& why) {
+    orphan ? Claimant::delete_orphan(context, keeper, *orphan)
+           : try_orphan_again(context, keeper, name, why);
+  };
+  std::make_shared<Claimant>(context, keeper, claim, context.saves.track(erase))->submit();
+}
+
 }  // namespace
 
 Claimant::Claimant(Context& context, SessionKeeper& keeper, Claim claim, ClaimReply reply)
@@ -97,24 +119,12 @@ void Claimant::session_ended(const ObjectName& name, bool unknown) {
   submit();
 }
 
-void Claimant::delete_orphan(const ObjectName& name) {
-  Claim claim;
-  claim.class_name = name.class_name();
-  claim.id = name.id();
-  claim.if_owned = WAIT;
-  const auto again = [self = shared_from_this(), name](const Failure& why) {
-    if (is_passing(why) || why.code() == RULES_UNMET) {
-      const Task repeat = [self, name] { self->delete_orphan(name); };
-      self->context_.ports.after(std::chrono::seconds(1), self->context_.saves.track(repeat));
-    }
-  };
-  const ClaimReply erase = [again](const std::shared_ptr<Holding>& orphan, const Failure& why) {
-    orphan ? orphan->erase([again](const Response& verdict) {
-      if (verdict.has_failure()) again(verdict.failure());
-    })
-           : again(why);
-  };
-  std::make_shared<Claimant>(context_, keeper_, claim, context_.saves.track(erase))->submit();
+void Claimant::delete_orphan(const ObjectName& name) { claim_orphan(context_, keeper_, name); }
+
+void Claimant::delete_orphan(Context& context, SessionKeeper& keeper, Holding& orphan) {
+  orphan.erase([&context, &keeper, name = orphan.name()](const Response& verdict) {
+    if (verdict.has_failure()) try_orphan_again(context, keeper, name, verdict.failure());
+  });
 }
 
 void Claimant::grant(const std::shared_ptr<Holding>& holding) {

@@ -68,6 +68,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
 
   /// For the object of a mint that was not undone, and whose id the game never learned.
   void delete_orphan(const ObjectName& name);
+  /// The same for one that is held.
+  static void delete_orphan(Context& context, SessionKeeper& keeper, Holding& orphan);
 
   void grant(const std::shared_ptr<Holding>& holding);
   void fail(Failure why);

@@ -17,6 +17,8 @@ class Client {
   void await_session(const Reply& reply);
   /// Activates or mints. The result is for cancelling.
   std::weak_ptr<Claimant> claim(Claim claim, ClaimReply reply);
+  /// For the grant of a mint that was given up. Nobody else knows its id, to delete it by.
+  void delete_unclaimed(Holding& minted) { Claimant::delete_orphan(context_, keeper_, minted); }
   /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It
   /// fails only if the request itself is wrong.
   void prefetch(const ObjectName& name, bool create, const Reply& reply);

@@ -91,6 +91,8 @@ void Holding::erase(Reply reply, bool with_letters) {
   enqueue({std::move(request), context().saves.track(std::move(reply))});
 }
 
+const ObjectName& Holding::name() const { return slot_->name(); }
+
 void Holding::await_turn(Reply reply) { enqueue({std::make_shared<Request>(), std::move(reply)}); }
 
 Holding::Order Holding::release_order(Reply reply) const {

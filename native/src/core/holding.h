@@ -18,6 +18,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Holding(std::shared_ptr<Slot> slot, Grant grant);
 
   Ownership& ownership() { return ownership_; }
+  const ObjectName& name() const;
 
   /// They run for each step by which the demand rises, if ownership ends unasked, and whenever the
   /// Ownership's `mail` is set. Each runs at once if that has happened already.

@@ -128,6 +128,51 @@ TEST_F(Calls, AMintThatIsCancelledAtAnyMomentOfClosingIsDeleted) {
   });
 }
 
+/// The grant of a cancelled mint can delete nothing, but a later one can.
+struct LateGrants : Calls, testing::WithParamInterface<ErrorCode> {
+  void SetUp() override {
+    host.handle(Request::kDelete, [code = GetParam()](ModelCluster& cluster, const Request& request,
+                                                      std::string& out) {
+      const bool first = request.delete_().epoch() == 1;
+      if (first && code == SESSION_EXPIRED) cluster.sessions.erase(request.delete_().session());
+      Response answer = first ? core::failed(code, "refused") : cluster.answer(request);
+      answer.set_id(request.id());
+      core::append_frame(answer, out);
+    });
+  }
+
+  void expect_no_object_after_closing() {
+    tenure_destroy(std::exchange(game.client, 0), 20'000);
+    host.with_cluster(
+        [](ModelCluster& cluster) { EXPECT_FALSE(cluster.objects.at("~g1-101-1").exists); });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Refused, LateGrants, testing::Values(RULES_UNMET, SESSION_EXPIRED));
+
+TEST_P(LateGrants, OneThatArrivesAfterTheCancelIsDeleted) {
+  host.handle(Request::kMint, [client = game.client](ModelCluster& cluster, const Request& request,
+                                                     std::string& out) {
+    tenure_cancel(client, 1);
+    core::append_frame(cluster.answer(request), out);
+  });
+  ASSERT_EQ(game.outcome(tenure_mint(game.client, tenure_text("bag"), nullptr, 1)),
+            TENURE_CANCELLED);
+  expect_no_object_after_closing();
+}
+
+TEST_P(LateGrants, SoIsOneThatWasYetToBePolled) {
+  tenure_mint(game.client, tenure_text("bag"), nullptr, 1);
+  // The second claim is sent only once the first is granted, and so after the mint is.
+  game.start_activating("ada", 2);
+  game.start_activating("ada", 3, TENURE_IF_OWNED_TAKE);
+  ASSERT_TRUE(host.comes_true([](ModelCluster& cluster) {
+    return cluster.objects["~g1-101-1"].exists && cluster.objects["ada"].epoch > 1;
+  }));
+  ASSERT_EQ(tenure_cancel(game.client, 1), TENURE_OK);
+  expect_no_object_after_closing();
+}
+
 TEST_F(Calls, APostIsNotDeniedForTheNumberOfOtherCalls) {
   const tenure_object bag = game.own("ada");
   EXPECT_EQ(game.outcome(tenure_release(bag, 0)), TENURE_OK);

@@ -185,20 +185,29 @@ final class Claimant implements Callback<Session> {
   /** For the object of a mint that was not undone, and whose id the application never learned. */
   static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
     keeper.unwantedMints().add(name);
-    Runnable over = () -> keeper.unwantedMints().remove(name);
-    Consumer<Failure> again =
-        failure -> {
-          if (mayPass(failure)) {
-            context
-                .ports()
-                .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, name));
-          } else {
-            over.run();
-          }
-        };
     Callback<Holding> delete =
-        Callback.of(orphan -> orphan.delete(Callback.of(deleted -> over.run(), again)), again);
+        Callback.of(orphan -> deleteOrphan(context, keeper, orphan), again(context, keeper, name));
     new Claimant(context, keeper, name.className(), name.id(), null, Claim.WAIT, delete).submit();
+  }
+
+  /** The same for one that is held. */
+  static void deleteOrphan(Context context, SessionKeeper keeper, Holding orphan) {
+    ObjectName name = orphan.slot().name();
+    keeper.unwantedMints().add(name);
+    orphan.delete(
+        Callback.of(deleted -> keeper.unwantedMints().remove(name), again(context, keeper, name)));
+  }
+
+  private static Consumer<Failure> again(Context context, SessionKeeper keeper, ObjectName orphan) {
+    return failure -> {
+      if (mayPass(failure) || failure.getCode() == ErrorCode.SESSION_EXPIRED) {
+        context
+            .ports()
+            .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, orphan));
+      } else {
+        keeper.unwantedMints().remove(orphan);
+      }
+    };
   }
 
   void submit() {

@@ -30,6 +30,8 @@ public final class ClientCore {
   private final Context context;
   private final SessionKeeper keeper;
   private int openClaims;
+  private int openMints;
+  private boolean closing;
 
   /** Starts to open a session, and keeps one open until {@link #close}. */
   public ClientCore(ClientPorts ports, Options options) {
@@ -76,6 +78,11 @@ public final class ClientCore {
       return () -> {};
     }
     return claim(className, null, state, Claim.FAIL, callback);
+  }
+
+  /** For the grant of a mint that was given up. Nobody else knows its id, to delete it by. */
+  void deleteUnclaimed(Holding minted) {
+    Claimant.deleteOrphan(context, keeper, minted);
   }
 
   /**
@@ -154,13 +161,15 @@ public final class ClientCore {
         });
   }
 
-  /** Closes once the objects of unknown mints are deleted, or the timeout has passed. */
+  /** Closes once every mint is told or undone, or the timeout has passed. No other may begin. */
   void tidyAndClose(Runnable done) {
+    closing = true;
     closeWhenTidy(context.deadline(), done);
   }
 
   private void closeWhenTidy(long deadline, Runnable done) {
-    if (!keeper.unwantedMints().isEmpty() && deadline - context.now() > 0) {
+    boolean tidy = openMints == 0 && keeper.unwantedMints().isEmpty();
+    if (!tidy && deadline - context.now() > 0) {
       context.ports().after(TIDYING_POLL_NANOS, () -> closeWhenTidy(deadline, done));
     } else {
       close(done);
@@ -178,18 +187,26 @@ public final class ClientCore {
           Failures.of(ErrorCode.OVERLOADED, MAX_OPEN_CLAIMS + " activations are under way"));
       return () -> {};
     }
+    if (closing && id == null) {
+      callback.failed(Failures.CLOSED);
+      return () -> {};
+    }
+    int mints = id == null ? 1 : 0;
     openClaims++;
+    openMints += mints;
     var counted =
         new Callback<Holding>() {
           @Override
           public void done(Holding holding) {
             openClaims--;
+            openMints -= mints;
             callback.done(holding);
           }
 
           @Override
           public void failed(Failure failure) {
             openClaims--;
+            openMints -= mints;
             callback.failed(failure);
           }
         };

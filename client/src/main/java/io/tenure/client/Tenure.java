@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class Tenure implements AutoCloseable {
   private final Bridge bridge;
   private final ClientCore core;
-  private final Mints mints;
   private final AtomicBoolean closing = new AtomicBoolean();
 
   Tenure(Options options, EventLoop loop) {
     bridge = new Bridge(loop);
-    mints = new Mints(bridge);
     core = CompletableFuture.supplyAsync(() -> new ClientCore(loop, options), loop).join();
     loop.onCrash(this::crashed);
   }
@@ -76,23 +75,13 @@ public final class Tenure implements AutoCloseable {
   }
 
   /** If the future is cancelled or timed out, the claim is withdrawn, and any grant released. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The stage only watches the one that is returned.
   public CompletableFuture<Owned> activateAsync(String className, String id, Claim claim) {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(claim, "claim");
-    var cancel = new CompletableFuture<Runnable>();
-    var answered = new AtomicBoolean();
-    CompletableFuture<Owned> future =
-        claim(done -> cancel.complete(core.activate(className, id, claim, noting(answered, done))));
-    // If it ends with no answer, the application has given up, whatever it completed it with.
-    future.whenComplete(
-        (owned, failure) -> {
-          if (!answered.get()) {
-            bridge.tryRun(() -> cancel.getNow(() -> {}).run());
-          }
-        });
-    return future;
+    return claim(
+        done -> core.activate(className, id, claim, done),
+        unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
   }
 
   /** Activates objects side by side, so that it takes as long as the slowest. Some may fail. */
@@ -168,7 +157,7 @@ public final class Tenure implements AutoCloseable {
 
   public CompletableFuture<Owned> mintAsync(String className) {
     Objects.requireNonNull(className, "className");
-    return mints.start(done -> core.mint(className, done));
+    return claim(done -> core.mint(className, done), core::deleteUnclaimed);
   }
 
   /** Mints an object whose first state is saved, as version 1, in the same commit. */
@@ -179,7 +168,7 @@ public final class Tenure implements AutoCloseable {
   public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
     Objects.requireNonNull(className, "className");
     ByteString copy = ByteString.copyFrom(state);
-    return mints.start(done -> core.mint(className, copy, done));
+    return claim(done -> core.mint(className, copy, done), core::deleteUnclaimed);
   }
 
   /**
@@ -262,13 +251,13 @@ public final class Tenure implements AutoCloseable {
   }
 
   /**
-   * Ends the session, which frees all its objects. Wait for writes first, or they end unknown. In a
-   * future's stage it does not wait for the end.
+   * Ends the session, which frees all its objects. It waits for mints, for one timeout at most.
+   * Wait for writes first, or they end unknown. In a future's stage it does not wait for the end.
    */
   @Override
   public void close() {
     if (closing.compareAndSet(false, true)) {
-      mints.afterDeletions(() -> bridge.tryRun(() -> core.tidyAndClose(bridge::close)));
+      bridge.tryRun(() -> core.tidyAndClose(bridge::close));
     }
     bridge.awaitIfAble(bridge.closed());
   }
@@ -294,11 +283,25 @@ public final class Tenure implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Owned> claim(Consumer<Callback<Holding>> call) {
-    return bridge.call(
-        call,
-        holding -> new Owned(bridge, holding),
-        unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
+  /** The call gives what withdraws it. {@code unclaimed} gets a grant that comes all the same. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only watches the one that is returned.
+  private CompletableFuture<Owned> claim(
+      Function<Callback<Holding>, Runnable> call, Consumer<Holding> unclaimed) {
+    var cancel = new CompletableFuture<Runnable>();
+    var answered = new AtomicBoolean();
+    CompletableFuture<Owned> future =
+        bridge.call(
+            done -> cancel.complete(call.apply(noting(answered, done))),
+            holding -> new Owned(bridge, holding),
+            unclaimed);
+    // If it ends with no answer, the application has given up, whatever it completed it with.
+    future.whenComplete(
+        (owned, failure) -> {
+          if (!answered.get()) {
+            bridge.tryRun(() -> cancel.getNow(() -> {}).run());
+          }
+        });
+    return future;
   }
 
   private Tenure awaitSession() {

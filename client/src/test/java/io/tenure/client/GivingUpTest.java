@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.net.EventLoop;
 import io.tenure.client.testing.InProcessTenure;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Tenancy;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that the game or the client ends before a host has seen them. */
 @Timeout(60)
@@ -40,9 +44,6 @@ class GivingUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "close-leaves-open-mint: a close waits only for mints that were given up",
-      withExceptions = AssertionError.class)
   void aCloseWaitsForAMintThatIsUnderWay() throws InterruptedException {
     client.mint("purse").close();
     loop.execute(resume::join);
@@ -55,6 +56,33 @@ class GivingUpTest {
     resume.complete(true);
     closer.join();
     assertThat(mint.handle((owned, failure) -> failure).join()).isNull();
+  }
+
+  @Test
+  void aGrantThatArrivesAsItsMintIsCancelledIsDeletedThoughThatIsRefusedAtFirst() {
+    var mint = new CompletableFuture<CompletableFuture<Owned>>();
+    var id = new CompletableFuture<String>();
+    var canceller =
+        new Observer() {
+          @Override
+          public Consumer<Response> began(Request request) {
+            return verdict -> {
+              if (request.hasMint() && mint.join().cancel(false)) {
+                id.complete(verdict.getGrant().getId());
+              }
+            };
+          }
+
+          @Override
+          public void ceased(Tenancy tenancy, long atNanos, @Nullable Loss why) {}
+        };
+    cluster.failNextWrite(InProcessTenure.Fault.REFUSED);
+    try (Tenure game = Tenure.connect(Options.of(cluster.hosts()).withObserver(canceller))) {
+      mint.complete(game.mintAsync("purse"));
+      id.join();
+    }
+    assertThat(cluster.cancelFault()).isFalse();
+    assertThatThrownBy(() -> client.look("purse", id.join())).hasMessageStartingWith("NOT_FOUND");
   }
 
   @Test

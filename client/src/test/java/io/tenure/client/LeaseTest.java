@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Request.CallCase;
 import io.tenure.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final Rig rig = new Rig();
@@ -141,6 +143,26 @@ class LeaseTest {
     rig.lease.addStandingClasses("c");
     rig.pass(2_500);
     assertThat(rack.isOwned()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stale-delete-leaves-mint: its deletion stops at STALE_EPOCH",
+      withExceptions = AssertionError.class)
+  void anUnwantedMintIsDeletedThoughTheStandingHasEnded() {
+    var mint = new Rig.Result<Holding>();
+    rig.client.mint("c", mint);
+    var grant = Grant.newBuilder().setEpoch(1).setNeedsStanding(true);
+    rig.next(CallCase.MINT).answer(Response.newBuilder().setGrant(grant));
+    rig.lease.setStandingMs(0);
+    rig.pass(20_000);
+    rig.next(RELEASE).succeed();
+    rig.lease.setStandingMs(20_000);
+
+    rig.client.deleteUnclaimed(mint.value);
+
+    rig.next(ACTIVATE).grant(2);
+    rig.next(CallCase.DELETE);
   }
 
   @Test

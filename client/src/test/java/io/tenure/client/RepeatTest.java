@@ -334,6 +334,49 @@ class RepeatTest {
     assertThat(rig.next(DELETE).request().getDelete().getEpoch()).isEqualTo(2);
   }
 
+  @Test
+  void andThoughTheNextSessionEndsDuringTheDeletionToo() {
+    endTheSessionDuringAMint();
+    rig.next(ACTIVATE).grant(2);
+
+    rig.next(DELETE).refuse(ErrorCode.SESSION_EXPIRED);
+
+    rig.next(ACTIVATE).grant(3);
+    assertThat(rig.next(DELETE).request().getDelete().getEpoch()).isEqualTo(3);
+  }
+
+  @Test
+  void aCloseWaitsForAMintAndLetsNoOtherBegin() {
+    var first = new Rig.Result<Holding>();
+    var second = new Rig.Result<Holding>();
+    rig.client.mint("c", first);
+    Rig.Sent mint = rig.next(MINT);
+
+    rig.client.tidyAndClose(() -> {});
+    rig.client.mint("c", second);
+    rig.pass(100);
+    assertThat(rig.closedSessions).isEmpty();
+    mint.grant(1);
+    rig.pass(100);
+
+    assertThat(first.value).isNotNull();
+    assertThat(second.code).isEqualTo(ErrorCode.INVALID);
+    assertThat(rig.closedSessions).hasSize(1);
+  }
+
+  @Test
+  void butForOneTimeoutInAllIfNoHostAnswers() {
+    rig.client.mint("c", new Rig.Result<>());
+    rig.next(MINT);
+    rig.silent.addAll(List.of("a:1", "b:1"));
+    var closed = new AtomicBoolean();
+
+    rig.client.tidyAndClose(() -> closed.set(true));
+    rig.pass(16_000);
+
+    assertThat(closed).isTrue();
+  }
+
   private void endTheSessionDuringAMint() {
     rig.client.mint("c", new Rig.Result<>());
     rig.next(CallCase.MINT).refuse(ErrorCode.UNKNOWN);
