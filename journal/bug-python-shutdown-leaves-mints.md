@@ -6,8 +6,8 @@
 
 **Cause.** The close waited for a task that began with the mint, and that task was cancelled too.
 
-**Fix.** A mint that fails starts that wait anew.
+**First fix.** A mint that failed started that wait anew. But a withdrawal or deletion that was already running was cancelled for good: another model tester gave 30 mints up just before the shutdown, and all 30 objects stayed.
 
-**Left, from reading.** A deletion that was already running when all tasks were cancelled is not started again.
+**Fix.** The wait, the withdrawal and the deletion each [start again](bug-python-exit-hangs.md) if they are cancelled while the client is open, three times at most. That run then left none.
 
-**Test.** `test_even_if_the_game_cancels_every_task`, in the Python client's tests.
+**Tests.** `test_even_if_the_game_cancels_every_task` and the one after it, in the Python client's tests.

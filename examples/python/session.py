@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import client_pb2 as wire
@@ -15,6 +15,7 @@ from hosts import Hosts, Name
 from link import ATTEMPT_SECONDS, PASSING, PING_SECONDS, Errand
 
 SAVE_SECONDS = 2
+RESTARTS = 3  # Of work that is cancelled. A game may cancel tasks until none is left.
 
 
 class TenureError(Exception):
@@ -179,6 +180,8 @@ class Session:
         """Until the cluster is told, or its lease runs out there, the objects stay owned."""
         self._ended = True
         await self._try(wire.Request(close_session=wire.SessionRef(session=self.id)), None)
+        for chore in self._chores:
+            chore.cancel()
 
     def release_if_stray(self, tenancy: wire.Tenancy) -> None:
         """A grant that has no slot was made to an activation that we gave up.
@@ -204,7 +207,7 @@ class Session:
         """Frees the object in the background. `undo` is an activation that may have succeeded."""
         if not slot.letting_go:
             slot.letting_go = True
-            self._start(self._free(name, slot, undo))
+            self._start_freeing(name, slot, undo)
 
     async def was_never_granted(self, slot: Slot, seconds: float) -> bool:
         """Waits so long at most for the withdrawal of its activation."""
@@ -216,7 +219,7 @@ class Session:
     async def _free(self, name: Name, slot: Slot, undo: wire.Activate | None) -> None:
         may_be_minted = slot.unclaimed and bool(undo or slot.grant)
         last = wire.Response()
-        if undo:
+        if undo and not slot.grant:
             last = await self._try(wire.Request(activate=undo), name)
             slot.grant = last.grant if last.HasField("grant") else None
             slot.ungranted = last.failure.code == wire.STALE_EPOCH
@@ -225,7 +228,10 @@ class Session:
             end = wire.Request(delete=hold) if slot.unclaimed else wire.Request(release=hold)
             last = await self._try(end, name)
         unfinished = last.failure.code in (*PASSING, wire.RULES_UNMET)
-        if may_be_minted and (unfinished or not self.valid()):
+        self._vacate(name, slot, orphaned=may_be_minted and (unfinished or not self.valid()))
+
+    def _vacate(self, name: Name, slot: Slot, *, orphaned: bool) -> None:
+        if orphaned:
             self._orphaned(name)
         del self.slots[name]
         slot.vacated.set()
@@ -239,10 +245,21 @@ class Session:
             self._heed(error.last)
             return wire.Response(failure=error.last)
 
-    def _start(self, chore: Coroutine[None, None, None]) -> None:
-        task = asyncio.create_task(chore)
+    def _start_freeing(
+        self, name: Name, slot: Slot, undo: wire.Activate | None, restarts: int = RESTARTS
+    ) -> None:
+        """A shutdown cancels every task, and then waits for the game's, which may wait for this."""
+
+        def ended(task: asyncio.Task[None]) -> None:
+            self._chores.discard(task)
+            if task.cancelled() and self.valid() and restarts:
+                self._start_freeing(name, slot, undo, restarts - 1)
+            elif task.cancelled():
+                self._vacate(name, slot, orphaned=slot.unclaimed and bool(undo or slot.grant))
+
+        task = asyncio.create_task(self._free(name, slot, undo))
         self._chores.add(task)
-        task.add_done_callback(self._chores.discard)
+        task.add_done_callback(ended)
 
     def _renewed(self, lease: wire.Lease, sent_at: float) -> None:
         for tenancy in lease.revoked:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from pathlib import Path
 from typing import Self
 
@@ -14,7 +14,7 @@ from certificates import Tls
 from clock import lease_clock
 from hosts import Hosts, Name
 from link import PASSING
-from session import Session, Slot, TenureError, may_pass, repeat
+from session import RESTARTS, Session, Slot, TenureError, may_pass, repeat
 
 __all__ = ["Owned", "Tenure", "TenureError"]
 
@@ -278,7 +278,7 @@ class Tenure:
     ) -> Owned:
         slot = session.slots[name] = Slot(unclaimed=request.HasField("mint"))
         if slot.unclaimed:
-            self._before_closing(slot.settled.wait())
+            self._before_closing(slot.settled.wait)
         try:
             grant = slot.grant = (await session.call(request, name, time.monotonic() - began)).grant
         except BaseException as error:
@@ -286,8 +286,6 @@ class Tenure:
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
             undo.withdraw = True
             session.let_go(name, slot, None if refused else undo)
-            if slot.unclaimed:  # A shutdown cancels every task, and so the first wait too.
-                self._before_closing(slot.settled.wait())
             if (
                 isinstance(error, TenureError)
                 and error.last.code == wire.NOT_JOINED
@@ -304,20 +302,29 @@ class Tenure:
             slot.wanted.set()
         return Owned(session, name, slot, grant)
 
-    def _before_closing(self, work: Coroutine[None, None, object]) -> None:
+    def _before_closing(
+        self, work: Callable[[], Coroutine[None, None, object]], restarts: int = RESTARTS
+    ) -> None:
         """Only this client can delete the object of a mint that was given up, in any session."""
-        task = asyncio.create_task(work)
-        self._tidying.add(task)
-        task.add_done_callback(self._tidying.discard)
+
+        def ended(task: asyncio.Task[object]) -> None:
+            self._tidying.discard(task)
+            if task.cancelled() and restarts:  # A shutdown cancels every task.
+                self._before_closing(work, restarts - 1)
+
+        if not self._closed:
+            task = asyncio.create_task(work())
+            self._tidying.add(task)
+            task.add_done_callback(ended)
 
     def _orphaned(self, name: Name) -> None:
-        self._before_closing(self._delete(name))
+        self._before_closing(lambda: self._delete(name))
 
     async def _delete(self, name: Name) -> None:
         try:
             await (await self.activate(*name, wire.WAIT)).delete()
         except TenureError as error:
-            if error.code in (*PASSING, wire.RULES_UNMET):
+            if error.code in (*PASSING, wire.RULES_UNMET, wire.SESSION_EXPIRED):
                 await asyncio.sleep(1)
                 self._orphaned(name)
 

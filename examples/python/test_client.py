@@ -28,6 +28,7 @@ class FakeHost:
         self.slow: dict[str, float] = {}  # Seconds that the answer to each kind of call takes.
         self.expired: set[int] = set()
         self.deleted = asyncio.Event()
+        self.delete_refusals: list[wire.Failure] = []
         self.calls: list[wire.Request] = []  # All but pings.
         self.writers: list[asyncio.StreamWriter] = []
         self._dead: list[asyncio.StreamWriter] = []
@@ -74,6 +75,8 @@ class FakeHost:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
             case "activate" if request.activate.withdraw and self.expired:
                 return wire.Response(id=request.id, failure=wire.Failure(code=wire.SESSION_EXPIRED))
+            case "delete" if self.delete_refusals:
+                return wire.Response(id=request.id, failure=self.delete_refusals.pop())
             case "delete":
                 self.deleted.set()
             case "activate" | "mint":
@@ -81,6 +84,15 @@ class FakeHost:
             case "routes":
                 return wire.Response(id=request.id, routes=self.routes)
         return wire.Response(id=request.id, done=wire.Empty(), origin=self.origin)
+
+
+def cancel_the_clients_tasks() -> bool:
+    """As `asyncio.run` does at its end. The test's own task and the fake hosts' must go on."""
+    others = asyncio.all_tasks() - {asyncio.current_task()}
+    tasks = [task for task in others if "FakeHost" not in repr(task.get_coro())]
+    for task in tasks:
+        task.cancel()
+    return bool(tasks)
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):
@@ -389,6 +401,24 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         kinds = [call.WhichOneof("call") for call in host.calls]
         self.assertIn("delete", kinds[: kinds.index("close_session")])
 
+    async def test_or_does_so_after_it_has_cancelled_the_mint(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 3600
+        for session_ends in False, True:
+            for turns in range(8):
+                host.calls.clear()
+                host.deleted.clear()
+                host.expired = {1} if session_ends else set()
+                async with Tenure(host.address) as tenure:
+                    mint = asyncio.create_task(tenure.mint("c"))
+                    while not host.count("mint"):
+                        await asyncio.wait([mint], timeout=0.01)
+                    mint.cancel()
+                    for _ in range(turns):
+                        await asyncio.sleep(0)
+                    cancel_the_clients_tasks()
+                self.assertTrue(host.deleted.is_set(), (session_ends, turns))
+
     async def test_so_it_is_if_its_session_ends(self) -> None:
         host = self.hosts[0]
         host.slow["mint"] = 1
@@ -415,6 +445,46 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertFalse(host.deleted.is_set())
             host.slow.clear()
             await host.deleted.wait()
+
+    async def test_and_if_that_one_ends_during_the_delete(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 3600
+        host.delete_refusals.append(wire.Failure(code=wire.SESSION_EXPIRED))
+        async with Tenure(host.address) as tenure:
+            mint = asyncio.create_task(tenure.mint("c"))
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            host.expired.add(1)
+            mint.cancel()
+        self.assertTrue(host.deleted.is_set())
+
+    async def test_a_release_ends_though_the_game_cancels_every_task(self) -> None:
+        host = self.hosts[0]
+        for session_ends in False, True:
+            async with Tenure(host.address) as tenure, asyncio.timeout(30):
+                owned, other = await tenure.activate("c", "p"), await tenure.activate("c", "q")
+                host.calls.clear()
+                host.slow["release"] = 3600
+                release = asyncio.create_task(owned.release())
+                while not host.count("release"):
+                    await asyncio.wait([release], timeout=0.01)
+                if session_ends:
+                    host.expired.add(1)
+                    with self.assertRaisesRegex(TenureError, "SESSION_EXPIRED"):
+                        await other.write(b"sword")
+                host.slow.clear()
+                cancel_the_clients_tasks()
+                await owned.release()
+
+    async def test_a_game_can_cancel_tasks_until_none_is_left(self) -> None:
+        host = self.hosts[0]
+        host.slow["mint"] = 3600
+        async with Tenure(host.address) as tenure, asyncio.timeout(30):
+            mint = asyncio.create_task(tenure.mint("c"))
+            while not host.count("mint"):
+                await asyncio.wait([mint], timeout=0.01)
+            while cancel_the_clients_tasks():
+                await asyncio.sleep(0)
 
     async def test_a_closed_client_opens_no_session(self) -> None:
         host = self.hosts[0]
