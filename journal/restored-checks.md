@@ -32,3 +32,4 @@ Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, 
 | `PutBackAmongOthersTest.aNearCluster…` | Its new fault had replaced the case in which the far cluster passes on what it heard. Both cases run |
 | `LossWatch`, for heirs and minted ids | Stricter. It follows only some of the heirs that it did, and fewer deletes excuse a loss |
 | `LossWatch`, for names | It excuses one more thing, [on purpose](bug-tombstone-put-back-says-not-found.md): a deleted name among older copies. It also excused such a `LOST` from before the copies were kept, and no longer does (`LossWatchTest`) |
+| `ErasureTest`, with `class apply --wait` | The wait was needed, since a new leader settles no version for a host's lease, as in 0.4.0. But no backup or erasure followed a change at once any more. It now waits only before the next change |

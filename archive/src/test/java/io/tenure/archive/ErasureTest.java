@@ -45,7 +45,7 @@ class ErasureTest {
   @TempDir Path folder;
 
   @Test
-  void noRestoreBringsBackAMintedIdOrANameInAnyGroup() throws IOException {
+  void noRestoreBringsBackAMintedIdOrANameInAnyGroup() throws Exception {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
     try (Lab first = Lab.temporary(topology, folder.resolve("first"), _ -> {});
         Lab second = Lab.temporary(topology, folder.resolve("second"), _ -> {})) {
@@ -58,6 +58,7 @@ class ErasureTest {
       run(0, "backup " + folder.resolve("namesake") + there);
       history(true, here);
       run(0, "backup " + folder.resolve("with-history") + here);
+      awaitSettled(first);
       Path silent =
           Files.writeString(
               folder.resolve("silent.yaml"), "inventory: {replicas: 1, survive: rack}");
@@ -167,6 +168,7 @@ class ErasureTest {
       String host = " --host " + lab.host("use/h1").http();
       String archive = " --archive " + folder.resolve("archive");
       history(true, host);
+      awaitSettled(lab);
       Thread archiver =
           Thread.startVirtualThread(() -> run(0, "archive " + folder.resolve("archive") + host));
       try {
@@ -226,9 +228,13 @@ class ErasureTest {
 
   private void history(boolean on, String host) throws IOException {
     String classes = "classes: {inventory: {replicas: 1, survive: rack, history: " + on + "}}";
-    run(
-        0,
-        "class apply --wait " + Files.writeString(folder.resolve("classes.yaml"), classes) + host);
+    run(0, "class apply " + Files.writeString(folder.resolve("classes.yaml"), classes) + host);
+  }
+
+  /** The next change is refused until then, which takes a host's lease under a new leader. */
+  private static void awaitSettled(Lab lab) throws InterruptedException {
+    HostClient operator = lab.host("use/h1").client();
+    Await.until(() -> assertThat(operator.get("/v1/status", Status.class).settled()).isTrue());
   }
 
   private String restore(int status, String backup, String options) {
