@@ -13,6 +13,7 @@ import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ObjectRef;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +22,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +46,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
   private static final String ERASURES_WARNING =
       "The backup is of another group. If that has erased objects since, they come back unless --archive names its archive";
   private static final int NAMES_SHOWN = 5;
+  private static final String WITHOUT = "-without-";
 
   @Mixin HostOption host;
   @Mixin Output out;
@@ -94,6 +98,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       description = "Apply saved rules even if they lower replicas or stop saves that work now.")
   boolean forceRules;
 
+  private final Set<String> leftOut = new ConcurrentSkipListSet<>();
   private HostClient named;
   private BackupFolder folder;
   private BackupFolder.Manifest manifest;
@@ -128,7 +133,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       throw CommandFailure.refused(
           "the backup has letters, which need release 0.4.0 on every host of the group; upgrade them first");
     }
-    folder.leaveOut(erasures.erasedSince(manifest, standing.origin()));
+    leaveOutErased(standing);
     long objects = erasures.nameAny() ? checkAndCount() : selected;
     var ofErasures = new Harms();
     ofErasures.addObjects(
@@ -177,10 +182,37 @@ public final class RestoreCommand implements Subcommand, Runnable {
                 .formatted(restored, manifest.taken()));
   }
 
-  /** A run keeps what earlier ones of its name have put, so the name says what they may revive. */
+  private void leaveOutErased(BackupRoutes.Standing standing) {
+    var erased = erasures.erasedSince(manifest, standing.origin());
+    folder.leaveOut(
+        (className, line) -> {
+          boolean isErased = erased.test(className, line);
+          if (isErased && selection.has(className, line.id())) {
+            leftOut.add(className + "/" + line.id());
+          }
+          return isErased;
+        });
+  }
+
+  /** A run keeps what earlier ones of its name have put, so the name says what they leave out. */
+  private String withErasures(String name) {
+    var digest = UUID.nameUUIDFromBytes(leftOut.toString().getBytes(StandardCharsets.UTF_8));
+    return leftOut.isEmpty()
+        ? name
+        : name + WITHOUT + "%016x".formatted(digest.getMostSignificantBits());
+  }
+
+  /** Whether the unfinished restore has that name, but for what it leaves out. */
+  private static boolean isUnfinished(String name, BackupRoutes.Standing standing) {
+    String unfinished = standing.backup();
+    return unfinished != null
+        && unfinished.matches(Pattern.quote(name) + "(" + WITHOUT + "\\p{XDigit}{16})?");
+  }
+
+  /** For the same reason, the name says what they may revive. */
   private String withRevivals(String name, BackupRoutes.Standing standing) {
     // Release 0.4.0 added nothing for the option, and what it began must be able to end.
-    if (!erasures.revive || (name.equals(standing.backup()) && !canReplace())) {
+    if (!erasures.revive || (withErasures(name).equals(standing.backup()) && !canReplace())) {
       return name;
     }
     return name
@@ -297,16 +329,20 @@ public final class RestoreCommand implements Subcommand, Runnable {
       Map<String, String> homes,
       long objects) {
     String unfinished = standing.backup();
-    String name = withRevivals(plainName, standing);
+    String choice = withRevivals(plainName, standing);
+    String name = withErasures(choice);
+    // If other objects are left out by now, it is all put again in a new era.
+    boolean resumes = isUnfinished(choice, standing);
     // The group is looked at once more while it is closed, under a name that cannot rewrite it.
     String look = plainName + ConfigView.ONLY_LOOKS;
-    boolean ours = name.equals(unfinished) || look.equals(unfinished);
+    boolean begun = resumes || (erasures.revive && isUnfinished(plainName, standing));
+    boolean ours = begun || look.equals(unfinished);
     if (unfinished != null && !ours && !canReplace()) {
       throw CommandFailure.refused(
           "the restore of backup %s is unfinished; run that again, with --revive-erased and --archive as before, or replace it with a whole backup and --overwrite"
               .formatted(unfinished));
     }
-    boolean mustBeEmpty = !overwrite && !name.equals(unfinished);
+    boolean mustBeEmpty = !overwrite && !begun;
     if (mustBeEmpty && !ours) {
       occupiedClass().ifPresent(RestoreCommand::refuseToOverwrite);
     }
@@ -323,7 +359,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
       steps.asForeign(revivesThroughMs(standing));
     }
     steps.check(first, manifest.era(), unfinished);
-    if (!name.equals(unfinished)) {
+    if (!resumes) {
       judgeNamesakes(standing, saved.live());
     }
     if (looksAhead) {
@@ -347,7 +383,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
         }
         if (!plan.loaded()) {
           // Objects could be erased until the group was closed.
-          folder.leaveOut(erasures.erasedSince(manifest, standing().origin()));
+          leaveOutErased(standing());
           steps.rewrite(plan, objects);
         }
       }
