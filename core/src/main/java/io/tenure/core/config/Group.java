@@ -15,6 +15,7 @@ import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The group of clusters as one host knows it, and what that host may do in it. */
@@ -42,6 +43,9 @@ public interface Group {
    * applied.
    */
   void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables);
+
+  /** On the controller's leader: the tables with a shard that is lost, and not yet given up. */
+  void reportLostTables(Supplier<List<Integer>> tables);
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   long heldForNanos(long version);

@@ -32,6 +32,7 @@ import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in the group: gossip, the vote and the leases, put together. */
@@ -261,6 +262,11 @@ public final class GroupMember implements Group {
   @Override
   public void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables) {
     surveyor.reportSavingTables(tables);
+  }
+
+  @Override
+  public void reportLostTables(Supplier<List<Integer>> tables) {
+    surveyor.reportLostTables(tables);
   }
 
   @Override

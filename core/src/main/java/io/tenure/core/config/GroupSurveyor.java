@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Asks the clusters how they stand, for an operator, and answers the same for this one. */
 final class GroupSurveyor {
@@ -44,6 +45,8 @@ final class GroupSurveyor {
   private boolean caughtUp;
 
   private Function<List<ObjectClass>, Async<List<Integer>>> savingTables = _ -> Async.of(List.of());
+
+  private Supplier<List<Integer>> lostTables = List::of;
 
   /** Each goes through every shard. */
   private final SharedRuns<List<Integer>> counts;
@@ -145,6 +148,10 @@ final class GroupSurveyor {
 
   void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables) {
     savingTables = tables;
+  }
+
+  void reportLostTables(Supplier<List<Integer>> tables) {
+    lostTables = tables;
   }
 
   static Refusal unformed() {
@@ -257,6 +264,7 @@ final class GroupSurveyor {
     boolean inStep = configuration.getVersion() == parts.held().version();
     DrainedFacts synced = parts.knowledge().syncedFacts();
     return SurveyReply.Evidence.newBuilder()
+        .addAllLostTables(lostTables.get())
         .addAllNeeded(
             Handovers.needed(
                 configuration, (chain, list) -> inStep && synced.finished(chain, list)));

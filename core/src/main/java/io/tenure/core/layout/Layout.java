@@ -87,6 +87,7 @@ public final class Layout {
     surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
     room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
     group.reportSavingTables(this::savingTables);
+    group.reportLostTables(this::lostTables);
     previews =
         new Previews(
             cluster,
@@ -269,6 +270,14 @@ public final class Layout {
     return Delays.elsewhere(
         scheduler,
         () -> SavingTables.of(new Terrain(survey, hosts, drained, states), opened, planned));
+  }
+
+  private List<Integer> lostTables() {
+    return map.states().stream()
+        .filter(ShardState::getLost)
+        .map(shard -> shard.getPlacement().getTable())
+        .distinct()
+        .toList();
   }
 
   private Async<Terrain> terrain() {

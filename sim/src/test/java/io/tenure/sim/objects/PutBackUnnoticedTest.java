@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
@@ -396,6 +398,55 @@ class PutBackUnnoticedTest {
 
     stage.awaitHandover("a");
     assertThat(List.of("a", "c")).map(id -> stage.shown("b", "escrow", id)).containsOnly("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "retired-standby-counts-as-older: the word keeps the home's older copies",
+      withExceptions = AssertionError.class)
+  void aStandbyThatIsOnlyRetiredStillHasEveryWrite() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    undo(stage, stage.group.hosts("a"), () -> stage.put("a", "escrow", "a", "new"));
+    sayPutBack(stage, "a");
+    stage.retire("b", "b", "a");
+
+    keepOlder(stage, "a");
+    giveUpTheRest(stage);
+
+    assertThat(stage.shown("a", "escrow", "a")).isEqualTo("new");
+  }
+
+  @Test
+  void olderCopiesAreKeptIfAStandbyHasYetToGiveUpItsOwn() {
+    var stage = new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b"));
+    var escrow = new ClassSpec("escrow", 1, true, SimGroup.ESCROW.rules(), Map.of(), false);
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
+    stage.run(30);
+    stage.put("a", "escrow", "a", "old");
+    stage.run(5);
+    sayPutBack(stage, "a");
+    List<Machine<Node>> keepers =
+        IntStream.of(0, 1)
+            .mapToObj(
+                n -> stage.group.node("b").shards().map().state(new ShardId(Forgetting.ESCROW, n)))
+            .flatMap(shard -> requireNonNull(shard).getPlacement().getHostsList().stream())
+            .map(name -> stage.group.host("b/" + name))
+            .toList();
+    for (Machine<Node> host : keepers) {
+      host.powerOff();
+      host.disk().wipe();
+      host.start();
+      stage.run(60);
+    }
+    keepOlder(stage, "a");
+
+    assertThatThrownBy(() -> new Forgetting(stage).giveUpRuins("a"))
+        .hasMessageContaining("while b has lost shards");
+    new Forgetting(stage).giveUpRuins("b");
+    keepOlder(stage, "a");
+
+    stage.run(90);
+    assertThat(stage.shown("a", "escrow", "a")).isEqualTo("old");
   }
 
   /** Of three clusters, a is put back to before everyone's last write, and c is off and retired. */

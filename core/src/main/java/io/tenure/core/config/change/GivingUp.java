@@ -31,7 +31,9 @@ final class GivingUp {
   /** Returns the change's summary. The next configuration's chains have been pruned. */
   static String apply(Configuration.Builder next, ConfigChange.GiveUp change, Surroundings world) {
     for (int table : change.shards().keySet()) {
-      new OlderCopies(next, table).requireNoDarkStandby(change, world);
+      var copies = new OlderCopies(next, table);
+      copies.requireNoDarkStandby(change, world);
+      copies.requireNoLossAtAStandby(change, world);
     }
     ShardLoss loss = record(next, change);
     // An earlier release would give the places back to the seat that forgot.

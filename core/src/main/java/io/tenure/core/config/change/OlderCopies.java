@@ -1,12 +1,14 @@
 package io.tenure.core.config.change;
 
 import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.RebuildOrBuilder;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -73,6 +75,31 @@ final class OlderCopies {
                       + " `tenure cluster recover --keep-older` here",
                   change.cluster(), dark.getCluster());
             });
+  }
+
+  /**
+   * Until such a loss is on record, that standby counts as sound. One that a rebuild has closed is
+   * judged by that instead, so that no two give-ups wait for each other.
+   */
+  void requireNoLossAtAStandby(ConfigChange.GiveUp change, Surroundings world) {
+    standbysReliedOn(change.clusterId())
+        .filter(seat -> world.hasLost(seat.getClusterId(), table))
+        .filter(seat -> !hasAnyClassClosed(seat.getClusterId()))
+        .findFirst()
+        .ifPresent(
+            loser -> {
+              throw new Refusal(
+                  ErrorCode.CONFLICT,
+                  ("%s has older copies that its standbys cannot replace while %s has lost shards too. Bring"
+                          + " those back. Or give them up there, and then run `tenure cluster recover --keep-older` here")
+                      .formatted(change.cluster(), loser.getCluster()));
+            });
+  }
+
+  private boolean hasAnyClassClosed(long cluster) {
+    return next.getClassesList().stream()
+        .anyMatch(
+            type -> new OlderCopies(next, type.getTable()).closing(cluster).findAny().isPresent());
   }
 
   /** Whether {@link #requireNoDarkStandby} refuses some cluster while one of these is dark. */

@@ -127,6 +127,11 @@ final class Globe implements Surroundings {
   }
 
   @Override
+  public boolean hasLost(long cluster, int table) {
+    return false;
+  }
+
+  @Override
   public int hosts(long cluster) {
     return hosts.applyAsInt((int) cluster);
   }
