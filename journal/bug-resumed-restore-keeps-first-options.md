@@ -14,7 +14,7 @@ Release 0.4.0 adds nothing to the name. So a run with the option that cannot rep
 
 **Not taken.** Hosts could compare the choices. But the command would then start anew without judging namesakes.
 
-**What is left.** From reading: the name does not say which archives are named. An object that the first run has put stays, though a second archive, named only by a later run, lists it as erased.
+**What was left.** The name did not say [what the archives leave out](bug-resumed-restore-keeps-erased.md).
 
 **Cost.** The command of 0.4.0 can replace a restore that 0.4.1's began with the option, but not finish it.
 
