@@ -14,3 +14,5 @@ The run's record and the hosts' logs show two real reasons.
 No answer was wrong, and neither the product nor the script was changed.
 
 At c684bcc3, on six cores of a busy machine, it passed: 301,893 calls, the same 91 holds, and 10 claims `NOT_JOINED`. Its last step ended about 40 s before the load did, so it needs at least that much CPU.
+
+It passed again at 3bd8195d, on the same cores: 301,887 calls, 91 holds and 8 claims `NOT_JOINED`, with two minutes to spare.

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.sun.net.httpserver.HttpServer;
 import io.tenure.archive.files.Archive;
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.data.ObjectName;
+import io.tenure.cli.data.Pending;
 import io.tenure.cli.data.Visit;
 import io.tenure.cli.lab.Lab;
 import io.tenure.client.Claim;
@@ -18,6 +21,7 @@ import io.tenure.host.json.Json;
 import io.tenure.host.status.Status;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +29,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups that are kept outside the archive, on real hosts of two groups. */
 class ErasureTest {
@@ -196,6 +202,30 @@ class ErasureTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "erase-makes-empty-object: it creates the object, and deletes it in a second call",
+      withExceptions = AssertionError.class)
+  void anErasureThatStopsMakesNoObject() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      var dropped = new AtomicBoolean();
+      HttpServer proxy = droppingDeletes(lab.host("use/h1").client(), dropped);
+      var through = new HostClient("127.0.0.1:" + proxy.getAddress().getPort());
+      try (var visit = new Visit(through, ObjectName.parse("inventory/nobody"))) {
+        visit.erase();
+      } catch (CommandFailure stopped) {
+        if (!dropped.get()) {
+          throw stopped;
+        }
+      } finally {
+        proxy.stop(0);
+      }
+      assertThat(run(1, "object show inventory/nobody --host " + lab.host("use/h1").http()))
+          .contains("NOT_FOUND");
+    }
+  }
+
+  @Test
   void aFrozenHostIsNotAwaitedPastTheTimeout() throws IOException {
     try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String options = " --archive %s --host 127.0.0.1:%d".formatted(folder, frozen.getLocalPort());
@@ -224,6 +254,39 @@ class ErasureTest {
   void noNumberOfHostsIsAllOfAClusterThatWasDarkAMomentAgo() {
     var dark = Json.TOLERANT.readValue("{\"dark\": true, \"hostCount\": 0}", Status.Cluster.class);
     assertThat(EraseCommand.areAllOf(dark, 2)).isFalse();
+  }
+
+  /** Passes every other call on, and repeats it while the host is busy. */
+  private static HttpServer droppingDeletes(HostClient host, AtomicBoolean dropped)
+      throws IOException {
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().toString();
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            if (path.endsWith("/delete")) {
+              dropped.set(true);
+            } else {
+              byte[] answer =
+                  Pending.begin(
+                      _ -> {},
+                      () ->
+                          switch (exchange.getRequestMethod()) {
+                            case "GET" -> host.get(path, byte[].class);
+                            case "DELETE" -> host.delete(path, byte[].class);
+                            default ->
+                                host.post(
+                                    path, Json.TOLERANT.readValue(body, Map.class), byte[].class);
+                          });
+              exchange.sendResponseHeaders(200, answer.length);
+              exchange.getResponseBody().write(answer);
+            }
+          }
+        });
+    proxy.start();
+    return proxy;
   }
 
   private void history(boolean on, String host) throws IOException {
