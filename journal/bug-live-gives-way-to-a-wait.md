@@ -11,3 +11,13 @@
 **Cost.** A game that drops such a `Live` without closing it keeps the object from a `WAIT`, as after any other save. A `TAKE` gets it, with a last save.
 
 **Test.** `UnknownAutosaveTest`.
+
+## After a save that the game never heard of
+
+**Found by** another model tester. A host was paused as letters were taken in, and 2 players of 12 went to a `WAIT` without their last change.
+
+**Cause.** The letter's save ended `UNKNOWN`, which made the `Live` idle for the second until its repeat, though no call of the game's had failed.
+
+**Fix.** It is idle only once a save of the game's has failed with that one unsettled. The tester's script then lost none, in one run.
+
+**Test.** `UnknownAutosaveTest.norIsOneWhoseGameHasNotHeard…`.

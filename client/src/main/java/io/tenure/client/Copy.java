@@ -56,6 +56,9 @@ final class Copy<T> {
 
     private @Nullable Save write;
 
+    /** A save of the application's has failed while this was unsettled. */
+    private volatile boolean told;
+
     /** The same each time, even if the codec's bytes are not. */
     Save save() {
       if (write == null) {
@@ -139,10 +142,13 @@ final class Copy<T> {
     }
   }
 
-  /** It takes no lock, since the client's own thread asks. */
-  boolean wasPlayedSinceUnknownSave() {
+  /**
+   * True unless the application has heard of an unknown save, and changed nothing since that began.
+   * It takes no lock, since the client's own thread asks.
+   */
+  boolean isInUse() {
     Snapshot unknown = unsettled;
-    return unknown != null && plays > unknown.playCount;
+    return unknown == null || !unknown.told || plays > unknown.playCount;
   }
 
   synchronized boolean hasTakenLetters() {
@@ -204,6 +210,10 @@ final class Copy<T> {
     return save.<@Nullable Void>handle(
         (saved, failure) -> {
           if (failure != null) {
+            Snapshot unknown = unsettled;
+            if (unknown != null) {
+              unknown.told = true;
+            }
             throw new CompletionException(asReported(causeOf(failure)));
           }
           confirm();

@@ -93,7 +93,7 @@ public final class Live<T> implements AutoCloseable {
     this.owned = owned;
     copy = new Copy<>(owned, codec);
     turns = new Turns(owned::runStep);
-    owned.inUseWhile(copy::wasPlayedSinceUnknownSave);
+    owned.inUseWhile(copy::isInUse);
     owned.onLost(lost::complete).onWantedBy(this::wanted);
   }
 

@@ -12,9 +12,12 @@ import io.tenure.client.testing.InProcessTenure;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A {@link Live} whose save ran out of time, and which is still owned. */
 class UnknownAutosaveTest {
@@ -60,6 +63,29 @@ class UnknownAutosaveTest {
 
     ann.close();
     assertThat(rival.activate("bag", "ann").state()).asString(UTF_8).isEqualTo("sword gem");
+  }
+
+  @Test
+  @Timeout(60)
+  void norIsOneWhoseGameHasNotHeardOfTheUnknownSave() throws InterruptedException {
+    Live<String> bob = game.open("bag", "bob", Claim.FAIL.orCreate(), TEXT);
+    bob.change(_ -> "sword");
+    var repeated = new CountDownLatch(2);
+    tap.filter(
+        call -> {
+          if (!call.request().hasTransact()) {
+            return call.response();
+          }
+          repeated.countDown();
+          return Conformance.refuseForAMinute(call, ErrorCode.UNKNOWN);
+        });
+    rival.post("bag", "bob", "gift", Instant.now(), new byte[1]);
+    bob.onLetter((bag, _) -> bag + " gift");
+    repeated.await();
+
+    assertThatThrownBy(() -> rival.activate("bag", "bob", Claim.WAIT.upTo(Duration.ofSeconds(4))))
+        .hasMessageContaining("OWNED");
+    assertThat(bob.isOwned()).isTrue();
   }
 
   @Test
