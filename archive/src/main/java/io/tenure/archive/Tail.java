@@ -53,8 +53,15 @@ final class Tail {
    * A file that has yet to be read.
    *
    * @param earliestMs of its changes; the greatest number unless other parts have files due too
+   * @param backdated by id, its first change that is dated before {@code fromMs}, as after a clock
+   *     was set back. No time tells that these are still to come
    */
-  private record Due(Series series, Series.Piece piece, long fromMs, long earliestMs) {}
+  private record Due(
+      Series series,
+      Series.Piece piece,
+      long fromMs,
+      long earliestMs,
+      Map<String, Change> backdated) {}
 
   /** How far a reader has come. One of 0.4.0 has only batches. */
   record Position(Map<String, Long> batches, Map<String, Long> runs, Set<String> lastStates) {
@@ -133,7 +140,7 @@ final class Tail {
                       overlap(series.name(), other.name()) && other.lastBatch() > readOf(other));
       for (Series.Piece piece : series.after(readOf(series))) {
         long earliestMs = overlapped ? archive.earliestMs(piece.item()) : Long.MAX_VALUE;
-        due.add(new Due(series, piece, fromMs, earliestMs));
+        due.add(new Due(series, piece, fromMs, earliestMs, backdated(series, piece, fromMs)));
         fromMs = archive.coverage(piece.item()).throughMs();
       }
     }
@@ -147,17 +154,32 @@ final class Tail {
       whole.of(name).gaps().stream()
           .filter(gap -> gap.batch() > after && gap.batch() <= next.piece().last())
           .forEach(gaps);
-      BiPredicate<Change, Series.Name> isEarly = awaitsCluster(seen, due).or(awaitsParts(due));
+      BiPredicate<Change, Series.Name> isEarly = isEarly(seen, due);
       archive
           .read(next.piece().item(), null, true)
           .where(change -> change.batch() > after && !erasures.hide(className, change))
           .forEach(change -> offer(name, change, isEarly));
       read.put(name.toString(), next.piece().last());
       seen.add(name, next.piece(), archive.coverage(next.piece().item()));
-      release(awaitsCluster(seen, due).or(awaitsParts(due)));
+      release(isEarly(seen, due));
       afterFile.run();
     }
     giveLastStates(erasures, afterFile);
+  }
+
+  private Map<String, Change> backdated(Series series, Series.Piece piece, long fromMs)
+      throws IOException {
+    if (all.stream().allMatch(other -> other.name().cluster().equals(series.name().cluster()))
+        || archive.earliestMs(piece.item()) >= fromMs) {
+      return Map.of();
+    }
+    long after = readOf(series);
+    var firsts = new HashMap<String, Change>();
+    archive
+        .read(piece.item(), null, false)
+        .where(change -> change.batch() > after && change.timeMs() < fromMs)
+        .forEach(change -> firsts.putIfAbsent(change.id(), change));
+    return firsts;
   }
 
   /** Each file waits until the changes from before its gaps' ends have been given. */
@@ -194,6 +216,10 @@ final class Tail {
 
   private long readOf(Series series) {
     return read.getOrDefault(series.name().toString(), 0L);
+  }
+
+  private BiPredicate<Change, Series.Name> isEarly(Timeline seen, List<Due> unread) {
+    return awaitsCluster(seen, unread).or(awaitsParts(unread)).or(awaitsBackdated(unread));
   }
 
   /**
@@ -264,6 +290,15 @@ final class Tail {
                 other ->
                     overlap(series, other.getKey())
                         && other.getValue() <= Math.max(change.previousMs(), change.timeMs()));
+  }
+
+  private static BiPredicate<Change, Series.Name> awaitsBackdated(List<Due> unread) {
+    List<Due> files = unread.stream().filter(file -> !file.backdated().isEmpty()).toList();
+    return (change, series) ->
+        files.stream()
+            .filter(file -> !file.series().name().equals(series))
+            .map(file -> file.backdated().get(change.id()))
+            .anyMatch(other -> other != null && Change.ORDER.compare(other, change) < 0);
   }
 
   /** Whether two series may have had the same shard. */

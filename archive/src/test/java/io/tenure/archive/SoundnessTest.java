@@ -159,9 +159,6 @@ class SoundnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clock-step-misorders-feed: a file's time vouches for changes that come after it",
-      withExceptions = AssertionError.class)
   void changesStayInOrderAfterTheClocksAreSetBack() throws IOException {
     store(A, 20_000, ann(1, 19_000, 0));
     store(B, 20_000);
