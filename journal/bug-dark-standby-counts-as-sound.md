@@ -19,7 +19,7 @@ That loses nothing, since [a list that can finish without the cluster still does
 
 **Cost.** The cluster's other lost shards wait too, for up to the 66 minutes before an abandonment. So do the protected objects of a sound cluster whose standbys are these two, as in any group of three.
 
-**What is still lost.** If c went dark before it had copied its objects to a's new seat, they are `LOST` with it: [one sound standby of two proves nothing](bug-two-put-back-lose-protected.md).
+**What is still lost.** If c went dark before it had copied its objects to a's new seat, they are `LOST` with it: [one sound standby of two proves nothing](bug-two-put-back-lose-protected.md). [No dry run names them](bug-dry-run-misses-later-loss.md).
 An operator who gives up after the abandonment, without the `--keep-older` that the refusal named, loses a's objects too.
 
 **On real hosts,** one run each. a kept its older states beside a standby that was off, one with a host left, and in a group of three where c went dark before or after `--put-back`. When c returned instead, every write did.

@@ -11,7 +11,7 @@ A standby that a rebuild has closed is not waited for. Only such a cluster's giv
 
 **Not taken.** Asking whether the standby can save the class. One that only lacks a rack cannot, though it has every write.
 
-**What is left.** If the standby gives up only some shards, [the class is not kept](bug-two-put-back-lose-protected.md), but the home's dry run names the loss. A standby whose leader runs 0.4.0 names no table.
+**What is left.** If the standby gives up only some shards, [the class is not kept](bug-partly-lost-standby-counts-as-sound.md), but the home's dry run names the loss. A standby whose leader runs 0.4.0 names no table.
 
 **Cost.** One more field in a survey's answer, which 0.4.0 ignores.
 

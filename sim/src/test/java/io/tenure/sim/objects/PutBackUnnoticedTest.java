@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
@@ -447,6 +449,67 @@ class PutBackUnnoticedTest {
 
     stage.run(90);
     assertThat(stage.shown("a", "escrow", "a")).isEqualTo("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "partly-lost-standby-counts-as-sound: the class is left to the give-up",
+      withExceptions = AssertionError.class)
+  void orIfItHasGivenUpOnlySomeShards() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    List<String> ids =
+        IntStream.of(0, 1).mapToObj(n -> Forgetting.idIn(Forgetting.ESCROW, n, "p")).toList();
+    ids.forEach(id -> stage.put("a", "escrow", id, "old"));
+    stage.run(5);
+    sayPutBack(stage, "a");
+    new Forgetting(stage).giveUp("b", Forgetting.ESCROW, 0);
+
+    keepOlder(stage, "a");
+    giveUpTheRest(stage);
+
+    assertThat(ids).map(id -> stage.shown("a", "escrow", id)).containsOnly("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "dry-run-misses-later-loss: only the later word writes them off",
+      withExceptions = AssertionError.class)
+  void anAbandonmentNamesTheProtectedObjectsThatItDooms() {
+    Stage stage = withADarkThird("b", false);
+    stage.run(60);
+    var dryRun = new ChangeRequest(new ConfigChange.Abandon("c"), null, "", "test", true);
+    ChangeOutcome told = stage.await(stage.group.node("b").group().operator().change(dryRun));
+
+    stage.abandon("b", "c");
+    keepOlder(stage, "a");
+
+    stage.awaitHandover("a");
+    assertNamedIfLost(stage.shown("b", "escrow", "c"), told);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "dry-run-misses-later-loss: only the standby's word writes them off",
+      withExceptions = AssertionError.class)
+  void soDoesAGiveUpThatComesBeforeAnyWord() {
+    Stage stage = withOldState(List.of("a", "b"), "escrow");
+    undo(stage, () -> {});
+    sayPutBack(stage, "a");
+    sayPutBack(stage, "b");
+    ChangeOutcome told =
+        stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", true));
+
+    new Forgetting(stage).giveUpRuins("a");
+    keepOlder(stage, "b");
+
+    stage.run(90);
+    assertNamedIfLost(stage.shown("b", "escrow", "a"), told);
+  }
+
+  private static void assertNamedIfLost(String shown, ChangeOutcome dryRun) {
+    if (shown.equals("LOST")) {
+      assertThat(dryRun.lost()).anyMatch(each -> each.contains("escrow"));
+    }
   }
 
   /** Of three clusters, a is put back to before everyone's last write, and c is off and retired. */
