@@ -33,3 +33,15 @@ Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, 
 | `LossWatch`, for heirs and minted ids | Stricter. It follows only some of the heirs that it did, and fewer deletes excuse a loss |
 | `LossWatch`, for names | It excuses one more thing, [on purpose](bug-tombstone-put-back-says-not-found.md): a deleted name among older copies. It also excused such a `LOST` from before the copies were kept, and no longer does (`LossWatchTest`) |
 | `ErasureTest`, with `class apply --wait` | The wait was needed, since a new leader settles no version for a host's lease, as in 0.4.0. But no backup or erasure followed a change at once any more. It now waits only before the next change |
+
+## A fourth review
+
+It read the changes that followed, among them those to [tests that could fail now and then](tests-that-failed-now-and-then.md).
+
+| Changed | Verdict |
+|---|---|
+| `HandshakesTest` | A little weaker: it no longer counts the kernel's time, and caught a third for a quarter in only 3 runs of 4. Left, since a longer run would also use more of its slack |
+| `ReadBurstTest` | The same for a burst of under 10 s, and looser for a longer one, for which the old bound was wrong |
+| `PutBackUnnoticedTest` | Two tests of a give-up that is now refused were replaced. Their successor demands that the handover ends, and checks four objects |
+| `Host.close` | It hides only a `RejectedExecutionException`, and only once it has begun |
+| The rest | As strict, or stricter |
