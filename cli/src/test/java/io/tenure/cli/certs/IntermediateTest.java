@@ -115,6 +115,15 @@ class IntermediateTest {
     }
   }
 
+  @Test
+  void orALongerLivedCopyFromARootThatTheHostLacks() throws Exception {
+    Issued next = issue("CN=next", newKey(), null, 900);
+    Pem others = next.pem().plus(issue("CN=lower", lower.key(), next, 900).pem());
+    try (Socket connection = connect(others.plus(lower.pem()).plus(upper.pem()))) {
+      assertThat(isAdmitted(connection)).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"revoke it", "revoke its authority", "remove the root", "expire the root"})

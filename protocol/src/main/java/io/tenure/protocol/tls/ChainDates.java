@@ -9,7 +9,6 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -38,7 +37,7 @@ final class ChainDates extends PKIXCertPathChecker {
     }
   }
 
-  /** The certificate and the authorities between it and the root, for a peer that lacks those. */
+  /** The certificate and every authority between it and a root. The peer finds its own path. */
   List<X509Certificate> withIntermediates(X509Certificate certificate) {
     var chain = new ArrayList<>(List.of(certificate));
     for (int i = 0; i < chain.size(); i++) {
@@ -47,8 +46,8 @@ final class ChainDates extends PKIXCertPathChecker {
           .filter(a -> a.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
           .filter(a -> !a.getSubjectX500Principal().equals(a.getIssuerX500Principal()))
           .filter(a -> !chain.contains(a) && signed(a, link))
-          .max(Comparator.comparing(this::expiry))
-          .ifPresent(chain::add);
+          .filter(a -> Instant.now().isBefore(Credentials.expiry(a)))
+          .forEach(chain::add);
     }
     return chain;
   }
