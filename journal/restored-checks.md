@@ -40,7 +40,7 @@ It read the changes that followed, among them those to [tests that could fail no
 
 | Changed | Verdict |
 |---|---|
-| `HandshakesTest` | A little weaker: it no longer counts the kernel's time, and caught a third for a quarter in only 3 runs of 4. Left, since a longer run would also use more of its slack |
+| `HandshakesTest` | A little weaker: it no longer counts the kernel's time, and caught a third for a quarter in only 3 runs of 4. Undone, since the old test had never failed |
 | `ReadBurstTest` | The same for a burst of under 10 s, and looser for a longer one, for which the old bound was wrong |
 | `PutBackUnnoticedTest` | Two tests of a give-up that is now refused were replaced. Their successor demands that the handover ends, and checks four objects |
 | `Host.close` | It hides only a `RejectedExecutionException`, and only once it has begun |

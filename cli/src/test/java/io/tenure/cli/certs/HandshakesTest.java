@@ -112,10 +112,9 @@ class HandshakesTest {
     assertThat(delayed).hasValue(0);
   }
 
-  /** Without the kernel's time for waking the threads, which differs widely between machines. */
   private long spentNanos() {
     var meter = ManagementFactory.getThreadMXBean();
-    return workers.stream().mapToLong(each -> meter.getThreadUserTime(each.threadId())).sum();
+    return workers.stream().mapToLong(each -> meter.getThreadCpuTime(each.threadId())).sum();
   }
 
   private Void sayHelloForEver() throws IOException {
