@@ -8,7 +8,9 @@
 2. An erasure's time began only after its deletions, and each that cannot reach its cluster is repeated for 15 s or more.
 
 **Fix.** `HostClient.within` ends every call 5 s after the command's deadline, with a failure that nothing repeats. Those 5 s let a last round say what is awaited. A pause between repeats can add 10 s.
-An erasure's time now runs from its start, and stands still for deletions that succeed and for the work in the archive.
+An erasure has its limit anew for each deletion, and then for the hosts' logs. So the second cause is by design: the whole can take longer than the limit.
+
+**A first form failed.** The time ran from the start, and stood still only for deletions that succeeded. The table is of that form. A second model tester put two names of a frozen cluster before a good one, which was then neither erased nor named.
 
 | On real hosts, with `--timeout 20s` | Before | After |
 |---|---|---|
@@ -19,6 +21,6 @@ A repeat then erased them all. The other two commands were tried only against so
 
 **Not taken.** One deadline for the whole erasure. 6,400 names took 123 s on a busy machine, with `--timeout 40s`. A repeat deletes each again, so it would stop at about the same name every time.
 
-**Cost.** An erasure that spends its whole time on objects that it cannot delete does not reach the later names. It fails, and asks to be run again.
+**Cost.** A limit that is shorter than the taking of an owned object now cuts that short, where 0.4.0 let it run. The command names the object, and asks for a longer limit.
 
-**Tests.** `ErasureTest.aFrozenHostIsNotAwaited…`, `WatchTest.aHostThatFreezesIsNotAwaited…` and `FrozenHostTest`. Before, they failed after 75, 75 and 30 s.
+**Tests.** `ErasureTest.aFrozenHostIsNotAwaited…`, `WatchTest.aHostThatFreezesIsNotAwaited…` and `FrozenHostTest`. Before, they failed after 75, 75 and 30 s. `ErasureTest.aNameThatRunsOutOfTime…` fails with the first form.

@@ -64,7 +64,7 @@ final class EraseCommand implements Callable<Integer> {
       paramLabel = "TIME",
       defaultValue = "1h",
       description =
-          "How long to wait for the hosts, not counting deletions that succeed. Default: 1h.")
+          "How long to wait for each deletion, and then for the hosts' logs. Default: 1h.")
   Duration timeout;
 
   @Option(
@@ -113,7 +113,8 @@ final class EraseCommand implements Callable<Integer> {
     var erased = new ArrayList<PurgeRoutes.Erased>();
     var refused = new ArrayList<String>();
     for (ObjectName object : objects) {
-      Duration left = patience.left();
+      // With one deadline, a long list would run out of time at the same name in every run.
+      patience.restart();
       var visit = new Visit(named, object);
       try (visit) {
         Visit.Reach reach = visit.erase();
@@ -124,23 +125,17 @@ final class EraseCommand implements Callable<Integer> {
       } catch (CommandFailure failure) {
         refused.add(object.className() + "/" + object.id());
         out.progress(Output.oneLine(refused.getLast()) + ": " + failure.getMessage());
-        continue;
       }
-      // Or else a long list would run out of time at the same name in every run.
-      patience.restore(left);
     }
     out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");
     // Hosts keep a change until it is archived, so after this none is on its way there.
+    patience.restart();
     int hosts = purge(named, erased);
-    // The work in the archive is no wait for the hosts.
-    Duration left = patience.left();
     for (PurgeRoutes.Erased each : List.copyOf(erased)) {
       if (each.generation() == Erasures.EVERY_GENERATION
           && new Upkeep(archive).knows(each.className(), each.id())) {
-        patience.restore(left);
-        boolean gone = isGone(named, new ObjectName(each.className(), each.id()));
-        left = gone ? left : patience.left();
-        if (gone) {
+        patience.restart();
+        if (isGone(named, new ObjectName(each.className(), each.id()))) {
           archive.noteErased(each.className(), each.id(), new Visit.Reach(each.generation(), 0));
         } else {
           erased.remove(each);
@@ -151,7 +146,7 @@ final class EraseCommand implements Callable<Integer> {
     for (var each : ids.entrySet()) {
       new Upkeep(archive).scrub(each.getKey(), each.getValue());
     }
-    patience.restore(left);
+    patience.restart();
     if (era(named) != era) {
       throw CommandFailure.refused(
           "a restore or a loss may have brought objects back meanwhile; run this again");

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,7 +210,13 @@ class ErasureTest {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
     try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
       var dropped = new AtomicBoolean();
-      HttpServer proxy = droppingDeletes(lab.host("use/h1").client(), dropped);
+      HttpServer proxy =
+          proxy(
+              lab.host("use/h1").client(),
+              path -> {
+                dropped.compareAndSet(false, path.endsWith("/delete"));
+                return path.endsWith("/delete");
+              });
       var through = new HostClient("127.0.0.1:" + proxy.getAddress().getPort());
       try (var visit = new Visit(through, ObjectName.parse("inventory/nobody"))) {
         visit.erase();
@@ -235,6 +242,27 @@ class ErasureTest {
   }
 
   @Test
+  void aNameThatRunsOutOfTimeLeavesTheNextOnesTheirs() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      create(lab, "ann");
+      HttpServer proxy = proxy(lab.host("use/h1").client(), _ -> false);
+      proxy.createContext("/v1/objects/inventory/stuck", _ -> {});
+      String options =
+          " --archive %s --host 127.0.0.1:%d"
+              .formatted(folder.resolve("archive"), proxy.getAddress().getPort());
+      try {
+        assertThat(run(1, "history erase inventory/stuck inventory/ann --timeout 15s" + options))
+            .contains("inventory/stuck: ran out of time", "1 deleted");
+      } finally {
+        proxy.stop(0);
+      }
+      assertThat(run(1, "object show inventory/ann --host " + lab.host("use/h1").http()))
+          .contains("NOT_FOUND");
+    }
+  }
+
+  @Test
   void hostsAreAskedInTwoRoundsOfRequestsThatTheyCanRead() {
     List<PurgeRoutes.Erased> erased =
         IntStream.range(0, 7000)
@@ -256,9 +284,8 @@ class ErasureTest {
     assertThat(EraseCommand.areAllOf(dark, 2)).isFalse();
   }
 
-  /** Passes every other call on, and repeats it while the host is busy. */
-  private static HttpServer droppingDeletes(HostClient host, AtomicBoolean dropped)
-      throws IOException {
+  /** Passes on every call that it does not drop, and repeats it while the host is busy. */
+  private static HttpServer proxy(HostClient host, Predicate<String> drops) throws IOException {
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext(
         "/",
@@ -266,9 +293,7 @@ class ErasureTest {
           try (exchange) {
             String path = exchange.getRequestURI().toString();
             byte[] body = exchange.getRequestBody().readAllBytes();
-            if (path.endsWith("/delete")) {
-              dropped.set(true);
-            } else {
+            if (!drops.test(path)) {
               byte[] answer =
                   Pending.begin(
                       _ -> {},

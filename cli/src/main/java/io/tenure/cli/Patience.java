@@ -22,9 +22,9 @@ public final class Patience {
     return limit.minusNanos(System.nanoTime() - startNanos);
   }
 
-  /** Moves the deadline, so that the time since {@link #left} gave this does not count. */
-  public void restore(Duration left) {
-    startNanos = System.nanoTime() - limit.minus(left).toNanos();
+  /** Gives the next step the whole limit. */
+  public void restart() {
+    startNanos = System.nanoTime();
   }
 
   /** Asks until there is no obstacle. The last one is the reason given for failing. */
