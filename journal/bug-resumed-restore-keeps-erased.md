@@ -10,6 +10,6 @@
 
 **Not taken.** Sending the ids as deletions. Hosts keep a record that the restore has already rewritten.
 
-**Cost.** Such a run uses an era. The command of 0.4.0 can replace a restore that leaves objects out, but not finish it.
+**Cost.** Such a run uses an era. The command of 0.4.0 can replace a restore that leaves objects out, but not finish it. One that it began with `--revive-erased` needs `--force` to finish, as a second model tester found.
 
 **Test.** `ResumedRestoreTest`.
