@@ -185,6 +185,21 @@ class SoundnessTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "clock-jump-stalls-feed: a move waits for a time that its old cluster has taken back",
+      withExceptions = AssertionError.class)
+  void aMovedObjectsChangesGoOnAfterAClockJumpsAheadAndBack() throws IOException {
+    // A is pulled while its clock is an hour ahead. Ann is saved there, and the clock is put right.
+    store(A, HOUR_MS + 1000);
+    store(A, HOUR_MS + 1000, ann(1, HOUR_MS + 1500, 0));
+    store(B, 3000, ann(2, 2000, HOUR_MS + 1500));
+    // Ten minutes on, both archivers have everything.
+    store(A, HOUR_MS + 1000);
+    store(B, 600_000);
+    assertThat(tail(600_000)).containsSubsequence("1", "2");
+  }
+
+  @Test
   void aRestoreWaitsForTheSavesThatItUndidElsewhere() throws IOException {
     FeedChange.Builder restored = ann(2, 2000, 0).toBuilder();
     restored.getStampBuilder().setCause(Stamp.Cause.RESTORE);
