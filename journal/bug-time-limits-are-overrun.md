@@ -23,4 +23,6 @@ A repeat then erased them all. The other two commands were tried only against so
 
 **Cost.** A limit that is shorter than the taking of an owned object now cuts that short, where 0.4.0 let it run. The command names the object, and asks for a longer limit.
 
+A third model tester saw no erasure exit 0 with anything left. With a cluster that stayed frozen, the last line said that the objects were deleted though one was not. That is older, and open.
+
 **Tests.** `ErasureTest.aFrozenHostIsNotAwaited…`, `WatchTest.aHostThatFreezesIsNotAwaited…` and `FrozenHostTest`. Before, they failed after 75, 75 and 30 s. `ErasureTest.aNameThatRunsOutOfTime…` fails with the first form.
