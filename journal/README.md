@@ -149,6 +149,8 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [checker](checker.md) | Epochs and versions state the order, so a history needs no search |
 | [lab-faults](lab-faults.md) | A lab delays and cuts inside each host's network port |
 | [library-assumptions](library-assumptions.md) | What the code assumes of libraries and the system, and what did not hold |
+| [final-check-0-4-1](final-check-0-4-1.md) | What ran on the last code, what failed, and what did not run |
+| [upgrade-on-a-starved-machine](upgrade-on-a-starved-machine.md) | Why the upgrade's test needs six cores |
 | [final-check-0-4-0](final-check-0-4-0.md) | Clients' records held to each promise, and the four bugs that showed |
 | [audit-runs](audit-runs.md) | What each run of the audit showed |
 | [faults-that-others-met](faults-that-others-met.md) | Other systems' bugs, and the test for each |

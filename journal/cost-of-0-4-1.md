@@ -72,3 +72,14 @@ Protected cycles were 27, 18 and 29% below the old runs before them. They were n
 | Its activation p99, ms | 25; 25; 24 | 60; 70; 76 |
 
 Plain cycles were 2% above, and then twice 14% below, the old runs before them. Protected ones were 18, 26 and 20% below. Nothing was made faster, so the difference from the last table is noise. Other tenants held up the first old run most.
+
+## All fixes up to 746a8c27
+
+Only `cycles` was timed.
+
+| Flat out | Old | New |
+|---|---|---|
+| `survive: rack`, cycles per core-second | 12,690; 15,300; 12,990 | 13,340; 14,060; 13,800 |
+| Its activation p99, ms | 32; 25; 29 | 28; 28; 28 |
+
+The new runs lie inside the old ones' range. Other tenants held up the first run of each most.
