@@ -12,7 +12,7 @@ The core is the same at all commits below. After 51a2d930 came only the intermed
 | New seeds | 51a2d930 | 2,250 of the 5,000 ran. One **failed**, with [a loss that is open](bug-uncopied-arrival-is-lost.md) |
 | The upgrade from 0.4.0, on six cores | c684bcc3, 3bd8195d | Passed twice |
 | The same beside the audit and CI | 8f189699 | **Failed**: 105 contended claims were `OWNED`, with writes of up to 8 s. No answer was wrong. It had [failed like that before](upgrade-on-a-starved-machine.md) |
-| The audit, with TLS | 8f189699 | 18 of 50 parts ended, `main` among them. Three **failed**. The set-up of `seal` took too long. In `data`, saves paused for up to 6.2 s. In `parcels`, a retired cluster's handover did not end in time, and an export could not reach it. The last two are not traced |
+| The audit, with TLS | 8f189699 | 18 of 50 parts ended, `main` among them. Three **failed**. The set-up of `seal` took too long. In `data`, saves paused for up to 6.2 s. In `parcels`, a retired cluster's handover did not end in time. The drill switched it off all the same, so its export failed too. Neither delay is traced |
 | Its part `repair`, with the machine to itself | 2d10000b | **Failed**: it refused 173,000 local activations, where 0.4.0 had refused 181,000 |
 | Planted bugs | 6065dbc2 | 15 of 424 were missed. [Each is caught now](bug-planted-bugs-are-missed.md), but the whole list has not run again |
 
