@@ -16,7 +16,6 @@ from pathlib import Path
 from .api import Answer, Api, Json
 
 ROOT = Path(__file__).resolve().parents[2]
-TENURE = ROOT / "bin" / "tenure"
 
 
 class LabError(Exception):
@@ -51,8 +50,9 @@ class Host:
 
 
 class Lab:
-    def __init__(self, folder: Path, tls: bool) -> None:
+    def __init__(self, folder: Path, tls: bool, release: Path = ROOT) -> None:
         self.folder = folder
+        self.release = release  # Whose `bin/tenure` runs commands, and starts hosts.
         self.hosts: list[Host] = []
         self.tls = tls
         self.prefix: list[str] = []  # What its commands run under.
@@ -94,7 +94,7 @@ class Lab:
 
     def operators_line(self, host: Host, *words: str) -> list[str]:
         tls = ["--tls", str(self.certificate("operator"))] if self.tls else []
-        return [*self.prefix, str(TENURE), *words, "--host", host.url, *tls]
+        return self.line(*words, "--host", host.url, *tls)
 
     def refusal(self, host: Host, *words: str) -> str:
         """What an operator's command printed, if it failed."""
@@ -113,7 +113,10 @@ class Lab:
         return context
 
     def tenure(self, *words: str) -> subprocess.CompletedProcess[str]:
-        return _run([*self.prefix, str(TENURE), *words])
+        return _run(self.line(*words))
+
+    def line(self, *words: str) -> list[str]:
+        return [*self.prefix, str(self.release / "bin" / "tenure"), *words]
 
     def count(self, event: str) -> int:
         """How often the running hosts have met it."""

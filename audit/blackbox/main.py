@@ -53,7 +53,7 @@ from .drills.stranded import Stranded
 from .drills.stranger import Stranger
 from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
 from .judge import verdict
-from .lab import Lab, LabError
+from .lab import ROOT, Lab, LabError
 from .record import Demand, Record
 from .scenario import Scenario
 from .stage import Stage
@@ -130,6 +130,13 @@ def main() -> int:
         metavar="DIR",
         help="save the record and logs there, and a failed part's data",
     )
+    parser.add_argument(
+        "--release",
+        type=Path,
+        default=ROOT,
+        metavar="DIR",
+        help="take hosts and commands from this release or checkout (default this one)",
+    )
     options = parser.parse_args()
     if unknown := [part for part in options.parts if part not in PARTS]:
         parser.error(f"there is no part {unknown[0]}; choose from {', '.join(PARTS)}")
@@ -138,6 +145,7 @@ def main() -> int:
     if len(parts) == 1:
         return 0 if _run(parts[0], options) else 1
     line = [sys.executable, sys.argv[0], f"--seed={options.seed}", f"--seconds={options.seconds}"]
+    line += [f"--release={options.release}"]
     line += ["--tls"] * options.tls + ([f"--keep={options.keep}"] if options.keep else [])
     failed = side_by_side.run({part: PARTS[part].cores for part in parts}, line)
     print(f"FAILED: {', '.join(failed)}" if failed else f"All {len(parts)} parts passed")
@@ -156,7 +164,7 @@ def _run(part: str, options: argparse.Namespace) -> bool:
     record.note(f"on cores {sorted(os.sched_getaffinity(0))}")
     with tempfile.TemporaryDirectory(prefix="tenure-audit-") as folder:
         scratch = Path(folder).resolve()
-        lab = Lab(scratch / "lab", options.tls)
+        lab = Lab(scratch / "lab", options.tls, options.release.resolve())
         refusal = ""
         try:
             lab.up(stage.topology)

@@ -4,6 +4,7 @@ import random
 from collections.abc import Iterable
 
 from .crew import together
+from .judge.tally import grouped
 from .record import Call, now
 from .service import RECOVERY
 from .session import Session, held
@@ -56,3 +57,9 @@ def lay(stage: Stage, cluster: str, keys: Iterable[str], ending: str = "release"
     for claim in claims:
         stage.expect("FULL_SERVICE", claim.ok, claim)
     return [claim.key for claim in claims if claim.ok]
+
+
+def outcomes(calls: Iterable[Call]) -> str:
+    """For notes: how many ended in each way, and one message of each."""
+    alike = grouped(calls, lambda call: call.outcome)
+    return "; ".join(f"{len(c)} {outcome} {c[0].message}".strip() for outcome, c in alike.items())

@@ -13,7 +13,7 @@ from typing import ClassVar
 
 from .. import group
 from ..crew import until
-from ..lab import TENURE, Host, Lab, LabError
+from ..lab import Host, Lab, LabError
 from ..record import now
 from ..service import RECOVERY
 from ..stage import Stage
@@ -35,7 +35,9 @@ class Stranger(Stage):
 
     def play(self) -> None:
         with ExitStack() as self._running:
-            self._theirs = theirs = Lab(self.lab.folder.with_name("theirs"), self.lab.tls)
+            self._theirs = theirs = Lab(
+                self.lab.folder.with_name("theirs"), self.lab.tls, self.lab.release
+            )
             if self.lab.tls:
                 (theirs.folder / "certs").mkdir(parents=True)
                 for file in (self.lab.folder / "certs").glob("authority.*"):
@@ -104,7 +106,7 @@ class Stranger(Stage):
         folder = self.lab.folder.with_name("blank") / "hosts" / cluster / name
         folder.mkdir(parents=True, exist_ok=True)
         listen, http = _free_addresses()
-        line = [str(TENURE), "host", "--cluster", cluster, "--name", name, "--tag", f"rack={name}"]
+        line = self.lab.line("host", "--cluster", cluster, "--name", name, "--tag", f"rack={name}")
         line += ["--data", str(folder / "data"), "--listen", listen, "--http", http]
         line += [word for seed in seeds for word in ("--join", seed.address)]
         if self.lab.tls:
