@@ -66,6 +66,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
             Math.min(this.quotaBytes, fileSystem.getTotalSpace()));
     folder.recover().forEach(this::resize);
     copiedAtMillis = folder.copiedAtMillis();
+    forgetPassedFaults();
   }
 
   private FolderDisk(FolderDisk first, Executor thread) {
@@ -212,6 +213,16 @@ public final class FolderDisk implements Disk, AutoCloseable {
     coldReads.close();
     if (ownsFolder) {
       folder.close();
+    }
+  }
+
+  private void forgetPassedFaults() throws IOException {
+    String prefix = folder.failedRead("").getFileName().toString();
+    try (var notes = Files.newDirectoryStream(folder.files().getParent(), prefix + "?*")) {
+      for (Path note : notes) {
+        String name = note.getFileName().toString().substring(prefix.length());
+        BadPages.forgetIfSound(folder.files().resolve(name), note);
+      }
     }
   }
 
