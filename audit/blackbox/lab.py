@@ -16,6 +16,7 @@ from pathlib import Path
 from .api import Answer, Api, Json
 
 ROOT = Path(__file__).resolve().parents[2]
+TENURE = ROOT / "bin" / "tenure"
 
 
 class LabError(Exception):
