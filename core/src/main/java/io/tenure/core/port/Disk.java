@@ -25,8 +25,11 @@ public interface Disk {
   /** The names of all files, sorted. */
   List<String> list();
 
-  /** A crash soon after may bring the file back. */
+  /** A crash may bring the file back, until a later {@link #syncDeletions} is done. */
   void delete(String name);
+
+  /** Calls back once no crash can undo a deletion that was asked for before. */
+  void syncDeletions(Runnable synced);
 
   /** What is left of the file system, or of the quota if that is less. */
   long freeBytes();

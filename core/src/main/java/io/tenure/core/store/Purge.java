@@ -37,7 +37,7 @@ final class Purge {
       Runnable purged = waiting.removeFirst().purged();
       marks.overwriteBothWhole();
       rollCall.write();
-      writer.sync(() -> writer.seal(purged));
+      writer.sync(() -> writer.seal(() -> segments.syncDeletions(purged)));
     }
   }
 }

@@ -194,6 +194,11 @@ final class Segments {
     }
   }
 
+  /** Calls back once no crash can bring back a segment or spare that has been deleted. */
+  void syncDeletions(Runnable synced) {
+    disk.syncDeletions(synced);
+  }
+
   /** After a restart: the files that the last compaction emptied still have their headers. */
   void releaseEmptyBefore(long number) {
     release(all().stream().filter(s -> s.number() < number && s.liveBytes == 0).toList());

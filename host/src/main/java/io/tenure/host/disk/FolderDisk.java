@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** Several times the reads of the store's scrub, which is all that an idle host makes. */
   private static final int BUSY_READS = 1_000;
 
+  private static final String FOLDER_LANE = "/folder";
+
   private record Reading(long atNanos, long usableBytes, long totalBytes) {}
 
   private final Folder folder;
@@ -48,6 +51,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final AtomicLong usedBytes;
   private final boolean ownsFolder;
   private @Nullable Reading reading;
+
+  /** All that were asked for so far. Each waits behind the writes to its own file. */
+  private CompletableFuture<?> unlinks = CompletableFuture.allOf();
 
   private FolderDisk(Folder folder, OptionalLong quotaBytes, Executor core) throws IOException {
     this.folder = folder;
@@ -153,7 +159,14 @@ public final class FolderDisk implements Disk, AutoCloseable {
       file.close();
     }
     Path path = path(name);
-    lanes.run(name, () -> Files.deleteIfExists(path));
+    var unlinked = new CompletableFuture<@Nullable Void>();
+    unlinks = CompletableFuture.allOf(unlinks, unlinked);
+    lanes.run(name, () -> Files.deleteIfExists(path), () -> unlinked.complete(null));
+  }
+
+  @Override
+  public void syncDeletions(Runnable synced) {
+    var _ = unlinks.thenRun(() -> lanes.run(FOLDER_LANE, () -> Folder.syncName(path("_")), synced));
   }
 
   @Override

@@ -49,6 +49,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   @Override
+  public void syncDeletions(Runnable synced) {
+    real.syncDeletions(() -> syncs.add(synced));
+  }
+
+  @Override
   public long freeBytes() {
     return real.freeBytes();
   }

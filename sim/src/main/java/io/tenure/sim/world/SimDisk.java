@@ -381,6 +381,12 @@ public final class SimDisk {
     pages.write(Math.min(offset, pages.size()), ByteBuffer.wrap(bytes));
   }
 
+  /** A crash leaves each deletion to its own fate. */
+  private static final class FolderSync implements Unsynced {
+    @Override
+    public void crash() {}
+  }
+
   /** The disk as one process has it. */
   private final class Mount implements Disk {
     private final SimProcess process;
@@ -481,6 +487,12 @@ public final class SimDisk {
             unsynced.remove(deletion);
             deletions.remove(name, deletion);
           });
+    }
+
+    @Override
+    public void syncDeletions(Runnable synced) {
+      List<Unsynced> earlier = List.copyOf(deletions.values());
+      begin("/folder", 0, 0, new FolderSync(), () -> earlier.forEach(unsynced::remove), synced);
     }
 
     @Override

@@ -40,6 +40,8 @@ class PurgeTest {
     rig.world.await(purged);
 
     assertThat(replaced).noneMatch(files()::contains);
+    rig.machine.kill();
+    assertThat(replaced).as("after a power cut").noneMatch(files()::contains);
     rig.restart();
     live.forEach(
         (key, state) -> assertThat(rig.replica(key % 3).body(Rig.key(key))).isEqualTo(state));
