@@ -7,7 +7,7 @@ from datetime import datetime
 from . import group
 from .api import Answer, Json
 from .lab import Host, Lab
-from .record import UNREACHED, Change, Configuration, Record, Sighting, now
+from .record import UNCHANGED, UNREACHED, Change, Configuration, Record, Sighting, now
 
 
 def parse(body: Json) -> Configuration:
@@ -88,8 +88,9 @@ class Operators:
             version = accepted.version
             self._record.history.append(accepted)
             self._learn(accepted)
-        self._record.changes.append(Change(kind, comment, body["after"], answer.outcome, version))
-        self._record.note(f"{comment} at {host}, {kind}: {answer.outcome} {version or ''}")
+        outcome = UNCHANGED if answer.ok and answer.body.get("unchanged") else answer.outcome
+        self._record.changes.append(Change(kind, comment, body["after"], outcome, version))
+        self._record.note(f"{comment} at {host}, {kind}: {outcome} {version or ''}")
         return answer
 
     def _learn(self, seen: Configuration) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 OK = "OK"
 UNKNOWN = "UNKNOWN"
+UNCHANGED = "UNCHANGED"  # The classes were so already, and no version was made.
 UNREACHED = "UNREACHED"  # No connection was made, so nothing was sent.
 
 _ORIGIN = time.monotonic()

@@ -51,6 +51,12 @@ class ConfigurationTest(JudgeTest):
             record = Record(history=[version(2)], changes=[change])
             self.breaks(record, "OPERATOR_IS_TOLD_THE_TRUTH")
 
+    def test_classes_are_called_unchanged_though_a_version_was_made(self) -> None:
+        idle = Change("classes", "other", 2, "UNCHANGED", 2)
+        self.passes(Record(history=[version(2)], changes=[idle]))
+        for lie in (replace(idle, comment="change 2"), replace(idle, after=1)):
+            self.breaks(Record(history=[version(2)], changes=[lie]), "OPERATOR_IS_TOLD_THE_TRUTH")
+
 
 def found(standbys: int, **racks: str) -> Record:
     copies = tuple(

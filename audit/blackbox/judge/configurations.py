@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ..record import OK, UNKNOWN, Configuration, Record
+from ..record import OK, UNCHANGED, UNKNOWN, Configuration, Record
 from .tally import Tally, grouped
 
 
@@ -20,7 +20,9 @@ def judge(record: Record, tally: Tally) -> None:
     decided = {seen.comment: seen.version for seen in versions.values()}
     for change in record.changes:
         version = decided.get(change.comment)
-        if version is None:
+        if change.outcome == UNCHANGED:
+            true = version is None and change.version == change.after
+        elif version is None:
             true = change.outcome != OK
         else:
             true = change.outcome in (OK, UNKNOWN) and version == change.after + 1

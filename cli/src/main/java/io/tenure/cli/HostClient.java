@@ -33,6 +33,9 @@ public final class HostClient {
   /** Longer than any call may wait at a host. */
   public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(75);
 
+  /** The advice that ends a failure to connect. */
+  public static final String NAME_ANOTHER = "; name a running host with --host or TENURE_HOST";
+
   /** For the last calls, so that a command can say what it was waiting for. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
@@ -134,8 +137,7 @@ public final class HostClient {
             : Json.bind(Json.TOLERANT, answer, answerType);
       }
     } catch (ConnectException down) {
-      throw CommandFailure.refused(
-          "nothing answers at " + base + "; name a running host with --host or TENURE_HOST");
+      throw CommandFailure.refused("nothing answers at " + base + NAME_ANOTHER);
     } catch (SSLHandshakeException refused) {
       throw CommandFailure.refused(base + ": " + TlsFailures.explain(refused));
     } catch (IOException broken) {

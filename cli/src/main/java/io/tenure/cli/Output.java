@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -59,6 +60,11 @@ public final class Output {
       text.append(line.toString().stripTrailing()).append('\n');
     }
     return text.toString();
+  }
+
+  /** Each on a line of its own, after the prefix. */
+  public static String lines(String prefix, List<String> lines) {
+    return lines.stream().map(line -> prefix + line + "\n").collect(Collectors.joining());
   }
 
   /** An id or a label may have a newline in it, which must not start a line. */

@@ -29,21 +29,21 @@ final class ChangeOptions {
       description = "When --wait gives up; the change goes on. Default: ${DEFAULT-VALUE}.")
   Duration waitLimit;
 
-  /** A host's answer to a change, and what to print after the new version. */
-  record Made(ConfigDocument document, Object answer, String details) {}
+  /** A host's answer to a change, and that in words. */
+  record Made(long version, Object answer, String text) {}
 
   /** Prints the answer at once, so that it is not lost if the wait is cut short. */
   void carryOut(HostClient client, Output out, boolean mayStrand, Supplier<Made> change) {
     OldHost.refuse(client);
     Watch watch = await && !dryRun ? new Watch(client, out) : null;
     Made made = change.get();
-    out.print(made.answer(), () -> describe(made.document()) + made.details());
+    out.print(made.answer(), () -> made.text());
     if (watch != null) {
-      watch.until(made.document().version(), waitLimit, mayStrand);
+      watch.until(made.version(), waitLimit, mayStrand);
     }
   }
 
-  private String describe(ConfigDocument made) {
+  String describe(ConfigDocument made) {
     var text =
         new StringBuilder(
             "%s version %d: %s\nclusters: %s\n"

@@ -1,12 +1,11 @@
 package io.tenure.cli.config;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.config.change.ClassSpec;
-import io.tenure.core.layout.ClassEffect;
 import io.tenure.host.api.config.ClassEntry;
-import io.tenure.host.api.config.ClassReview;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.json.Json;
 import java.nio.file.Path;
@@ -50,49 +49,32 @@ public final class ClassCommand implements Subcommand {
       var body =
           new ClassRoutes.Apply(
               ClassFile.read(file), force, only.after, change.comment, change.dryRun);
+      var harms = new ArrayList<String>();
       change.carryOut(
           host.client(),
           out,
           false,
           () -> {
             var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
-            return new ChangeOptions.Made(applied.configuration(), applied, describe(applied));
+            harms.addAll(applied.review().harms());
+            return made(applied);
           });
-    }
-
-    private String describe(ClassRoutes.Applied applied) {
-      ClassReview review = applied.review();
-      var text = new StringBuilder();
-      review.changes().forEach(line -> text.append(line).append('\n'));
-      text.append(describe(applied.placement()));
-      review.remarks().forEach(line -> text.append("note: ").append(line).append('\n'));
-      String warning = change.dryRun ? "needs --force: " : "forced: ";
-      review.harms().forEach(line -> text.append(warning).append(line).append('\n'));
-      return text.toString();
-    }
-
-    private static String verdict(ClassEffect effect) {
-      String verdict = effect.feasible() ? "can be met" : "CANNOT BE MET";
-      return effect.reasons().isEmpty()
-          ? verdict
-          : verdict + (effect.feasible() ? "; " : ": ") + String.join("; ", effect.reasons());
-    }
-
-    private static String describe(List<ClassEffect> placement) {
-      var rows = new ArrayList<List<?>>();
-      rows.add(List.of("CLUSTER", "CLASS", "REPLICAS TO MOVE", "RELAXED SHARDS", "RULES"));
-      for (ClassEffect effect : placement) {
-        rows.add(
-            effect.answered()
-                ? List.of(
-                    effect.cluster(),
-                    effect.className(),
-                    effect.replicasToMove(),
-                    effect.relaxedShards(),
-                    verdict(effect))
-                : List.of(effect.cluster(), effect.className(), "?", "?", "no answer"));
+      // A host answers a dry run with its harms, where it would refuse the change.
+      if (!Boolean.TRUE.equals(force) && !harms.isEmpty()) {
+        throw CommandFailure.refused(ClassText.NEEDS_FORCE);
       }
-      return placement.isEmpty() ? "" : Output.table(rows);
+    }
+
+    private ChangeOptions.Made made(ClassRoutes.Applied applied) {
+      long version = applied.configuration().version();
+      String text =
+          applied.unchanged()
+              ? "no class differs; the configuration stays at version " + version
+              : change.describe(applied.configuration())
+                  + Output.lines("", applied.review().changes())
+                  + ClassText.consequences(
+                      applied.review(), applied.placement(), Boolean.TRUE.equals(force));
+      return new ChangeOptions.Made(version, applied, text);
     }
   }
 

@@ -91,7 +91,7 @@ public final class ConfigCommand implements Subcommand {
           mayStrand,
           () -> {
             var answer = host.client().post(path, body, ConfigDocument.class);
-            return new ChangeOptions.Made(answer, answer, "");
+            return new ChangeOptions.Made(answer.version(), answer, change.describe(answer));
           });
     }
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Follows a change until it is settled and all that can be handed over has been. */
-final class Watch {
+public final class Watch {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final String GOES_ON =
       "stopped waiting, but the change goes on; see `tenure status`";
@@ -21,16 +21,18 @@ final class Watch {
   private final Ending ending;
 
   /** Made before the change, to know what was stranded already. */
-  Watch(HostClient client, Output out) {
+  public Watch(HostClient client, Output out) {
     this.client = client;
     this.out = out;
     ending = new Ending(status(client));
   }
 
   /**
+   * Shows progress until then.
+   *
    * @param mayStrand whether the operator has agreed to leave records at a dark cluster
    */
-  void until(long version, Duration limit, boolean mayStrand) {
+  public void until(long version, Duration limit, boolean mayStrand) {
     long start = System.nanoTime();
     HostClient limited = client.within(new Patience(limit), GOES_ON);
     String last = "";

@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Patience;
-import io.tenure.core.config.GroupStatus;
-import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.cli.cluster.Forming;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
 import io.tenure.host.api.config.ChangeBodies;
@@ -15,6 +14,7 @@ import io.tenure.host.status.Status;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,35 +51,19 @@ record Founding(
     founder.ifPresent(host -> await(host, () -> unready(status(host))));
   }
 
-  /** Waits for every host, since shards placed on the first to arrive would have to move again. */
   private @Nullable String formCluster(LabHost host) {
     Topology.Cluster wanted = requireNonNull(topology.clusters().get(host.cluster()));
-    Status.Cluster found =
-        status(host).clusters().stream()
-            .filter(each -> each.name().equals(host.cluster()))
-            .findAny()
-            .orElseThrow();
-    if (found.hosts().isEmpty()) {
-      Integer shards = wanted.shards() != null ? wanted.shards() : topology.shards();
-      client(host)
-          .post(
-              "/v1/cluster/init", shards == null ? Map.of() : Map.of("shards", shards), Map.class);
-    }
-    long up = found.hosts().stream().filter(Member::up).count();
-    long voters = found.hosts().stream().filter(Member::voter).count();
-    return up >= wanted.hosts() && voters >= found.votersWanted()
-        ? null
-        : "%d of %d hosts are in its cluster, and %d vote".formatted(up, wanted.hosts(), voters);
+    Integer shards = wanted.shards() != null ? wanted.shards() : topology.shards();
+    return Forming.obstacle(client(host), host.cluster(), wanted.hosts(), shards);
   }
 
   private @Nullable String foundGroup(LabHost host) {
     if (client(host).get("/v1/config", ConfigDocument.class).version() == 0) {
-      // Directory slots are shared out by the clusters' sizes.
-      for (var found : client(host).get("/v1/config/status", GroupStatus.class).clusters()) {
-        Topology.Cluster wanted = topology.clusters().get(found.name());
-        if (wanted != null && found.hosts() < wanted.hosts()) {
-          return "%s has %d of %d hosts".formatted(found.name(), found.hosts(), wanted.hosts());
-        }
+      var sizes = new TreeMap<String, Integer>();
+      topology.clusters().forEach((name, cluster) -> sizes.put(name, cluster.hosts()));
+      String unheardOf = Forming.unheardOf(client(host), sizes);
+      if (unheardOf != null) {
+        return unheardOf;
       }
       var first =
           new ChangeBodies.Inject(

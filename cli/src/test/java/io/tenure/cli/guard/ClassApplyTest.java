@@ -28,6 +28,8 @@ class ClassApplyTest {
               assertThat(apply(group, tooMuch, "--dry-run").output())
                   .contains("inventory: rules [] -> [freedisk > 900PiB]")
                   .contains("needs --force: class inventory would stop saving in use"));
+      assertThat(apply(group, tooMuch, "--dry-run").status()).isEqualTo(1);
+      assertThat(apply(group, tooMuch, "--dry-run", "--force").status()).isZero();
       Ran refused = apply(group, tooMuch);
       assertThat(refused.status()).isEqualTo(1);
       assertThat(refused.output())
@@ -43,6 +45,32 @@ class ClassApplyTest {
       assertThat(noWorse.status()).isZero();
       assertThat(noWorse.output()).contains("no host has host = h11; the nearest is h1");
       assertThat(group.bugs).isEmpty();
+    }
+  }
+
+  @Test
+  void unchangedClassesMakeNoVersion() throws IOException {
+    try (var group = new LocalGroup(folder, null, null)) {
+      Path file = file("racks", "rules: [at most 1 per rack]");
+      until(() -> assertThat(apply(group, file, "--wait").status()).isZero());
+
+      Ran again = apply(group, file, "--wait");
+
+      assertThat(again.status()).isZero();
+      assertThat(again.output()).contains("no class differs", "stays at version 2");
+      assertThat(group.client(0).get("/v1/config", Map.class).get("version")).isEqualTo(2);
+      assertThat(apply(group, file, "--after", "1").output()).contains("CONFLICT");
+    }
+  }
+
+  @Test
+  void aDryRunSaysThatProtectingAClassCannotBeUndone() throws IOException {
+    try (var group = new LocalGroup(folder, null, null)) {
+      Path file = Files.writeString(folder.resolve("c.yaml"), "inventory: {survive: cluster}");
+      until(
+          () ->
+              assertThat(apply(group, file, "--dry-run").output())
+                  .contains("cannot be undone: class inventory can never go back"));
     }
   }
 

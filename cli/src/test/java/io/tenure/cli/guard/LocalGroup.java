@@ -30,6 +30,11 @@ final class LocalGroup implements AutoCloseable {
   final List<Host> hosts = new ArrayList<>();
   private final Path operator;
 
+  /** With no hosts yet. */
+  LocalGroup() {
+    operator = null;
+  }
+
   /** Both certificates are null for a group without TLS. */
   LocalGroup(Path folder, Path hostCertificate, Path operator) throws IOException {
     this.operator = operator;

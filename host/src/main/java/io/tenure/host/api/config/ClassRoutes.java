@@ -6,6 +6,7 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
@@ -24,9 +25,13 @@ public final class ClassRoutes implements RouteSet {
    * The new configuration, and what its new or changed classes mean.
    *
    * @param placement for each cluster's replicas
+   * @param unchanged no class differed, so no version was made and this is the present one
    */
   public record Applied(
-      ConfigDocument configuration, List<ClassEffect> placement, ClassReview review) {}
+      ConfigDocument configuration,
+      List<ClassEffect> placement,
+      ClassReview review,
+      boolean unchanged) {}
 
   /**
    * {@code POST /v1/classes}.
@@ -40,6 +45,10 @@ public final class ClassRoutes implements RouteSet {
       @Nullable String comment,
       boolean dryRun)
       implements ChangeBodies.Body {
+    ConfigChange change() {
+      return new ConfigChange.ApplyClasses(ClassEntry.specs(classes));
+    }
+
     /** Keeps a version that the operator named. */
     Apply withAfter(long version) {
       return new Apply(classes, force, after == null ? version : after, comment, dryRun);
@@ -51,7 +60,7 @@ public final class ClassRoutes implements RouteSet {
     router
         .get(
             "/v1/classes",
-            Role.OPERATOR,
+            Role.READER,
             call -> node.group().operator().current().map(ClassRoutes::listing))
         .describe("listClasses", Listing.class, "Lists the classes");
     router
@@ -69,29 +78,52 @@ public final class ClassRoutes implements RouteSet {
 
   /** A dry run comes first either way, since it numbers the classes that the planner is shown. */
   private static Async<Applied> apply(Node node, Call call, Apply body) {
-    var change = new ConfigChange.ApplyClasses(ClassEntry.specs(body.classes()));
-    var operator = node.group().operator();
-    return operator
-        .change(ConfigRoutes.request(call, body, change, true))
+    var base = new Async<Configuration>();
+    return node.group()
+        .operator()
+        .change(
+            ConfigRoutes.request(call, body, body.change(), true),
+            (present, _) -> {
+              base.complete(present);
+              return Async.DONE;
+            })
+        .then(planned -> base.then(present -> review(node, call, body, present, planned)));
+  }
+
+  private static Async<Applied> review(
+      Node node, Call call, Apply body, Configuration present, ChangeOutcome planned) {
+    ClassReview differences = ClassReview.of(listing(present).classes(), body.classes());
+    if (differences.changes().isEmpty()) {
+      var same = new ChangeOutcome(present, List.of(), List.of(), 0);
+      var view = ConfigDocument.of(same, body.dryRun(), true);
+      return Async.of(new Applied(view, List.of(), differences, true));
+    }
+    List<ObjectClass> changed =
+        planned.configuration().getClassesList().stream()
+            .filter(type -> !present.getClassesList().contains(type))
+            .toList();
+    return node.layout()
+        .checkRules(changed)
         .then(
-            planned -> {
-              Configuration present = node.group().configuration();
-              return ClassReviewer.review(
-                      node.layout(), present, planned.configuration(), body.classes())
-                  .then(
-                      found -> {
-                        Async<ChangeOutcome> outcome = Async.of(planned);
-                        if (!body.dryRun()) {
-                          found.review().requireHarmless(Boolean.TRUE.equals(body.force()));
+            remarks ->
+                node.layout()
+                    .reviewSaves(present, planned.configuration())
+                    .then(
+                        saves -> {
+                          ClassReview review = differences.with(saves.harms(), remarks);
                           // The review holds only for the version that it was made against.
-                          var reviewed = body.withAfter(present.getVersion());
-                          outcome =
-                              operator.change(ConfigRoutes.request(call, reviewed, change, false));
-                        }
-                        return outcome
-                            .map(made -> ConfigRoutes.view(node.group(), made, body.dryRun()))
-                            .map(view -> new Applied(view, found.placement(), found.review()));
-                      });
-            });
+                          Apply reviewed = body.withAfter(present.getVersion());
+                          return (body.dryRun()
+                                  ? Async.of(planned)
+                                  : make(node, call, reviewed, review))
+                              .map(made -> ConfigRoutes.view(node.group(), made, body.dryRun()))
+                              .map(view -> new Applied(view, saves.placement(), review, false));
+                        }));
+  }
+
+  private static Async<ChangeOutcome> make(Node node, Call call, Apply body, ClassReview review) {
+    ClassReview.requireHarmless(
+        review.changes(), review.harms(), Boolean.TRUE.equals(body.force()));
+    return node.group().operator().change(ConfigRoutes.request(call, body, body.change(), false));
   }
 }

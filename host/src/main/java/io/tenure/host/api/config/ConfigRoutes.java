@@ -33,7 +33,7 @@ public final class ConfigRoutes implements RouteSet {
     router
         .get(
             "/v1/config/history",
-            Role.OPERATOR,
+            Role.READER,
             call ->
                 group
                     .operator()
@@ -136,7 +136,7 @@ public final class ConfigRoutes implements RouteSet {
         .reviewSaves(present, planned)
         .map(
             saves -> {
-              new ClassReview(List.of(summary), saves.harms(), List.of()).requireHarmless(false);
+              ClassReview.requireHarmless(List.of(summary), saves.harms(), false);
               return Done.DONE;
             });
   }
