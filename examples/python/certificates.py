@@ -12,6 +12,7 @@ from pathlib import Path
 
 INTEGER, SEQUENCE, LONG_FORM = 0x02, 0x30, 0x80
 WATCH_SECONDS = 0.5
+FOLDER = ("tls.key", "tls.crt", "ca.crt")
 REVOKED = "its certificate was revoked; make another with `tenure certs host`"
 UNVOUCHED = "an authority that may have signed its certificate is no longer in the file here"
 
@@ -30,9 +31,14 @@ def elements(der: bytes, wanted_tag: int) -> Iterator[bytes]:
         der = der[start + length :]
 
 
-def revoked_in(file: Path) -> set[int]:
+def files_of(path: Path) -> list[Path]:
+    """A folder's three files, or the one that has all."""
+    return [path / name for name in FOLDER] if path.is_dir() else [path]
+
+
+def revoked_in(pem: bytes, file: Path) -> set[int]:
     """`ssl` would go by only one list for each authority, so the serial numbers are read here."""
-    serials, pem = set(), file.read_bytes()
+    serials = set()
     if pem.count(b"-----BEGIN") != pem.count(b"-----END"):
         raise ValueError(f"a revocation or certificate in {file} is cut short; replace it")
     for block in re.findall(rb"-----BEGIN X509 CRL-----([^-]*)", pem):
@@ -48,17 +54,18 @@ def revoked_in(file: Path) -> set[int]:
     return serials
 
 
-def context_from(file: Path) -> ssl.SSLContext:
+def context_from(pem: bytes, files: list[Path]) -> ssl.SSLContext:
     """OpenSSL refuses two markers on a line, as an append to a file with no last newline leaves."""
-    pem = file.read_bytes()
     if b"----------BEGIN" in pem:
         with tempfile.TemporaryDirectory() as private:  # `ssl` reads a key only from a file.
-            mended = Path(private, file.name)
+            mended = Path(private, "tls.pem")
             mended.write_bytes(pem.replace(b"----------BEGIN", b"-----\n-----BEGIN"))
-            return context_from(mended)
-    context = ssl.create_default_context(cafile=file)
+            return context_from(mended.read_bytes(), [mended])
+    certificates = files[1:] or files
+    context = ssl.create_default_context(cafile=certificates[0])
+    context.load_verify_locations(certificates[-1])
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # The authority need not be a root.
-    context.load_cert_chain(file)
+    context.load_cert_chain(certificates[0], files[0])
     return context
 
 
@@ -124,6 +131,7 @@ class Tls:
                 self._take_up(self._file)
 
     def _take_up(self, file: Path) -> None:
-        if (pem := file.read_bytes()) != self._pem:
-            self._revoked.update(revoked_in(file))
-            self._context, self._pem = context_from(file), pem
+        files = files_of(file)
+        if (pem := b"\n".join(each.read_bytes() for each in files)) != self._pem:
+            self._revoked.update(revoked_in(pem, file))
+            self._context, self._pem = context_from(pem, files), pem

@@ -23,14 +23,33 @@ std::string read_file(const std::filesystem::path& path) {
   const uintmax_t size = std::filesystem::file_size(path, error);
   if (error) throw std::runtime_error(error.message());
   if (size > kMaxFileBytes) throw std::runtime_error("it is too large");
-  std::string contents(static_cast<size_t>(size), '\0');
   std::ifstream file(path, std::ios::binary);
-  if (!file.read(contents.data(), static_cast<std::streamsize>(size)))
-    throw std::runtime_error("it cannot be read");
+  if (!file) throw std::runtime_error("it cannot be read");
+  std::string contents(std::istreambuf_iterator<char>(file), {});
   // An append to a file with no last newline leaves two markers on one line, which OpenSSL refuses.
   for (size_t at = 0; (at = contents.find("----------BEGIN", at)) != std::string::npos;)
     contents.insert(at + 5, "\n");
   return contents;
+}
+
+std::string read_folder(const std::filesystem::path& folder) {
+  std::string all;
+  for (const std::string name : {"tls.key", "tls.crt", "ca.crt"}) {
+    try {
+      all += read_file(folder / name) + "\n";
+    } catch (const std::runtime_error& unreadable) {
+      throw std::runtime_error(name + ": " + unreadable.what());
+    }
+  }
+  return all;
+}
+
+std::string read_file_or_folder(const std::filesystem::path& path) {
+  if (!std::filesystem::is_directory(path)) return read_file(path);
+  // Kubernetes swaps all three with one link, which may happen between two of them.
+  std::string found = read_folder(path);
+  for (std::string earlier; found != earlier;) earlier = std::exchange(found, read_folder(path));
+  return found;
 }
 
 // OpenSSL's own check wants exactly one list for each authority. A file has any number, even none.
@@ -105,7 +124,7 @@ void CertificateFile::watch() {
     return;
   try {
     if (found_.valid() && found_.get() != contents_) load();
-    found_ = std::async(std::launch::async, read_file, std::filesystem::u8path(path_));
+    found_ = std::async(std::launch::async, read_file_or_folder, std::filesystem::u8path(path_));
   } catch (const std::runtime_error&) {
     // The file cannot be read just now, or there is no thread to be had. The next call tries again.
   }
@@ -128,7 +147,7 @@ bool CertificateFile::vouches_for(SSL* connection) const {
 void CertificateFile::load() {
   std::string fault;
   try {
-    std::string contents = read_file(std::filesystem::u8path(path_));
+    std::string contents = read_file_or_folder(std::filesystem::u8path(path_));
     if (context_ && contents == contents_) return;
     context_ = context_from(contents);
     contents_ = std::move(contents);

@@ -12,7 +12,8 @@ class context;
 
 namespace tenure::net {
 
-/// A game server's key, its certificate and the authorities that it trusts, in one PEM file.
+/// A game server's key, its certificate and the authorities that it trusts: one PEM file, or a
+/// folder of tls.key, tls.crt and ca.crt.
 class CertificateFile {
  public:
   /// Throws std::invalid_argument if the file is unfit.

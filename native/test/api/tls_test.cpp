@@ -92,6 +92,30 @@ TEST_F(Tls, AReplacedFileIsUsedForTheNextConnection) {
   EXPECT_TRUE(tenure_is_owned(game.own("ada")));
 }
 
+TEST_F(Tls, AFolderIsFollowedAsKubernetesSwapsIt) {
+  const StubHost host(issue("ours", "serverAuth"));
+  const auto secret = folder / "secret";
+  const auto swap_to = [&](const std::string& authority) {
+    issue(authority, "clientAuth");
+    const auto version = secret / (".." + authority);
+    std::filesystem::create_directories(version);
+    const std::string to_sec1 = "openssl ec -in " + path("leaf.key") + " -out " +
+                                (version / "tls.key").string() + " 2>" + path("log");
+    ASSERT_EQ(std::system(to_sec1.c_str()), 0) << contents("log");
+    std::filesystem::copy(path("leaf"), version / "tls.crt");
+    std::filesystem::copy(path("ours"), version / "ca.crt");
+    std::filesystem::create_directory_symlink(version, secret / "..next");
+    std::filesystem::rename(secret / "..next", secret / "..data");
+  };
+  swap_to("theirs");
+  for (const std::string name : {"tls.key", "tls.crt", "ca.crt"})
+    std::filesystem::create_symlink("..data/" + name, secret / name);
+  Game game(host.address(), 2000, secret.c_str());
+  EXPECT_EQ(game.connected, TENURE_UNAVAILABLE);
+  swap_to("ours");
+  EXPECT_TRUE(tenure_is_owned(game.own("ada")));
+}
+
 TEST_F(Tls, AnAuthorityMayBeAppendedToAFileWithNoLastNewline) {
   const StubHost host(issue("theirs", "serverAuth"));
   std::string own = issue("ours", "clientAuth");

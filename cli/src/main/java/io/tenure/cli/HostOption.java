@@ -18,7 +18,8 @@ public final class HostOption {
       names = "--tls",
       paramLabel = "FILE",
       defaultValue = "${env:TENURE_TLS}",
-      description = "Your file from `tenure certs`, for a host with TLS. Default: TENURE_TLS.")
+      description =
+          "Your file from `tenure certs`, or a folder of tls.crt, tls.key and ca.crt, for a host with TLS. Default: TENURE_TLS.")
   @Nullable Path tls;
 
   public HostClient client() {

@@ -158,14 +158,7 @@ public final class CertsCommand implements Subcommand {
   @Command(description = "Make a certificate for an operator, and a copy for their browser.")
   void operator(@Mixin Order order, @Mixin Output output)
       throws GeneralSecurityException, IOException {
-    Path file = order.file(Kind.OPERATOR);
-    Path copy = Path.of(file.toString().replaceFirst("\\.pem$", "") + ".p12");
-    SecretFiles.requireAbsent(file, copy);
-    Pem pem = order.issue(Kind.OPERATOR, List.of());
-    String password = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-    SecretFiles.create(file, pem);
-    SecretFiles.create(copy, pkcs12(pem, order.name, password.toCharArray()));
-    print(file, new Browser(copy.toString(), password), output);
+    makeForAPerson(Kind.OPERATOR, order, output);
   }
 
   @Command(name = "game-server", description = "Make a certificate for a game server.")
@@ -173,9 +166,15 @@ public final class CertsCommand implements Subcommand {
     make(Kind.GAME_SERVER, List.of(), order, output);
   }
 
-  @Command(description = "Make a certificate that can read objects and nothing else.")
-  void reader(@Mixin Order order, @Mixin Output output) {
-    make(Kind.READER, List.of(), order, output);
+  @Command(description = "Make a certificate that can read objects and use the console.")
+  void reader(@Mixin Order order, @Mixin Output output)
+      throws GeneralSecurityException, IOException {
+    makeForAPerson(Kind.READER, order, output);
+  }
+
+  @Command(description = "Make a certificate that can read /metrics and nothing else.")
+  void metrics(@Mixin Order order, @Mixin Output output) {
+    make(Kind.METRICS, List.of(), order, output);
   }
 
   @Command(
@@ -218,7 +217,9 @@ public final class CertsCommand implements Subcommand {
     output.print(added, () -> added.text().stripTrailing());
   }
 
-  @Command(description = "Check a certificate file, and say whose it is and when it expires.")
+  @Command(
+      description =
+          "Check a certificate's file or folder, and say whose it is and when it expires.")
   void show(@Parameters(paramLabel = "FILE") Path file, @Mixin Output output) {
     print(file, null, output);
   }
@@ -226,6 +227,19 @@ public final class CertsCommand implements Subcommand {
   private static void make(Kind kind, List<String> addresses, Order order, Output output) {
     SecretFiles.create(order.file(kind), order.issue(kind, addresses));
     print(order.file(kind), null, output);
+  }
+
+  /** With a copy for their browser. */
+  private static void makeForAPerson(Kind kind, Order order, Output output)
+      throws GeneralSecurityException, IOException {
+    Path file = order.file(kind);
+    Path copy = Path.of(file.toString().replaceFirst("\\.pem$", "") + ".p12");
+    SecretFiles.requireAbsent(file, copy);
+    Pem pem = order.issue(kind, List.of());
+    String password = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    SecretFiles.create(file, pem);
+    SecretFiles.create(copy, pkcs12(pem, order.name, password.toCharArray()));
+    print(file, new Browser(copy.toString(), password), output);
   }
 
   private static void print(Path file, @Nullable Browser browser, Output output) {
@@ -244,7 +258,7 @@ public final class CertsCommand implements Subcommand {
                 case LIMITED -> read.identity().rights().toString();
                 case HOST ->
                     "speak as " + names.host().map(host -> host + " alone").orElse("any host");
-                case OPERATOR, GAME_SERVER, READER -> null;
+                case OPERATOR, GAME_SERVER, READER, METRICS -> null;
               },
               read.revocations().size(),
               browser);

@@ -91,7 +91,8 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
   @Option(
       names = "--tls",
       paramLabel = "FILE",
-      description = "Its file from `tenure certs host`. Every caller then needs a certificate.")
+      description =
+          "Its file from `tenure certs host`, or a folder of tls.crt, tls.key and ca.crt. Every caller then needs a certificate.")
   @Nullable Path tls;
 
   @Option(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.Main;
+import io.tenure.cli.certs.SecretFolder;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
@@ -13,6 +14,7 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Pem;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -450,6 +452,19 @@ abstract class Conformance {
     try (var front = frontUnder(folder);
         var game = new Candidate(command, List.of(front.address()), environment)) {
       assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void takesItsCertificateFromAFolder(@TempDir Path folder) throws Exception {
+    certs(folder, "authority");
+    try (var front = frontUnder(folder)) {
+      Path secret = SecretFolder.mount(folder.resolve("tls"), Pem.read(folder.resolve("own.pem")));
+      var environment = Map.of("ADAPTER_TLS", secret.toString());
+      try (var game = new Candidate(command, List.of(front.address()), environment)) {
+        assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+      }
     }
   }
 

@@ -74,7 +74,7 @@ public final class HistoryRoutes implements RouteSet {
     router
         .get(
             "/v1/history/{class}/{id}",
-            Role.OPERATOR,
+            Role.READER,
             call -> {
               String className = call.path("class");
               Refusals.checkId(call.path("id"));

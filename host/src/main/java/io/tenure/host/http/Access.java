@@ -25,7 +25,10 @@ record Access(Guard guard, Channel channel) {
   private static final Logger LOG = LoggerFactory.getLogger(Access.class);
   private static final Pattern LOCAL_NAME =
       Pattern.compile("(?i)(localhost|[0-9.]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
-  private static final Set<Kind> MEMBERS = Set.of(Kind.HOST, Kind.OPERATOR, Kind.GAME_SERVER);
+  private static final Set<Kind> MEMBERS =
+      Set.of(Kind.HOST, Kind.OPERATOR, Kind.GAME_SERVER, Kind.READER);
+  private static final Set<Kind> SCRAPERS =
+      Set.of(Kind.HOST, Kind.OPERATOR, Kind.GAME_SERVER, Kind.READER, Kind.METRICS);
   private static final Set<Kind> READERS = Set.of(Kind.READER, Kind.OPERATOR);
   private static final Set<Kind> OWNERS = Set.of(Kind.GAME_SERVER, Kind.OPERATOR, Kind.LIMITED);
   private static final Set<Kind> OPERATORS = Set.of(Kind.OPERATOR);
@@ -41,6 +44,7 @@ record Access(Guard guard, Channel channel) {
     refuseForeignPage(request, host, role);
     return switch (role) {
       case PUBLIC -> "";
+      case METRICS -> guard.admit(channel, SCRAPERS);
       case ANYONE -> guard.admit(channel, MEMBERS);
       case GAME_SERVER -> guard.admit(channel, OWNERS);
       case READER -> guard.admit(channel, READERS);

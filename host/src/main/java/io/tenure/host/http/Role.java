@@ -4,7 +4,9 @@ package io.tenure.host.http;
 public enum Role {
   /** Needs no certificate, as load balancers have none. */
   PUBLIC,
-  /** Any certificate of the group but a reader's. */
+  /** A scraper, or the next. */
+  METRICS,
+  /** A host, an operator, a game server or a reader. */
   ANYONE,
   /** A game server or an operator. */
   GAME_SERVER,

@@ -38,9 +38,9 @@ public final class Monitor {
     var scraper = new Scraper(node, guard, core, meters, events);
     var scrapes = new Shared<>(node.ports().scheduler()::nowNanos, Duration.ZERO, scraper::scrape);
     router.get("/live", Role.PUBLIC, _ -> node.loop().read(() -> Done.DONE));
-    router.get("/metrics", Role.ANYONE, _ -> scrapes.get());
+    router.get("/metrics", Role.METRICS, _ -> scrapes.get());
     router
-        .get("/v1/load", Role.OPERATOR, _ -> group.report())
+        .get("/v1/load", Role.READER, _ -> group.report())
         .describe("load", GroupMeter.Report.class, "Shows the last seconds' load");
     return side ->
         side == Side.SHARDS

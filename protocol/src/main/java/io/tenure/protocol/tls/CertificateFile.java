@@ -6,8 +6,8 @@ import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 
 /**
- * A file made by {@code tenure certs}, which may be replaced while it is in use. Key, certificate
- * and authorities are in the one file, so that one rename changes them together.
+ * A file made by {@code tenure certs}, or a folder of {@code tls.key}, {@code tls.crt} and {@code
+ * ca.crt}. Either may be replaced while it is in use.
  */
 public final class CertificateFile {
   /** What the holder demands of every reading, the first and each later one. */

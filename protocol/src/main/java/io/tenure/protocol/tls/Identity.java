@@ -23,6 +23,7 @@ public record Identity(Kind kind, String name, Rights rights) {
     OPERATOR,
     GAME_SERVER,
     READER,
+    METRICS,
     /**
      * A game server with fewer {@link Rights}. A role of its own, so that older hosts refuse it.
      */
@@ -66,7 +67,7 @@ public record Identity(Kind kind, String name, Rights rights) {
     return switch (kind) {
       case OPERATOR -> name;
       case LIMITED -> LIMITED_PREFIX + name + ":" + rights;
-      case HOST, GAME_SERVER, READER -> kind + ":" + name;
+      case HOST, GAME_SERVER, READER, METRICS -> kind + ":" + name;
     };
   }
 

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -29,7 +31,30 @@ public record Pem(String text) {
   private static final Pattern WHOLE_BLOCK =
       Pattern.compile("-----BEGIN ([^-]*)-----[^-]*-----END \\1-----");
 
-  public static Pem read(Path file) throws IOException {
+  /** Reads a file, or a folder of the three files that cert-manager writes. */
+  public static Pem read(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return readFile(path);
+    }
+    // Kubernetes swaps all three with one link, which may happen between two of them.
+    Pem earlier;
+    Pem found = readFolder(path);
+    do {
+      earlier = found;
+      found = readFolder(path);
+    } while (!found.equals(earlier));
+    return found;
+  }
+
+  private static Pem readFolder(Path folder) throws IOException {
+    var all = new Pem("");
+    for (String name : List.of("tls.key", "tls.crt", "ca.crt")) {
+      all = all.plus(readFile(folder.resolve(name)).forAppending());
+    }
+    return all;
+  }
+
+  private static Pem readFile(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
@@ -92,13 +117,21 @@ public record Pem(String text) {
 
   /** The one key, which must be of the same algorithm as its certificate. */
   public PrivateKey keyOf(X509Certificate certificate) throws GeneralSecurityException {
-    List<byte[]> keys = blocks(KEY);
+    PublicKey its = certificate.getPublicKey();
+    var keys = new ArrayList<PKCS8EncodedKeySpec>();
+    blocks(KEY).forEach(key -> keys.add(new PKCS8EncodedKeySpec(key)));
+    blocks("(?:RSA|EC) " + KEY).forEach(key -> keys.add(Pkcs8.wrap(key, its)));
     if (keys.size() != 1) {
       throw new GeneralSecurityException(
-          "it must hold one key, unencrypted, that starts with BEGIN PRIVATE KEY");
+          "it must hold one key, unencrypted, that starts with BEGIN PRIVATE KEY, BEGIN RSA"
+              + " PRIVATE KEY or BEGIN EC PRIVATE KEY");
     }
-    return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-        .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
+    try {
+      return KeyFactory.getInstance(its.getAlgorithm()).generatePrivate(keys.get(0));
+    } catch (InvalidKeySpecException other) {
+      throw new GeneralSecurityException(
+          "the key is damaged, or does not belong to the certificate", other);
+    }
   }
 
   /** Never the text, which may hold a key. */

@@ -1,0 +1,112 @@
+package io.tenure.cli.certs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Pem;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretFolderTest {
+  private static final Duration LIFE = Duration.ofDays(90);
+
+  @TempDir Path folder;
+  private Authority authority;
+  private Path secret;
+
+  @BeforeEach
+  void mount() throws Exception {
+    authority = Authority.create(folder, LIFE);
+    secret = SecretFolder.mount(folder.resolve("secret"), issue());
+  }
+
+  @Test
+  void aRotatedSecretIsTakenUp() throws Exception {
+    CertificateFile file = CertificateFile.open(secret);
+    assertThat(file.reload()).isFalse();
+    Pem renewed = issue();
+    SecretFolder.mount(secret, renewed);
+
+    assertThat(file.reload()).isTrue();
+    assertThat(file.current().certificate()).isEqualTo(renewed.certificates().getFirst());
+  }
+
+  @Test
+  void aSwapBetweenTwoFilesNeverPairsAKeyWithAnotherCertificate() throws Exception {
+    List<Pem> versions = Stream.generate(this::issue).limit(100).toList();
+    var swapped = new CompletableFuture<Path>();
+    Thread.ofPlatform()
+        .start(
+            () -> {
+              try {
+                for (Pem version : versions) {
+                  SecretFolder.mount(secret, version);
+                }
+                swapped.complete(secret);
+              } catch (Exception failed) {
+                swapped.completeExceptionally(failed);
+              }
+            });
+    var readings = new HashSet<Pem>();
+    do {
+      readings.add(Pem.read(secret));
+    } while (!swapped.isDone());
+    swapped.join();
+
+    for (Pem reading : readings) {
+      assertThat(Credentials.of(reading).identity().name()).isEqualTo("eu");
+    }
+  }
+
+  @Test
+  void aMissingFileIsNamed() throws Exception {
+    Files.delete(secret.resolve("ca.crt"));
+
+    assertThatThrownBy(() -> CertificateFile.open(secret))
+        .hasMessageEndingWith("ca.crt: no such file");
+  }
+
+  @Test
+  void anRsaKeyIsReadFromPkcs1AndRefusedForAnotherCertificate() throws Exception {
+    var generator = KeyPairGenerator.getInstance("RSA");
+    generator.initialize(2048);
+    KeyPair pair = generator.generateKeyPair();
+    var name = new X500Principal("CN=eu");
+    Date now = Date.from(Instant.now());
+    var draft =
+        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, now, now, name, pair.getPublic());
+    var signer = new JcaContentSignerBuilder("SHA256withRSA").build(pair.getPrivate());
+    Pem key = SecretFolder.traditional(pair.getPrivate());
+
+    assertThat(key.keyOf(new JcaX509CertificateConverter().getCertificate(draft.build(signer))))
+        .isEqualTo(pair.getPrivate());
+    Files.writeString(secret.resolve("tls.key"), key.text());
+    assertThatThrownBy(() -> CertificateFile.open(secret))
+        .hasMessageContaining("does not belong to the certificate");
+  }
+
+  private Pem issue() {
+    var holder = new Identity(Identity.Kind.GAME_SERVER, "eu");
+    return authority.issue(holder, List.of(), Instant.now().plus(LIFE));
+  }
+}
