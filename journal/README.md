@@ -27,6 +27,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [announcing](announcing.md) | A prefetch is a claim with no session, which waits behind everyone |
 | [reserving-minted-ids](reserving-minted-ids.md) | A standby learns of an id before it is minted, so that minting is local |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
+| [a-group-from-a-file](a-group-from-a-file.md) | `apply` keeps no state, tries every step first, and retires only what the file marks |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
