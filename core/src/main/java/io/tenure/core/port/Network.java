@@ -61,5 +61,8 @@ public interface Network {
 
     /** The connection was refused or reset. A silent peer causes no such call. */
     void disconnected(Address address);
+
+    /** A silent connection has been replaced. The peer is there, but packets may have been lost. */
+    default void interrupted(Address address, Lane lane) {}
   }
 }

@@ -31,6 +31,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -403,11 +404,15 @@ public final class Messenger {
   }
 
   private void giveUp(long id) {
+    giveUp(id, 0);
+  }
+
+  private void giveUp(long id, int retryAfterMs) {
     Call call = calls.remove(id);
     if (call != null) {
       call.timer.cancel();
       paths.unanswered(call.to, call.type);
-      call.reply.refuse(new Refusal(ErrorCode.UNKNOWN, call.to + " did not answer"));
+      call.reply.refuse(new Refusal(ErrorCode.UNKNOWN, call.to + " did not answer", retryAfterMs));
     }
   }
 
@@ -521,12 +526,15 @@ public final class Messenger {
   }
 
   private void lost(Address address) {
-    calls.entrySet().stream()
-        .filter(open -> open.getValue().firstHop.equals(address))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::giveUp);
+    openCalls(call -> call.firstHop.equals(address)).forEach(this::giveUp);
     disconnectListeners.forEach(listener -> listener.accept(address));
+  }
+
+  private List<Long> openCalls(Predicate<Call> which) {
+    return calls.entrySet().stream()
+        .filter(open -> which.test(open.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static boolean differ(long ours, long theirs) {
@@ -551,6 +559,13 @@ public final class Messenger {
       } else if (admit(from, stamps) && inThisCluster(from, stamps)) {
         flatHandler.receive(from, bytes, offset, length);
       }
+    }
+
+    /** The refusal names a wait, which tells it from that of a peer that is gone. */
+    @Override
+    public void interrupted(Address address, Lane lane) {
+      openCalls(call -> call.firstHop.equals(address) && call.lane == lane)
+          .forEach(id -> giveUp(id, 1));
     }
 
     @Override

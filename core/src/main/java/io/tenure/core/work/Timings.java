@@ -55,6 +55,12 @@ public final class Timings {
   /** For the controller to take a command, through a change of leader. */
   public static final long COMMAND_PATIENCE_NANOS = SECONDS.toNanos(3);
 
+  /** Between two looks at whether a connection still carries its bytes. */
+  public static final long LINK_REVIEW_NANOS = MILLISECONDS.toNanos(400);
+
+  /** So many of those pass before a connection that hears nothing is pinged, and then replaced. */
+  public static final int REVIEWS_PER_PING = 3;
+
   // ---- Keeping a leader
 
   /** Between a host's reports to its leader. */
@@ -120,6 +126,14 @@ public final class Timings {
         "nor any session, even among starved hosts",
         election + MOST_GRACE_NANOS + RENEWAL_FORWARD_NANOS,
         slack(session));
+    rising(
+        "nor does a connection that goes silent, and brings on an election",
+        (2 * REVIEWS_PER_PING + 2) * LINK_REVIEW_NANOS + election + RENEWAL_FORWARD_NANOS,
+        slack(session));
+    rising(
+        "which ends no host's lease either, if the kernel sees the silence",
+        2 * LINK_REVIEW_NANOS + election,
+        slack(hostLease));
     rising("hosts do not search during an election", election + MOST_GRACE_NANOS, SUCCESSION_NANOS);
     rising(
         "a new leader can outwait the last one's leases and keep the cluster's standing",

@@ -3,6 +3,7 @@ package io.tenure.host.lab;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -109,6 +110,11 @@ public final class LabNetwork implements Network {
             } else {
               Receiver.super.receiveFlat(from, stamps, bytes, offset, length);
             }
+          }
+
+          @Override
+          public void interrupted(Address address, Lane lane) {
+            core.interrupted(address, lane);
           }
 
           @Override

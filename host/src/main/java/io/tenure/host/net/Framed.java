@@ -26,6 +26,9 @@ abstract class Framed extends ChannelInboundHandlerAdapter {
   /** The frame is the buffer's readable bytes, and is valid only during the call. */
   abstract void read(ByteBuf frame) throws InvalidProtocolBufferException;
 
+  /** More has come of a frame that is not yet whole. */
+  void readPart() {}
+
   final void install(ChannelPipeline pipeline, int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
     pipeline.addLast(this);
@@ -75,6 +78,8 @@ abstract class Framed extends ChannelInboundHandlerAdapter {
       } finally {
         frame.release();
       }
+    } else {
+      readPart();
     }
   }
 

@@ -27,6 +27,13 @@ final class Link extends Framed {
   static final String FORMAT = "TNH1";
   private static final int HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES;
   private static final int IDLE_SWEEPS = 3;
+  private static final byte PING = 1;
+  private static final byte PONG = 2;
+  private static final byte TAKES_OVER = 3;
+
+  /** A link that goes silent within so many reviews has met its forerunner's fault. */
+  private static final int MOST_REST_REVIEWS = 7;
+
   private static final int FLAT_TYPE = Network.typeId(Flat.getDefaultInstance());
   private static final int FLAT_TAG =
       Flat.BYTES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
@@ -49,18 +56,70 @@ final class Link extends Framed {
   private boolean unused = true;
   private boolean parting;
   private int idleSweeps;
-  private boolean sentSinceReview;
-  private boolean awaitsAnswer;
-  private boolean awaitedAtReview;
+  private final Silence silence = new Silence();
+  private boolean readsSignals;
+  private boolean readPartSinceReview;
+  private int redials;
+  private int reviews;
+
+  /** For so many reviews it gets no spare. A path that drops large packets stops every link. */
+  private int restReviews;
+
+  /** Of a spare that this host has dialled: the link whose place it is to take. */
+  private @Nullable Link forerunner;
+
+  private @Nullable Link spare;
 
   /** The address is the one dialled; an accepted connection learns it from the hello. */
   Link(TcpNetwork network, Outbox outbox, Peer self, @Nullable Address address, Way way) {
+    this(network, outbox, self, address, way, 0);
+  }
+
+  private Link(
+      TcpNetwork network,
+      Outbox outbox,
+      Peer self,
+      @Nullable Address address,
+      Way way,
+      int redials) {
+    this.redials = redials;
     this.network = network;
     this.outbox = outbox;
     this.address = address;
     this.way = way;
     dialled = address != null;
-    outbox.add(way.hello(self));
+    outbox.add(way.hello(self, redials));
+  }
+
+  /** Makes the link that is to be dialled beside this one. */
+  Link newSpare(Outbox itsOutbox, Peer self) {
+    spare = new Link(network, itsOutbox, self, address, way, redials + 1);
+    spare.forerunner = this;
+    if (reviews <= restReviews + MOST_REST_REVIEWS && redials > 0) {
+      spare.restReviews = Math.min(2 * restReviews + 1, MOST_REST_REVIEWS);
+    }
+    return spare;
+  }
+
+  boolean needsSpare() {
+    return (spare == null || spare.parting) && reviews >= restReviews && isSilent();
+  }
+
+  /** Whether it is a spare that was given up, or whose forerunner is no longer silent. */
+  boolean isNeedless() {
+    return forerunner != null && (parting || !forerunner.isSilent());
+  }
+
+  int redials() {
+    return redials;
+  }
+
+  int roundTripMillis() {
+    return channel == null ? 0 : Silence.roundTripMillis(channel);
+  }
+
+  private boolean isSilent() {
+    return !parting && channel != null && silence.holds(channel);
   }
 
   @Nullable Address address() {
@@ -86,8 +145,12 @@ final class Link extends Framed {
 
   void attach(Channel connected) {
     channel = connected;
+    silence.sent();
     install(connected.pipeline(), HEADER_BYTES + Network.MAX_BODY_BYTES);
     outbox.attach(connected);
+    if (parting && forerunner != null) {
+      connected.close();
+    }
   }
 
   /** A peer that is this far behind is sent nothing more for now. */
@@ -109,8 +172,7 @@ final class Link extends Framed {
 
   private ByteBuf startPacket(Packet packet, int bodyBytes) {
     unused = false;
-    sentSinceReview = true;
-    awaitsAnswer = true;
+    silence.sent();
     idleSweeps = 0;
     return outbox
         .startFrame(HEADER_BYTES + bodyBytes)
@@ -139,14 +201,24 @@ final class Link extends Framed {
   }
 
   /**
-   * Whether it is in use, and either has heard nothing back since the last time that this was
-   * asked, or was dialled by another address than its peer's own.
+   * Whether it is in use, and either has heard nothing back since the last review, or was dialled
+   * by another address than its peer's own.
    */
   boolean inDoubt() {
-    boolean doubt = awaitedAtReview || (sentSinceReview && isAlias());
-    awaitedAtReview = awaitsAnswer && sentSinceReview;
-    sentSinceReview = false;
-    return doubt && !parting;
+    return !parting && silence.sentSinceReview() && (silence.isUnanswered() || isAlias());
+  }
+
+  /** A ping may wait behind a large frame, so the reader of one answers unasked. */
+  void review() {
+    reviews++;
+    if (readPartSinceReview && !silence.sentSinceReview()) {
+      signal(PONG);
+    }
+    readPartSinceReview = false;
+    // A hello is owed, as a pong is.
+    if (silence.review(readsSignals || peer == null)) {
+      signal(PING);
+    }
   }
 
   /** {@code current} is what its name stands for now. A name that is missing may soon be back. */
@@ -156,6 +228,13 @@ final class Link extends Framed {
     }
     boolean moved = current.stream().noneMatch(each -> each.getAddress().equals(at.getAddress()));
     if (!current.isEmpty() && (moved || (isAlias() && current.size() > 1))) {
+      leave();
+    }
+  }
+
+  /** What is under way on it may still arrive, until the next sweep. */
+  void leave() {
+    if (!parting) {
       idleSweeps = IDLE_SWEEPS;
       sayGoodbye();
     }
@@ -172,13 +251,14 @@ final class Link extends Framed {
 
   @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
-    awaitsAnswer = false;
-    awaitedAtReview = false;
+    silence.heard();
     if (peer == null) {
       greet(LinkHello.parseFrom(frame.nioBuffer()));
     } else if (!frame.isReadable()) {
       part();
       outbox.closeWhenSent();
+    } else if (frame.readableBytes() == 1) {
+      readSignal(frame.readByte());
     } else {
       if (!parting) {
         idleSweeps = 0;
@@ -191,6 +271,26 @@ final class Link extends Framed {
         // a closed link fails every open call and has its host marked down.
         network.passOver(peer, unreadable);
       }
+    }
+  }
+
+  @Override
+  void readPart() {
+    silence.heard();
+    readPartSinceReview = true;
+  }
+
+  private void readSignal(byte signal) {
+    if (signal == PING) {
+      signal(PONG);
+    } else if (signal == TAKES_OVER && !parting) {
+      network.moveTo(this);
+    }
+  }
+
+  private void signal(byte signal) {
+    if (readsSignals && !parting) {
+      outbox.startFrame(1).writeByte(signal);
     }
   }
 
@@ -259,8 +359,18 @@ final class Link extends Framed {
     if (address == null) {
       address = advertised;
     }
-    if (!parting) {
-      network.offer(this, address, peer, hello.hasThreads());
+    readsSignals = hello.getReadsSignals();
+    redials = dialled ? redials : hello.getRedials();
+    boolean needless = isNeedless();
+    forerunner = null;
+    if (needless) {
+      leave();
+    } else if (!parting) {
+      network.offer(this, address, peer);
+      if (dialled && redials > 0) {
+        signal(TAKES_OVER);
+        network.moveTo(this);
+      }
     }
   }
 

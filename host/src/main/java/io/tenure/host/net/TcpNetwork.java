@@ -19,6 +19,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Side;
 import io.tenure.core.wire.RelayedPacket;
+import io.tenure.core.work.Timings;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -39,13 +40,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread's network port, over TCP. A link is dialled at the first packet for an address and
  * {@link Way}, carries both directions, and is closed after about a minute without traffic.
+ *
+ * <p>TCP gives a connection up only after longer than a lease can spare, and doubles its waits
+ * meanwhile. So beside a link that has gone {@link Silence silent} a <b>spare</b> is dialled, again
+ * and again, and both ends move to it if it is answered first.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class TcpNetwork implements Network {
   static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long NAME_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long REVIEW_NANOS = Timings.LINK_REVIEW_NANOS;
   private static final int CONNECT_MS = 2_500;
+
+  /** Besides the round trips. It ends before the next review, which dials sooner than TCP would. */
+  private static final int SPARE_CONNECT_MS = 300;
 
   /** With fewer, writes are few and large, and a sender costs more than it saves. */
   private static final int MANY_PEERS = 4;
@@ -58,10 +66,6 @@ public final class TcpNetwork implements Network {
   private final Side side;
   private final Map<Way, Map<Address, Link>> ways = new HashMap<>();
   private final Map<Address, Link> states = routes(Way.OF_STATES);
-
-  /** Peers of 0.3.1, to which a link for each far side would be of no use. */
-  private final Set<Address> oneThreaded = new HashSet<>();
-
   private final List<TcpNetwork> siblings = new ArrayList<>();
   private final Set<Link> connected = new LinkedHashSet<>();
   private final Map<Address, Integer> turns = new HashMap<>();
@@ -85,7 +89,7 @@ public final class TcpNetwork implements Network {
   public void listen(Receiver receiver) {
     this.receiver = receiver;
     loop.every(SWEEP_NANOS, this::sweep);
-    loop.every(NAME_REVIEW_NANOS, this::reviewNames);
+    loop.every(REVIEW_NANOS, this::review);
   }
 
   /** Has two threads' ports tell each other of the processes that they meet. */
@@ -111,8 +115,7 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void send(Address to, Packet packet) {
-    Side far = oneThreaded.contains(to) ? side : Side.of(packet);
-    Link link = linkWithRoom(to, new Way(side, far, Lane.of(packet.body())));
+    Link link = linkWithRoom(to, new Way(side, Side.of(packet), Lane.of(packet.body())));
     if (link != null) {
       link.send(sealed(packet));
     }
@@ -153,7 +156,7 @@ public final class TcpNetwork implements Network {
     Link link = routes(way).get(to);
     if (link == null) {
       link = route(to, way);
-      dial(link, to);
+      dial(link, to, CONNECT_MS);
     }
     if (link.isFull()) {
       probe.count("packet_dropped_for_slow_peer");
@@ -183,23 +186,44 @@ public final class TcpNetwork implements Network {
    * A link that has heard its peer's hello becomes the route to its address, as a rule unless there
    * is one to the same process. That is the address dialled, which need not be the one advertised.
    */
-  void offer(Link link, Address address, Peer peer, boolean hasThreads) {
-    boolean restarted = meet(address, peer, hasThreads);
+  void offer(Link link, Address address, Peer peer) {
+    boolean restarted = meet(address, peer);
     for (TcpNetwork other : siblings) {
       other.loop.post(
           () -> {
-            if (other.meet(address, peer, hasThreads)) {
+            if (other.meet(address, peer)) {
               other.receiver().disconnected(address);
             }
           });
     }
-    // Two hosts may dial each other at once. Both then settle on the same link, and the other goes
-    // idle. With one link for each direction, no packet could carry TCP's acknowledgements.
-    boolean agreed = link.dialled() == self.incarnation() < peer.incarnation();
-    routes(link.way()).merge(address, link, (route, offered) -> agreed ? offered : route);
+    routes(link.way())
+        .merge(address, link, (route, _) -> link.redials() == 0 && isAgreed(link) ? link : route);
     if (restarted) {
       loop.guard(() -> receiver().disconnected(address));
     }
+  }
+
+  /** A spare takes the place of the route, unless that is this host's own and better one. */
+  void moveTo(Link spare) {
+    Address address = Objects.requireNonNull(spare.address());
+    Link route = routes(spare.way()).getOrDefault(address, spare);
+    if (route.redials() == spare.redials() && route != spare && !isAgreed(spare)) {
+      return;
+    }
+    routes(spare.way()).put(address, spare);
+    if (route != spare) {
+      route.leave();
+      probe.count("connection_replaced");
+      loop.guard(() -> receiver().interrupted(address, spare.way().lane()));
+    }
+  }
+
+  /**
+   * Two hosts may dial each other at once. Both then settle on the same link, and the other goes
+   * idle. With one link for each direction, no packet could carry TCP's acknowledgements.
+   */
+  private boolean isAgreed(Link link) {
+    return link.dialled() == self.incarnation() < Objects.requireNonNull(link.peer()).incarnation();
   }
 
   /**
@@ -238,12 +262,7 @@ public final class TcpNetwork implements Network {
   }
 
   /** Drops the links to an earlier process at that address, and says whether there were any. */
-  private boolean meet(Address address, Peer peer, boolean hasThreads) {
-    if (hasThreads) {
-      oneThreaded.remove(address);
-    } else {
-      oneThreaded.add(address);
-    }
+  private boolean meet(Address address, Peer peer) {
     boolean restarted = false;
     for (Map<Address, Link> routes : ways.values()) {
       Link earlier = routes.get(address);
@@ -271,7 +290,7 @@ public final class TcpNetwork implements Network {
   }
 
   /** Each dial starts at the next of a name's addresses, so that all are met in time. */
-  private void dial(Link link, Address to) {
+  private void dial(Link link, Address to, int connectMs) {
     resolve(
         to,
         found -> {
@@ -279,7 +298,7 @@ public final class TcpNetwork implements Network {
           if (order.size() > 1) {
             Collections.rotate(order, 1 - turns.merge(to, 1, Integer::sum));
           }
-          connect(link, to, order.iterator(), true);
+          connect(link, to, order.iterator(), connectMs, true);
         });
   }
 
@@ -287,7 +306,8 @@ public final class TcpNetwork implements Network {
     Endpoints.resolveAll(address, found -> loop.execute(() -> then.accept(found)));
   }
 
-  private void connect(Link link, Address to, Iterator<InetSocketAddress> left, boolean refused) {
+  private void connect(
+      Link link, Address to, Iterator<InetSocketAddress> left, int connectMs, boolean refused) {
     if (!left.hasNext()) {
       failed(link, to, refused);
       return;
@@ -295,7 +315,7 @@ public final class TcpNetwork implements Network {
     InetSocketAddress at = left.next();
     ChannelFuture attempt =
         loop.dialer()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMs)
             .handler(new UntilLinked())
             .connect(at);
     if (Endpoints.isNamed(to)) {
@@ -303,11 +323,14 @@ public final class TcpNetwork implements Network {
     }
     attempt.addListener(
         _ -> {
-          if (attempt.isSuccess()) {
+          if (attempt.isSuccess() && link.isNeedless()) {
+            attempt.channel().close();
+            link.drop();
+          } else if (attempt.isSuccess()) {
             secure(link, to, attempt.channel());
           } else {
             boolean silent = attempt.cause() instanceof ConnectTimeoutException;
-            connect(link, to, left, refused && !silent);
+            connect(link, to, left, connectMs, refused && !silent);
           }
         });
   }
@@ -315,7 +338,7 @@ public final class TcpNetwork implements Network {
   /** A dial or a handshake that gets no answer would otherwise wait out its seconds. */
   private void abandonIfMoved(Channel dialling, Address to, InetSocketAddress at) {
     loop.after(
-        NAME_REVIEW_NANOS,
+        REVIEW_NANOS,
         () -> {
           if (dialling.isOpen() && dialling.pipeline().get(UntilLinked.class) != null) {
             resolve(
@@ -331,17 +354,39 @@ public final class TcpNetwork implements Network {
         });
   }
 
+  private void review() {
+    for (Link link : List.copyOf(connected)) {
+      Address address = link.address();
+      if (address != null) {
+        reviewName(link, address);
+        if (link.needsSpare() && routes(link.way()).get(address) == link) {
+          dialSpare(link, address);
+        }
+        link.review();
+      }
+    }
+  }
+
+  private void dialSpare(Link silent, Address address) {
+    Link spare = silent.newSpare(new Outbox(outboxes), self);
+    dial(spare, address, SPARE_CONNECT_MS + 3 * silent.roundTripMillis());
+    loop.after(
+        TimeUnit.MILLISECONDS.toNanos(CONNECT_MS),
+        () -> {
+          if (spare.peer() == null) {
+            spare.drop();
+          }
+        });
+  }
+
   /**
    * A machine that is gone resets nothing, so a link to a name that has moved on would stay until
    * TCP gave up. And a seed's name may stand for many hosts, this one included, which are called in
    * turn. Either way the link says goodbye, and the next packet dials afresh.
    */
-  void reviewNames() {
-    for (Link link : List.copyOf(connected)) {
-      Address address = link.address();
-      if (address != null && link.inDoubt() && Endpoints.isNamed(address)) {
-        resolve(address, link::leaveUnlessAt);
-      }
+  private void reviewName(Link link, Address address) {
+    if (link.inDoubt() && Endpoints.isNamed(address)) {
+      resolve(address, link::leaveUnlessAt);
     }
   }
 
@@ -382,7 +427,7 @@ public final class TcpNetwork implements Network {
             if (next.unused()) {
               next.drop();
             } else {
-              dial(next, address);
+              dial(next, address, CONNECT_MS);
             }
           });
       if (report) {

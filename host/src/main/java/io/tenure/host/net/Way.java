@@ -12,9 +12,6 @@ record Way(Side near, Side far, Lane lane) {
 
   /** For the host that was dialled with that hello. */
   static Way accepted(LinkHello hello) {
-    if (!hello.hasThreads()) {
-      return hello.getControl() ? OF_CONTROL : OF_STATES;
-    }
     LinkHello.Threads threads = hello.getThreads();
     return new Way(
         threads.getToShards() ? Side.SHARDS : Side.CONTROL,
@@ -22,14 +19,14 @@ record Way(Side near, Side far, Lane lane) {
         threads.getDataLane() ? Lane.DATA : Lane.CONTROL);
   }
 
-  /** A host of 0.3.1 is thus left one link for its batches, which keeps them in order. */
-  LinkHello hello(Peer self) {
+  LinkHello hello(Peer self, int redials) {
     return LinkHello.newBuilder()
         .setCluster(self.cluster())
         .setName(self.name())
         .setIncarnation(self.incarnation())
         .setAddress(self.address().text())
-        .setControl(!equals(OF_STATES))
+        .setReadsSignals(true)
+        .setRedials(redials)
         .setThreads(
             LinkHello.Threads.newBuilder()
                 .setFromShards(near == Side.SHARDS)

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
 import io.tenure.core.port.Peer;
@@ -172,6 +173,11 @@ class TcpNetworkTest {
     public void disconnected(Address address) {
       events.add(address);
     }
+
+    @Override
+    public void interrupted(Address address, Lane lane) {
+      events.add(lane);
+    }
   }
 
   @AfterEach
@@ -258,6 +264,50 @@ class TcpNetworkTest {
     var successor = new End(b.self.address().text());
     a.send(successor, packet(3));
     assertThat(successor.events.take()).isEqualTo(new Got(a.self, packet(3)));
+  }
+
+  @Test
+  void bothEndsMoveFromALinkThatGoesSilentAndNeitherTakesTheOtherForGone() throws Exception {
+    var a = new End();
+    var b = new End();
+    try (var firewall = new Middlebox(b.self.address())) {
+      sendUntilHeard(a, firewall.address(), b);
+      firewall.forget();
+      Object event;
+      do {
+        a.run(() -> a.network.send(firewall.address(), packet(1)));
+        event = a.events.poll(50, TimeUnit.MILLISECONDS);
+      } while (event == null);
+      assertThat(event).isEqualTo(Lane.DATA);
+
+      a.run(() -> a.network.send(firewall.address(), packet(2)));
+      var atB = new ArrayList<>();
+      while (!atB.contains(new Got(a.self, packet(2)))) {
+        atB.add(b.events.take());
+      }
+      assertThat(atB).contains(Lane.DATA).doesNotContain(a.self.address());
+      b.send(a, packet(3));
+      assertThat(a.events.take()).isEqualTo(new Got(b.self, packet(3)));
+      assertThat(dialled).hasSize(2);
+    }
+  }
+
+  @Test
+  void aSoundLinkIsKeptThoughNothingAnswersItsPacketsOrOneTakesSeconds() throws Exception {
+    var a = new End();
+    var unanswering = new End();
+    var distant = new End();
+    try (var narrow = new Middlebox(distant.self.address())) {
+      narrow.throttle();
+      a.run(() -> a.network.send(narrow.address(), packet(400_000)));
+      do {
+        a.send(unanswering, packet(1));
+        a.run(() -> a.network.send(narrow.address(), packet(1)));
+      } while (distant.events.poll(50, TimeUnit.MILLISECONDS) == null);
+
+      assertThat(dialled).hasSize(2);
+      assertThat(a.events).isEmpty();
+    }
   }
 
   @Test

@@ -1,11 +1,13 @@
 package io.tenure.core.shard.health;
 
 import static io.tenure.core.work.Timings.LEADER_TIMEOUT_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
@@ -84,7 +86,7 @@ final class Prober {
    */
   Async<Finding> probe(Peer process, int syncs, Async<Done> roundTrip, LongSupplier patienceNanos) {
     var finding = new Async<Finding>();
-    call(process, syncs, CALL_NANOS)
+    askUntilSure(process, syncs)
         .whenDone(
             reply ->
                 finding.complete(
@@ -99,6 +101,18 @@ final class Prober {
   Async<HealthProbeReply> call(Peer process, int syncs, long timeoutNanos) {
     HealthProbe probe = HealthProbe.newBuilder().setSyncs(syncs).build();
     return messenger.call(process.address(), probe, HealthProbeReply.class, timeoutNanos);
+  }
+
+  /** A refusal that names a wait says nothing of the process. */
+  private Async<HealthProbeReply> askUntilSure(Peer process, int syncs) {
+    return call(process, syncs, CALL_NANOS)
+        .recover(
+            refusal -> {
+              long waitNanos = MILLISECONDS.toNanos(refusal.failure().getRetryAfterMs());
+              return waitNanos == 0
+                  ? Async.refused(refusal)
+                  : Delays.after(scheduler, waitNanos).then(_ -> askUntilSure(process, syncs));
+            });
   }
 
   private void await(Async<Finding> finding, long waitedNanos, LongSupplier patienceNanos) {
