@@ -50,5 +50,9 @@ public interface Bucket {
     return all.array();
   }
 
+  /** A power cut may undo it, until {@link #sync}. */
   void delete(String name) throws IOException;
+
+  /** Makes every deletion so far durable, whichever process made it. */
+  void sync() throws IOException;
 }

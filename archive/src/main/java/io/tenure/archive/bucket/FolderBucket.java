@@ -20,11 +20,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A file gets its name by a hard link, which unlike a rename fails if the name is taken. */
-record FolderBucket(Path root) implements Bucket {
+final class FolderBucket implements Bucket {
   /** A host on the same disk then never syncs behind the gigabytes of a merged file. */
   private static final int SYNC_BYTES = 4 << 20;
+
+  private final Path root;
+
+  /** A folder's name may not be durable though it exists, if its maker was killed. */
+  private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
+
+  FolderBucket(Path root) {
+    this.root = root;
+  }
 
   @Override
   public List<Item> list(String prefix) throws IOException {
@@ -70,11 +80,12 @@ record FolderBucket(Path root) implements Bucket {
       Path parent = folder(requireNonNull(file.getParent()));
       try {
         Files.createLink(file, partial);
+        return true;
       } catch (FileAlreadyExistsException taken) {
         return false;
+      } finally {
+        sync(parent); // Whoever took the name may have been killed before doing so.
       }
-      sync(parent);
-      return true;
     } finally {
       Files.deleteIfExists(partial);
     }
@@ -97,11 +108,34 @@ record FolderBucket(Path root) implements Bucket {
     Files.deleteIfExists(root.resolve(name));
   }
 
-  private static Path folder(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      Path parent = folder(requireNonNull(path.getParent()));
+  @Override
+  public void sync() throws IOException {
+    syncTree(root);
+  }
+
+  private static void syncTree(Path folder) throws IOException {
+    try (var children = Files.newDirectoryStream(folder, Files::isDirectory)) {
+      for (Path child : children) {
+        if (Files.isWritable(child)) { // Unlike lost+found.
+          syncTree(child);
+        }
+      }
+    }
+    sync(folder);
+  }
+
+  private Path folder(Path path) throws IOException {
+    Path parent = path.getParent();
+    // No archiver has made a name in a folder that it cannot write to.
+    boolean isDone =
+        parent == null
+            || (Files.isDirectory(path)
+                && (durableFolders.contains(path) || !Files.isWritable(parent)));
+    if (!isDone) {
+      folder(requireNonNull(parent));
       Files.createDirectories(path);
       sync(parent);
+      durableFolders.add(path);
     }
     return path;
   }

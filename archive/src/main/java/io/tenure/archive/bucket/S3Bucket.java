@@ -109,6 +109,11 @@ final class S3Bucket implements Bucket {
     call(() -> s3.deleteObject(to -> to.bucket(bucket).key(root + name)));
   }
 
+  @Override
+  public void sync() {
+    // A deletion is durable once it is answered.
+  }
+
   private <T> T call(Supplier<T> request) throws IOException {
     try {
       return request.get();

@@ -145,6 +145,7 @@ public record Upkeep(Archive archive) {
     for (Bucket.Item left : archive.bucket.list(Bucket.PARTIAL)) {
       archive.bucket.delete(left.name());
     }
+    archive.bucket.sync();
   }
 
   /** Whether any file has a row of the object. */
