@@ -46,6 +46,15 @@ public interface Disk {
   long lock();
 
   /**
+   * Names the machine, the volume and the folder. It is the same after a reboot, and differs where
+   * an image of the disk is started on other hardware. Zero if that cannot be told.
+   */
+  long place();
+
+  /** The same for every process that has the same {@link #lock}. */
+  BootMemory bootMemory();
+
+  /**
    * The wall times at which this folder, and the files that a copying program has left in it, were
    * made. A new one appears when an earlier copy is put back, though not if the file system or the
    * device is rolled back whole. Their order means nothing. Never empty, and all are positive.

@@ -1,5 +1,6 @@
 package io.tenure.core.store;
 
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -229,6 +230,9 @@ public final class LogStore implements Store {
     var recovery =
         new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
+    // Damage that the marks show is dealt with below, and says nothing of the rest of the disk.
+    long onceReached = Math.max(highWater.address(), mark == null ? 0 : mark.end());
+    ports.disk().bootMemory().opened(BootMemory.Log.STORE, Math.max(end, onceReached));
     boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
     Async<Done> noted = lost ? noteLoss.get() : Async.DONE;
     writer.startAfter(log.resumeAfter(end).then(_ -> noted));

@@ -1,5 +1,6 @@
 package io.tenure.core.store;
 
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
@@ -258,6 +259,7 @@ final class LogWriter {
         latest = mark;
         sealedEnd = markedEnd;
         markedEnd = mark.end();
+        disk.bootMemory().synced(BootMemory.Log.STORE, markedEnd);
       }
       if (unwritten.isEmpty()) {
         // Those who are told may ask for more, which the next round should take.

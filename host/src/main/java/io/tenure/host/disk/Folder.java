@@ -17,27 +17,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data folder that this process alone uses, in a format that it knows. */
 final class Folder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Folder.class);
   private static final String FORMAT = "tenure-data 1";
   private static final String DRAFT_SUFFIX = "~";
   private static final String CANARY = "CANARY";
   private static final int SYNCING_THREADS = 16;
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** From a small file's write to its rename, by times that may be whole seconds. */
+  private static final long RENAME_MILLIS = 2_000;
 
   private final Path root;
   private final FileChannel lock;
@@ -84,7 +90,7 @@ final class Folder implements AutoCloseable {
   long lockId() throws IOException {
     String boot = Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
     Object file = attributes(root.resolve("LOCK")).fileKey();
-    return UUID.nameUUIDFromBytes((boot + file).getBytes(UTF_8)).getMostSignificantBits();
+    return Place.fingerprint(boot + file);
   }
 
   /**
@@ -93,32 +99,72 @@ final class Folder implements AutoCloseable {
    * to know that, so it leaves files that are {@linkplain #isRedated redated}.
    */
   SortedSet<Long> copiedAtMillis() throws IOException {
-    return copiedAtMillis(BasicFileAttributes::creationTime);
+    if (hasBirthTimes()) {
+      return copiedAtMillis(BasicFileAttributes::creationTime);
+    }
+    LOG.warn(
+        "The file system of {} keeps no birth times, so a chown or chmod of its files will look like"
+            + " a copy that was put back. XFS v5 has them, as has ext4 with inodes of 256 bytes",
+        root);
+    return copiedAtMillisWithoutBirths();
+  }
+
+  /** Where there are none, Java gives the time of the last write in their place. */
+  private boolean hasBirthTimes() throws IOException {
+    FileTime written = Files.getLastModifiedTime(files());
+    Files.setLastModifiedTime(files(), FileTime.from(written.toInstant().plus(Duration.ofDays(1))));
+    BasicFileAttributes redated = attributes(files());
+    Files.setLastModifiedTime(files(), written);
+    return !redated.creationTime().equals(redated.lastModifiedTime());
+  }
+
+  /** Nor can a program choose when an inode last changed, which is then long after its write. */
+  SortedSet<Long> copiedAtMillisWithoutBirths() throws IOException {
+    Path canary = canary();
+    var times = new ArrayList<>(List.of(Files.getLastModifiedTime(canary)));
+    for (Path path : Stream.concat(Stream.of(canary), contents().stream()).toList()) {
+      FileTime changed = changed(path);
+      if (changed.toMillis() - Files.getLastModifiedTime(path).toMillis() > RENAME_MILLIS) {
+        times.add(changed);
+      }
+    }
+    return millis(times);
   }
 
   /** A test cannot set the kernel's clock back, so it moves the births ahead instead. */
   SortedSet<Long> copiedAtMillis(Function<BasicFileAttributes, FileTime> birth) throws IOException {
+    BasicFileAttributes made = attributes(canary());
+    var times = new ArrayList<>(List.of(birth.apply(made), made.lastModifiedTime()));
+    for (Path path : contents()) {
+      BasicFileAttributes file = attributes(path);
+      if (isRedated(birth.apply(file), file.lastModifiedTime(), changed(path))) {
+        times.add(birth.apply(file));
+      }
+    }
+    return millis(times);
+  }
+
+  private Path canary() throws IOException {
     Path canary = files().resolve(CANARY);
     try {
       if (!Files.exists(canary)) {
         replace(canary, new byte[0]);
       }
+      return canary;
     } catch (IOException failed) {
       if (!NoRoom.caused(failed)) {
         throw failed;
       }
       // A full disk must not keep a host from starting.
-      canary = root.resolve("FORMAT");
+      return root.resolve("FORMAT");
     }
-    BasicFileAttributes made = attributes(canary);
-    var times = new ArrayList<>(List.of(birth.apply(made), made.lastModifiedTime()));
-    for (Path path : contents()) {
-      BasicFileAttributes file = attributes(path);
-      var changed = (FileTime) Files.getAttribute(path, "unix:ctime");
-      if (isRedated(birth.apply(file), file.lastModifiedTime(), changed)) {
-        times.add(birth.apply(file));
-      }
-    }
+  }
+
+  private static FileTime changed(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "unix:ctime");
+  }
+
+  private static SortedSet<Long> millis(List<FileTime> times) {
     return times.stream()
         .map(time -> Math.max(1, time.toMillis()))
         .collect(Collectors.toCollection(TreeSet::new));

@@ -1,6 +1,7 @@
 package io.tenure.host.disk;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final Folder folder;
   private final FileStore fileSystem;
   private final long lock;
+  private final long place;
+  private final BootMemory bootMemory;
   private final SortedSet<Long> copiedAtMillis;
   private final long quotaBytes;
   private final Lanes lanes;
@@ -61,6 +64,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
     sizes = new ConcurrentSkipListMap<>();
     usedBytes = new AtomicLong();
     this.lock = folder.lockId();
+    place = Place.HERE.of(folder.files());
+    bootMemory = BootFile.open(BootFile.usualFolder(), lock);
     this.fileSystem = Files.getFileStore(folder.files());
     this.quotaBytes = quotaBytes.orElse(Long.MAX_VALUE);
     this.lanes = new Lanes(core);
@@ -81,6 +86,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
     sizes = first.sizes;
     usedBytes = first.usedBytes;
     lock = first.lock;
+    place = first.place;
+    bootMemory = first.bootMemory;
     fileSystem = first.fileSystem;
     quotaBytes = first.quotaBytes;
     room = first.room;
@@ -172,6 +179,16 @@ public final class FolderDisk implements Disk, AutoCloseable {
   @Override
   public long lock() {
     return lock;
+  }
+
+  @Override
+  public long place() {
+    return place;
+  }
+
+  @Override
+  public BootMemory bootMemory() {
+    return bootMemory;
   }
 
   @Override

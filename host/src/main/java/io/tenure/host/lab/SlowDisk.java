@@ -1,6 +1,7 @@
 package io.tenure.host.lab;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,6 +23,16 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   @Override
   public long lock() {
     return real.lock();
+  }
+
+  @Override
+  public long place() {
+    return real.place();
+  }
+
+  @Override
+  public BootMemory bootMemory() {
+    return real.bootMemory();
   }
 
   @Override

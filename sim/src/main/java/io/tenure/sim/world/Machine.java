@@ -56,6 +56,7 @@ public final class Machine<T> {
     this.program = program;
     disk = new SimDisk(world);
     disk.bootIn(id);
+    disk.place(id + 1L);
   }
 
   /** For the processes that start from now on. */

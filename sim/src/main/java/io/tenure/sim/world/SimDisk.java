@@ -3,9 +3,11 @@ package io.tenure.sim.world;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Disk;
 import io.tenure.core.store.HighWater;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,9 +75,12 @@ public final class SimDisk {
   private long quotaBytes = Long.MAX_VALUE;
   private long foreignBytes;
   private long lock = 1;
+  private long place;
+  private BootMemory bootMemory = blankMemory();
   private long copiedAtMillis = 1_000;
   private final ArrayDeque<Runnable> writeListeners = new ArrayDeque<>();
   private boolean tampered;
+  private int restores;
   private boolean garbles;
   private boolean fatalWhenFull;
   private Consumer<ByteBuffer> watcher = synced -> {};
@@ -166,6 +171,7 @@ public final class SimDisk {
   /** Rolls the disk back, or makes it a copy of another. The machine must be down. */
   public void restore(Snapshot snapshot) {
     tampered = true;
+    restores++;
     files = snapshot.copy();
   }
 
@@ -331,6 +337,25 @@ public final class SimDisk {
 
   void bootIn(int machine) {
     lock = (long) machine << Integer.SIZE | ((int) lock + 1);
+    bootMemory = blankMemory();
+  }
+
+  private static BootMemory blankMemory() {
+    return new BootMemory(LongBuffer.allocate(BootMemory.BYTES / Long.BYTES));
+  }
+
+  /** Each machine's is its own, unless this is called. Zero is a machine that cannot tell. */
+  public void place(long id) {
+    place = id;
+  }
+
+  public long place() {
+    return place;
+  }
+
+  /** How often it was rolled back, or made a copy of another. */
+  public int restores() {
+    return restores;
   }
 
   void crash() {
@@ -508,6 +533,16 @@ public final class SimDisk {
     @Override
     public long lock() {
       return lock;
+    }
+
+    @Override
+    public long place() {
+      return place;
+    }
+
+    @Override
+    public BootMemory bootMemory() {
+      return bootMemory;
     }
 
     @Override

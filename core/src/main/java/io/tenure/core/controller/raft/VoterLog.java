@@ -1,6 +1,7 @@
 package io.tenure.core.controller.raft;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.ControlMark;
@@ -64,6 +65,7 @@ final class VoterLog {
             stored.getSnapshotMark(), stored.getSnapshotVoters(), stored.getSnapshotChunksList());
     entries = new ArrayList<>(stored.getEntriesList());
     truncated |= files.endedInBadRecord() && !isSole();
+    ports.disk().bootMemory().opened(BootMemory.Log.CONTROLLER, furthest().getIndex());
   }
 
   /** The voter whose log this is; null if there is none. */
@@ -206,7 +208,9 @@ final class VoterLog {
   private void write() {
     long flush = flushesAsked;
     long began = ports.scheduler().nowNanos();
-    Runnable synced = () -> synced(flush, began);
+    long end = last().getIndex();
+    ports.disk().bootMemory().mayShrinkTo(BootMemory.Log.CONTROLLER, end);
+    Runnable synced = () -> synced(flush, began, end);
     if (checkpointDue || !files.mayAppend()) {
       var state =
           VoterCheckpoint.newBuilder()
@@ -240,7 +244,8 @@ final class VoterLog {
     checkpointDue = false;
   }
 
-  private void synced(long flush, long began) {
+  private void synced(long flush, long began, long end) {
+    ports.disk().bootMemory().synced(BootMemory.Log.CONTROLLER, end);
     priorSyncNanos = lastSyncNanos;
     lastSyncNanos = ports.scheduler().nowNanos() - began;
     flushesDone = flush;
