@@ -1,5 +1,6 @@
 # promtool test rules deploy/alerts.test.yml
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 tests:
   - name: a healthy cluster beside a spare one raises nothing
     interval: 1m
@@ -54,3 +55,33 @@ tests:
           - { labels: '{alertname="TenureMemoryFull",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }
+
+  - name: alerts outlast an election and a failed scrape, in which no leader is heard
+    interval: 15s
+    input_series:
+      - { series: 'tenure_cluster_shards_lost{cluster="us",host="h1"}', values: 2x23 stale }
+      - { series: 'tenure_cluster_shards_lost{cluster="us",host="h2"}', values: _x26 2x20 }
+      - { series: 'tenure_cluster_hosts{cluster="us",host="h1",state="down"}', values: 1x23 stale }
+      - { series: 'tenure_cluster_hosts{cluster="us",host="h2",state="down"}', values: _x26 1x20 }
+      - { series: 'tenure_disk_full{cluster="us",host="h3"}', values: 1x23 stale 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TenureDiskFull"}', value: 1 }
+          - { labels: '{alertname="TenureShardsLost"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname="TenureHostsDown"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="TenureHostsDown"}', value: 1 }
+
+  - name: a fault that one scrape saw pages nobody, even if it was its leader's last
+    interval: 15s
+    input_series:
+      - { series: 'tenure_cluster_shards_unavailable{cluster="eu",host="h1"}', values: 0x7 5 0x20 }
+      - { series: 'tenure_cluster_shards_unavailable{cluster="us",host="h1"}', values: 0x7 5 stale }
+      - { series: 'tenure_cluster_shards_unavailable{cluster="us",host="h2"}', values: _x9 0x20 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[7m])
+        eval_time: 7m
+        exp_samples: []

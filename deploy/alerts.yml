@@ -1,7 +1,8 @@
 # Prometheus alert rules for Tenure; docs/monitoring.md shows the scrape job that they expect.
 # "page" means that players are affected or data is at risk. "ticket" can wait for working hours.
-# Only a cluster's leader reports tenure_cluster_* and tenure_group_*. The rules drop its name, so
-# that an alert outlasts an election.
+# Only a cluster's leader reports tenure_cluster_* and tenure_group_*, and a series ends at the first
+# scrape that lacks it. So that an alert outlasts an election or a failed scrape, the rules drop the
+# leader's name and look back 45 s. That must span three scrapes, and be less than any `for`.
 groups:
   - name: tenure
     rules:
@@ -16,14 +17,14 @@ groups:
           action: The outcome label of tenure_calls_total says how, and `tenure status` why.
 
       - alert: TenureShardsLost
-        expr: max by (cluster) (tenure_cluster_shards_lost) > 0
+        expr: max by (cluster) (last_over_time(tenure_cluster_shards_lost[45s])) > 0
         labels: { severity: page }
         annotations:
           summary: "No disk has a current copy of {{ $value }} shards of {{ $labels.cluster }}"
           action: Put back a disk of the hosts that `tenure status` names, or see `tenure config give-up`.
 
       - alert: TenureShardsUnavailable
-        expr: max by (cluster) (tenure_cluster_shards_unavailable) > 0
+        expr: max by (cluster) (last_over_time(tenure_cluster_shards_unavailable[45s])) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -31,7 +32,7 @@ groups:
           action: Restart the hosts that `tenure status` names. If they are gone, see `tenure cluster recover`.
 
       - alert: TenureRulesUnmet
-        expr: max by (cluster, class) (tenure_cluster_shards_unmet) > 0
+        expr: max by (cluster, class) (last_over_time(tenure_cluster_shards_unmet[45s])) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -55,7 +56,7 @@ groups:
           action: GET /health on any of its hosts gives the reason.
 
       - alert: TenureClusterDark
-        expr: avg by (peer) (tenure_group_cluster_dark) >= 0.5
+        expr: avg by (peer) (last_over_time(tenure_group_cluster_dark[45s])) >= 0.5
         for: 1m
         labels: { severity: page }
         annotations:
@@ -63,7 +64,7 @@ groups:
           action: Bring it back, or move its players with `tenure config retire`.
 
       - alert: TenureLastCopy
-        expr: max by (cluster) (tenure_cluster_shards_at_one_copy) > 0
+        expr: max by (cluster) (last_over_time(tenure_cluster_shards_at_one_copy[45s])) > 0
         for: 5m
         labels: { severity: page }
         annotations:
@@ -71,7 +72,7 @@ groups:
           action: Stop no more hosts there, and check that repair is not paused and has room.
 
       - alert: TenureDiskFull
-        expr: tenure_disk_full == 1
+        expr: last_over_time(tenure_disk_full[45s]) == 1
         for: 1m
         labels: { severity: page }
         annotations:
@@ -79,14 +80,14 @@ groups:
           action: Free space or raise its quota, and add hosts.
 
       - alert: TenureArchiverBehind
-        expr: max by (cluster) (tenure_history_lag_seconds) > 60
+        expr: max by (cluster) (last_over_time(tenure_history_lag_seconds[45s])) > 60
         labels: { severity: page }
         annotations:
           summary: "No archiver has had all of {{ $labels.cluster }}'s changes for {{ $value | humanizeDuration }}"
           action: See the log of `tenure archive`, and its store. Hosts keep changes only so long, and then the history has a gap.
 
       - alert: TenureMemoryFull
-        expr: tenure_memory_kept_bytes / tenure_memory_keepable_bytes >= 0.9
+        expr: last_over_time(tenure_memory_kept_bytes[45s]) / last_over_time(tenure_memory_keepable_bytes[45s]) >= 0.9
         for: 1m
         labels: { severity: page }
         annotations:
@@ -94,7 +95,7 @@ groups:
           action: Restart it with a larger heap, or add hosts. Its objects are still served, but at 130% its shards save nothing.
 
       - alert: TenureHostsDown
-        expr: max by (cluster) (tenure_cluster_hosts{state="down"}) > 0
+        expr: max by (cluster) (last_over_time(tenure_cluster_hosts{state="down"}[45s])) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -102,7 +103,7 @@ groups:
           action: "`tenure status` names them. Restart or replace them."
 
       - alert: TenureHostSick
-        expr: max by (cluster, peer, reason) (tenure_cluster_host_sick{reason!="stopping"}) == 1
+        expr: max by (cluster, peer, reason) (last_over_time(tenure_cluster_host_sick{reason!="stopping"}[45s])) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -136,9 +137,9 @@ groups:
 
       - alert: TenureRepairStalled
         expr: >
-          max by (cluster) (tenure_cluster_repair_backlog) > 0
-          and max by (cluster) (tenure_cluster_repair_backlog)
-          >= max by (cluster) (tenure_cluster_repair_backlog offset 10m)
+          max by (cluster) (last_over_time(tenure_cluster_repair_backlog[45s])) > 0
+          and max by (cluster) (last_over_time(tenure_cluster_repair_backlog[45s]))
+          >= max by (cluster) (last_over_time(tenure_cluster_repair_backlog[45s] offset 10m))
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -146,7 +147,7 @@ groups:
           action: "`tenure repair` shows whether it is paused or throttled."
 
       - alert: TenureRulesRelaxed
-        expr: max by (cluster, class) (tenure_cluster_shards_relaxed) > 0
+        expr: max by (cluster, class) (last_over_time(tenure_cluster_shards_relaxed[45s])) > 0
         for: 1h
         labels: { severity: ticket }
         annotations:
@@ -162,7 +163,7 @@ groups:
           action: "`tenure status` says whom it waits for."
 
       - alert: TenureRecordsStranded
-        expr: max(tenure_group_handovers_stranded) > 0
+        expr: max(last_over_time(tenure_group_handovers_stranded[45s])) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -170,7 +171,7 @@ groups:
           action: Bring it back, or give its objects up with `tenure config abandon`.
 
       - alert: TenureClassUnprotected
-        expr: max(tenure_group_classes_unprotected) > 0
+        expr: max(last_over_time(tenure_group_classes_unprotected[45s])) > 0
         for: 1h
         labels: { severity: ticket }
         annotations:
@@ -178,7 +179,7 @@ groups:
           action: "`tenure status` names them, and shows the handover that they wait for."
 
       - alert: TenureDiskFilling
-        expr: tenure_disk_free_bytes / tenure_disk_capacity_bytes < 0.15
+        expr: last_over_time(tenure_disk_free_bytes[45s]) / last_over_time(tenure_disk_capacity_bytes[45s]) < 0.15
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -186,7 +187,7 @@ groups:
           action: Add hosts or disk.
 
       - alert: TenureMemoryFilling
-        expr: tenure_memory_kept_bytes / tenure_memory_keepable_bytes > 0.65
+        expr: last_over_time(tenure_memory_kept_bytes[45s]) / last_over_time(tenure_memory_keepable_bytes[45s]) > 0.65
         for: 15m
         labels: { severity: ticket }
         annotations:
