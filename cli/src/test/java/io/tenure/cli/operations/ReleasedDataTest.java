@@ -77,7 +77,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip", "0.4.0.zip"})
+  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip", "0.4.0.zip", "0.4.1.zip"})
   void whatWasLostStaysLost(String fixture) throws IOException {
     unpack(AFTER_A_LOSS.resolve(fixture));
     try (Lab lab = up(QUICK_TO_ABANDON)) {
@@ -86,7 +86,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.1.zip", "0.4.0.zip"})
+  @ValueSource(strings = {"0.3.1.zip", "0.4.0.zip", "0.4.1.zip"})
   void aBackupBringsItsLossesToAnotherGroup(String fixture) throws IOException {
     unpack(AFTER_A_LOSS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 2");
@@ -111,17 +111,19 @@ class ReleasedDataTest {
     }
   }
 
-  @Test
-  void transfersOpenWhole() throws IOException {
-    unpack(WITH_TRANSFERS.resolve("0.4.0.zip"));
+  @ParameterizedTest
+@ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+void transfersOpenWhole(String fixture) throws IOException {
+unpack(WITH_TRANSFERS.resolve(fixture));
     try (Lab lab = up(TOPOLOGY)) {
       assertEachTransferWasMadeOnce(lab);
     }
   }
 
-  @Test
-  void aBackupBringsItsTransfersToAnotherGroup() throws IOException {
-    unpack(WITH_TRANSFERS.resolve("0.4.0.zip"));
+  @ParameterizedTest
+@ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+void aBackupBringsItsTransfersToAnotherGroup(String fixture) throws IOException {
+unpack(WITH_TRANSFERS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 3");
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
