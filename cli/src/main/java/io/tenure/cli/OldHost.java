@@ -2,14 +2,20 @@ package io.tenure.cli;
 
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.port.Release;
+import org.jspecify.annotations.Nullable;
 
 /** Commands rely on checks that a host before {@link Release#OLDEST_PEER} does not make. */
 public final class OldHost {
   private OldHost() {}
 
-  /** Needs an operator's rights. Such a host does not state its release. */
+  /** Needs an operator's rights. */
   public static void refuse(HostClient host) {
-    if (host.get("/v1/cluster", ClusterController.Status.class).release() == null) {
+    refuse(host.get("/v1/cluster", ClusterController.Status.class).release());
+  }
+
+  /** The earliest hosts do not state their release. */
+  public static void refuse(@Nullable String release) {
+    if (release == null || Release.CURRENT.refuses(Release.parse(release))) {
       throw refusal();
     }
   }

@@ -119,12 +119,11 @@ final class ErasureOptions {
   /**
    * Refuses if there are {@link Namesakes} from before the backup, or with the option, says that
    * they are restored. Gives those that would be left out.
-   *
-   * @param upgraded whether every host runs 0.4.1
+   
    */
   Harms judge(
       Supplier<Namesakes.Found> namesakes,
-      boolean upgraded,
+      
       boolean revived,
       Consumer<String> progress) {
     var harms = new Harms();
@@ -143,11 +142,7 @@ final class ErasureOptions {
     } catch (CommandFailure unread) {
       doubt = unread.getMessage();
     }
-    if (!upgraded) {
-      throw CommandFailure.refused(
-          doubt
-              + ". Hosts of 0.4.0 would leave such objects out, so upgrade every host to 0.4.1 first");
-    }
+    
     if (!revive) {
       throw CommandFailure.refused(doubt + WAY_OUT);
     }

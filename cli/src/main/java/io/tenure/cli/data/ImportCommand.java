@@ -116,18 +116,7 @@ public final class ImportCommand implements Subcommand, Callable<Integer> {
   private void loadDeleted(Import job) {
     var names = new DeletedNames(file);
     names.read(_ -> job.requireJoined(lastHome, file::toString));
-    try {
-      job.loadDeleted(names, lastHome);
-    } catch (CommandFailure failure) {
-      // A host of 0.4.0 lacks the route.
-      if (failure.code() != ErrorCode.CONFLICT && failure.code() != ErrorCode.INVALID) {
-        throw failure;
-      }
-      var harms = new Harms();
-      harms.add(
-          "Deleted names would take their old posts again, as importing those needs release 0.4.1 on every host");
-      harms.requireAccepted(force, out::progress);
-    }
+    job.loadDeleted(names, lastHome);
   }
 
   private Saved homed(Saved object) {

@@ -8,6 +8,7 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.port.Release;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -129,9 +130,8 @@ public final class RestoreCommand implements Subcommand, Runnable {
     OldHost.refuse(named);
 
     BackupRoutes.Standing standing = standing();
-    if (manifest.format() >= BackupFolder.FORMAT_WITH_ENVELOPES && !standing.envelopes()) {
-      throw CommandFailure.refused(
-          "the backup has letters, which need release 0.4.0 on every host of the group; upgrade them first");
+    if (standing.withLostMarks() == null) {
+throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"));
     }
     leaveOutErased(standing);
     long objects = erasures.nameAny() ? checkAndCount() : selected;
@@ -350,12 +350,12 @@ public final class RestoreCommand implements Subcommand, Runnable {
         new Restoration(
             named, folder, parts(), homes, losses, selection, standing.era(), out::progress);
     String first = mustBeEmpty ? look : name;
-    // Only an open group can be spared the closing, and only by a host of 0.4.1 or later.
-    boolean looksAhead = unfinished == null && standing.classes() != null;
+    // Only an open group can be spared the closing.
+    boolean looksAhead = unfinished == null ;
     if (looksAhead) {
       steps.findHomesOfLosses(saved.live());
     }
-    if (isUpgraded(standing) && ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
+    if (ErasureOptions.mayBeElsewhere(manifest, standing.origin())) {
       steps.asForeign(revivesThroughMs(standing));
     }
     steps.check(first, manifest.era(), unfinished);
@@ -403,12 +403,12 @@ public final class RestoreCommand implements Subcommand, Runnable {
       return;
     }
     var namesakes = new Namesakes(named, folder, manifest, selection, lostMarks(standing));
-    boolean revived = isUpgraded(standing) && revivesThroughMs(standing) > 0;
+    boolean revived = revivesThroughMs(standing) > 0;
     String unfinished = standing.backup();
     Harms harms =
         unfinished == null || unfinished.endsWith(ConfigView.ONLY_LOOKS)
             ? erasures.judge(
-                () -> namesakes.find(parts(), live), isUpgraded(standing), revived, out::progress)
+                () -> namesakes.find(parts(), live), revived, out::progress)
             : Namesakes.inAClosedGroup(revived);
     harms.requireAccepted(force || dryRun, out::progress);
   }
@@ -423,10 +423,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
         ErasureOptions.mayBeElsewhere(manifest, standing.origin()) ? 0 : manifest.era());
   }
 
-  /** Any host of 0.4.0 revives nothing, whichever the command asks. */
-  private static boolean isUpgraded(BackupRoutes.Standing standing) {
-    return standing.withLostMarks() != null;
-  }
+  
 
   private long revivesThroughMs(BackupRoutes.Standing standing) {
     return erasures.revivesThroughMs(manifest, standing.origin(), selection);

@@ -47,9 +47,7 @@ public final class StatusCommand implements Subcommand, Runnable {
       return;
     }
     Status status = host.client().get("/v1/status", Status.class);
-    if (status.release() == null) {
-      throw OldHost.refusal();
-    }
+    OldHost.refuse(status.release());
     List<ClassSize> sizes = counted();
     output.print(new Shown(status, sizes), () -> StatusText.of(status, all) + describe(sizes));
   }

@@ -57,8 +57,10 @@ class OldHostTest {
     assertThat(run(CLUSTER.replace("MORE", ""), args)).isEqualTo(1);
     assertThat(run(CLUSTER.replace("MORE", ", \"release\": \"0.3.0\""), args)).isEqualTo(1);
 
-    assertThat(methods).containsOnly("GET");
-    assertThat(said.toString()).contains("before 0.3.1", "command of its own release");
+    assertThat(run(CLUSTER.replace("\"formed\"", "\"release\": \"0.4.0\", \"formed\"").replace("MORE", ""), args)).isEqualTo(1);
+
+assertThat(methods).containsOnly("GET");
+    assertThat(said.toString()).contains("before 0.4.1", "command of its own release");
   }
 
   @Test
@@ -66,7 +68,7 @@ class OldHostTest {
     assertThat(run(STATUS, "status")).isEqualTo(1);
 
     assertThat(said.toString())
-        .contains("before 0.3.1")
+        .contains("before 0.4.1")
         .doesNotContain("Would survive", "Safe to switch off");
   }
 

@@ -218,9 +218,7 @@ final class Clearer {
   }
 
   private boolean isErasedId(String id, Head head) {
-    return Stamps.isErased(head)
-        && rewriter.firstHomeIfMinted(id) != 0
-        && rewriter.keepsErasedIds();
+    return Stamps.isErased(head) && rewriter.firstHomeIfMinted(id) != 0;
   }
 
   private Async<Done> clear(SeatRecord record, long restore) {

@@ -1,6 +1,5 @@
 package io.tenure.core.backup;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -59,9 +58,7 @@ record Decisions(
 
   private DecidedWrite decisionOf(SeatRecord record) {
     Head head = record.head();
-    if (head.getKind() != Head.Kind.HELD
-        || head.getWrapping() != Head.Wrapping.BUSY
-        || !configView.groupRuns(Release.V0_4_1)) {
+    if (head.getKind() != Head.Kind.HELD || head.getWrapping() != Head.Wrapping.BUSY) {
       return DecidedWrite.getDefaultInstance();
     }
     try {

@@ -3,7 +3,6 @@ package io.tenure.core.backup;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -129,7 +128,7 @@ final class Rewriter {
   }
 
   boolean asksDirectory(int table) {
-    return keepsErasedIds() && configView.losses().mayHaveTakenAny(table);
+    return configView.losses().mayHaveTakenAny(table);
   }
 
   /** An object that another group has made under an erased name lacks the mark too. */
@@ -190,15 +189,8 @@ final class Rewriter {
         .map(_ -> Done.DONE);
   }
 
-  /** Earlier releases forget an erased minted id like any other. */
-  boolean keepsErasedIds() {
-    return configView.groupRuns(Release.V0_4_1);
-  }
-
   private Async<Head> endOfTrail(long restore, int table, int seat, String id, long generation) {
-    if (!keepsErasedIds()) {
-      return Async.of(Head.getDefaultInstance());
-    }
+
     return trace(restore, table, seat, id)
         .then(
             head ->

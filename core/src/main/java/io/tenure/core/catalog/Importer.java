@@ -3,7 +3,6 @@ package io.tenure.core.catalog;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
@@ -24,7 +23,6 @@ import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Contents;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -111,9 +109,7 @@ public final class Importer {
 
   /** The same for deleted names. Of each line, only the fence in its envelope counts. */
   public Async<List<Async<RestoreOutcome>>> loadDeleted(String className, List<Line> lines) {
-    if (!configView.groupRuns(Release.V0_4_1)) {
-      throw new Refusal(ErrorCode.CONFLICT, "some hosts run an older release; upgrade them first");
-    }
+
     var fence = EraFence.begin(configView);
     return new Slices<Line, RestoreOutcome>(
             work, Work.BULK, _ -> 0, line -> restorer.restoreDeleted(className, line, fence))

@@ -73,7 +73,7 @@ public final class GroupMember implements Group {
       Controller controller,
       Roster roster,
       List<Address> seedAddresses) {
-    knowledge = new Knowledge(ports, messenger, controller::leastRelease);
+    knowledge = new Knowledge(ports, messenger);
     release = new GroupRelease(knowledge);
     messenger.route(new Bypasses(ports, messenger, roster::frozen));
     Bypasses.answerProbes(messenger);

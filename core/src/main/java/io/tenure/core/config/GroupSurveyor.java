@@ -5,9 +5,7 @@ import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.gossip.Cards;
 import io.tenure.core.gossip.Contacts;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -80,12 +78,9 @@ final class GroupSurveyor {
     return survey(named, List.of());
   }
 
-  /** The same, and whether each could save these classes, unless one is too old to tell. */
+  /** The same, and whether each could save these classes. */
   Async<GroupSurvey> survey(List<String> named, List<ObjectClass> planned) {
-    Set<Long> asked = worthAsking(named);
-    Cards cards = parts.knowledge().cards();
-    boolean allTell = asked.stream().allMatch(id -> cards.release(id).atLeast(Release.V0_4));
-    return askAll(asked, SurveyRequest.newBuilder().addAllPlanned(allTell ? planned : List.of()));
+    return askAll(worthAsking(named), SurveyRequest.newBuilder().addAllPlanned(planned));
   }
 
   private Set<Long> worthAsking(List<String> named) {

@@ -15,7 +15,6 @@ import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
 import io.tenure.core.gossip.Cards;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -199,7 +198,7 @@ public final class Operator {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
-    requireAbleToSkip(base, next, survey);
+
     GroupRelease.requireNoneOlder(base, next, survey);
     Configuration grouped = base.toBuilder().setGroup(next.getGroup()).build();
     if (base.getVersion() == 0) {
@@ -255,22 +254,6 @@ public final class Operator {
             ErrorCode.INVALID,
             LeaseSettings.mismatch(seat.getCluster(), reply.getLeases(), next.getLeases()));
       }
-    }
-  }
-
-  private static void requireAbleToSkip(
-      Configuration base, Configuration next, GroupSurvey survey) {
-    List<Seat> older =
-        Seats.joined(base).stream()
-            .filter(seat -> survey.answers(seat.getClusterId()))
-            .filter(seat -> !survey.release(seat.getClusterId()).atLeast(Release.V0_4))
-            .toList();
-    if (next.getGapsCount() > base.getGapsCount() && !older.isEmpty()) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "a rebuild may have forgotten versions, and only release %s can skip their numbers; upgrade %s first"
-              .formatted(Release.V0_4, Seats.listed(older)),
-          1_000);
     }
   }
 

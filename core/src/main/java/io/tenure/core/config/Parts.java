@@ -8,7 +8,6 @@ import io.tenure.core.gossip.Gossip;
 import io.tenure.core.gossip.HeldConfiguration;
 import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.Configuration;
@@ -52,11 +51,10 @@ record Parts(
     return controller.clusterId();
   }
 
-  /** The other joined clusters whose release keeps what they hear of this one. */
+  /** The other joined clusters, which keep what they hear of this one. */
   List<Seat> witnesses(Configuration configuration) {
     return Seats.joined(configuration).stream()
         .filter(seat -> seat.getClusterId() != clusterId())
-        .filter(seat -> knowledge.cards().release(seat.getClusterId()).atLeast(Release.V0_3_1))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.core.config;
 
 import com.google.protobuf.Empty;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Milestone;
 import io.tenure.core.wire.MilestoneCommand;
@@ -149,28 +148,22 @@ final class Rollbacks {
   }
 
   private void log(boolean checked) {
-    if (!committing.isDone()
-        || !parts.controller().leading()
-        || !parts.controller().clusterRuns(Release.V0_4)) {
+    if (!committing.isDone() || !parts.controller().leading()) {
       return;
     }
     var command = MilestoneCommand.newBuilder();
-    boolean withRuns = parts.controller().clusterRuns(Release.V0_4_1);
-    heard.all().stream()
-        .map(each -> withRuns ? each : each.toBuilder().clearRun().build())
-        .filter(logged.others()::lacks)
-        .forEach(command::addOthers);
+
+    heard.all().stream().filter(logged.others()::lacks).forEach(command::addOthers);
+
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
     if (worked && checked && !parts.witnesses(acceptor.configuration()).isEmpty()) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
-      if (withRuns) {
-        ownRun =
-            ownRun != 0 && ownRun == logged.run()
-                ? ownRun
-                : parts.ports().self().incarnation() + parts.controller().position();
-        command.setRun(ownRun);
-      }
+      ownRun =
+          ownRun != 0 && ownRun == logged.run()
+              ? ownRun
+              : parts.ports().self().incarnation() + parts.controller().position();
+      command.setRun(ownRun);
     }
     if (command.hasTimestampMs() || command.getOthersCount() > 0) {
       committing = commit.apply(command.build());

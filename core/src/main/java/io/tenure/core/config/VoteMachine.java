@@ -144,7 +144,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
 
   private Outcome accept(ConfigVote vote) {
     Configuration value = vote.getValue();
-    // Release 0.3.1 votes for no value that skips numbers, and all hosts must decide alike.
+    // A log of release 0.3.1, which voted for no value that skips numbers, must replay alike.
     long inPlaceOf = maySkip.getAsBoolean() ? Lineage.previous(value) + 1 : value.getVersion();
     Outcome outcome = admit(value.getGroup(), inPlaceOf, vote.getBallot());
     if (outcome == Outcome.AGREED) {

@@ -159,7 +159,7 @@ public final class ClusterController implements Controller {
         new LeaderLink(
             ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
     electorate = new Electorate(ports.scheduler(), messenger, consensus, roster);
-    relayGroups = new RelayGroups(ports.self().name(), roster, floor);
+    relayGroups = new RelayGroups(ports.self().name(), roster);
     signatory =
         new Signatory(
             ports.scheduler(),

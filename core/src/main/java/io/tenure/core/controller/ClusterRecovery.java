@@ -216,22 +216,10 @@ final class ClusterRecovery {
   }
 
   /** An earlier release would take no notice of the operator's options. */
-  private static void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
-    Release needed = request.getPutBack() ? Release.V0_4_1 : Release.V0_4;
-    List<String> older = before(needed, found);
-    if ((request.getRebuild() || request.getGather()) && !older.isEmpty()) {
-      throw new Refusal(
-          ErrorCode.CHANGE_PENDING,
-          "a rebuild needs every running host on release %s or later; restart %s with it first"
-              .formatted(needed, String.join(", ", older)));
+  private void requireAbleTo(ClusterRecoverRequest request, Census.Result found) {
+    if (request.getRebuild() || request.getGather()) {
+      found.requireNoneRefusedBy(ports.release());
     }
-  }
-
-  private static List<String> before(Release release, Census.Result found) {
-    return found.hosts().stream()
-        .filter(host -> !new Release(host.getRelease()).atLeast(release))
-        .map(HostReport::getName)
-        .toList();
   }
 
   /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
@@ -327,15 +315,11 @@ final class ClusterRecovery {
       long era) {
     List<RosterHost> diskless = withoutDisks(plan, found);
     boolean keepsVote =
-        worked
-            && diskless.isEmpty()
-            && before(Release.V0_4_1, found).isEmpty()
-            && found.hosts().stream().noneMatch(HostReport::getCopied);
+        worked && diskless.isEmpty() && found.hosts().stream().noneMatch(HostReport::getCopied);
+
     ControlBatch.Builder batch =
         ControlBatch.newBuilder()
-            .addCommands(
-                ReleaseFloor.command(
-                    keepsVote || request.getPutBack() ? Release.V0_4_1 : Release.V0_4))
+            .addCommands(ReleaseFloor.command(Release.OLDEST_PEER))
             .addCommands(
                 RebuildMachine.begin(
                     era, request, diskless, forgetful(found), found.hosts(), keepsVote))

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HostQuery;
@@ -122,7 +121,6 @@ final class ReachContest {
     return host.up()
         && !name.equals(ports.self().name())
         && consensus.hearsVoter(name, 2 * Timings.BEAT_NANOS)
-        && roster.release(name).atLeast(Release.V0_4_1)
         && !roster.domains().isDrained(host)
         && isFit.test(name);
   }

@@ -3,7 +3,6 @@ package io.tenure.core.controller;
 import static java.util.Comparator.comparing;
 
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Release;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +35,15 @@ public final class RelayGroups {
 
   private final String self;
   private final Roster roster;
-  private final ReleaseFloor floor;
+
   private @Nullable Hosts madeFrom;
   private List<String> voters = List.of();
   private List<RelayGroup> groups = List.of();
   private List<Address> own = List.of();
 
-  RelayGroups(String self, Roster roster, ReleaseFloor floor) {
+  RelayGroups(String self, Roster roster) {
     this.self = self;
     this.roster = roster;
-    this.floor = floor;
   }
 
   /**
@@ -76,8 +74,7 @@ public final class RelayGroups {
   }
 
   private void refresh() {
-    if (!floor.get().atLeast(Release.V0_4)
-        || (roster.frozen().equals(madeFrom) && roster.voters().equals(voters))) {
+    if (roster.frozen().equals(madeFrom) && roster.voters().equals(voters)) {
       return;
     }
     madeFrom = roster.frozen();

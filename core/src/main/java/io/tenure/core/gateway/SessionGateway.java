@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
@@ -16,8 +15,6 @@ import io.tenure.protocol.wire.Response;
  * for the shard loop, nor hold it up.
  */
 public final class SessionGateway implements Gateway {
-  /** Released clients hold some calls back until a lease states this. */
-  private static final int API_LEVEL = 2;
 
   private final ConfigView configView;
   private final ClosableSessions sessions;
@@ -66,14 +63,12 @@ public final class SessionGateway implements Gateway {
   }
 
   private Response.Builder leased(Lease lease) {
-    // The client sends it back, and over HTTP a host of 0.3.1 refuses a key that it does not know.
-    long position = configView.view().clusterRuns(Release.V0_4) ? configView.view().position() : 0;
+
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()
-                .setApiLevel(
-                    configView.groupRuns(Release.V0_4) ? Requests.TRANSFERS_LEVEL : API_LEVEL)
-                .setPosition(position)
+                .setApiLevel(Requests.TRANSFERS_LEVEL)
+                .setPosition(configView.view().position())
                 .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Settings;
-import io.tenure.core.config.change.Folding;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
@@ -215,8 +214,7 @@ public final class Gossip {
 
   private void queue(GossipNews fresh) {
     if (fresh.hasConfiguration()) {
-      unsent.setConfiguration(
-          Folding.spelledFor(controller.leastRelease(), fresh.getConfiguration()));
+      unsent.setConfiguration(fresh.getConfiguration());
     }
     unsent.setSettled(Math.max(unsent.getSettled(), fresh.getSettled()));
     unsent.addAllFacts(fresh.getFactsList()).addAllCards(fresh.getCardsList());

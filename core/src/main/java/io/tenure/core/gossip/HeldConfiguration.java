@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.config.change.Folding;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +30,7 @@ public final class HeldConfiguration {
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Supplier<Release> floor;
+
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Async<Done>, Long> waiters = new LinkedHashMap<>();
   private final TreeMap<Long, Long> heldSinceNanos = new TreeMap<>();
@@ -40,8 +38,8 @@ public final class HeldConfiguration {
   private Configuration newest;
   private Runnable disowned = () -> {};
 
-  HeldConfiguration(Ports ports, Messenger messenger, Supplier<Release> floor) {
-    this.floor = floor;
+  HeldConfiguration(Ports ports, Messenger messenger) {
+
     this.ports = ports;
     this.messenger = messenger;
     newest = Folding.fold(GossipFiles.load(ports.disk(), FILE).getConfiguration());
@@ -136,7 +134,7 @@ public final class HeldConfiguration {
 
   private void sync() {
     Configuration next = newest;
-    var contents = GossipNews.newBuilder().setConfiguration(Folding.spelledFor(floor.get(), next));
+    var contents = GossipNews.newBuilder().setConfiguration(next);
     GossipFiles.save(ports.disk(), FILE, contents, () -> reveal(next));
   }
 

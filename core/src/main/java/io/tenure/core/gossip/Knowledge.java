@@ -14,7 +14,6 @@ import io.tenure.core.wire.GossipNews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,13 +36,10 @@ public final class Knowledge {
   private final List<Consumer<GossipNews>> listeners = new ArrayList<>();
   private long settled;
 
-  /**
-   * @param floor the earliest release that this host may be put back to
-   */
-  public Knowledge(Ports ports, Messenger messenger, Supplier<Release> floor) {
+  public Knowledge(Ports ports, Messenger messenger) {
     disk = ports.disk();
     release = ports.release();
-    held = new HeldConfiguration(ports, messenger, floor);
+    held = new HeldConfiguration(ports, messenger);
     cards = new Cards(release);
     save = new Coalesced(ports.scheduler(), SAVE_DELAY_NANOS, this::save);
     held.onChange(this::follow);

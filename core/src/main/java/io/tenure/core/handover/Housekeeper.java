@@ -3,7 +3,6 @@ package io.tenure.core.handover;
 import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.directory.Keeping;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Pace;
@@ -49,7 +48,6 @@ public final class Housekeeper {
 
   private long watchedVersion;
   private boolean sweeping;
-  private boolean notesErasures;
 
   public Housekeeper(
       Scheduler scheduler,
@@ -80,7 +78,6 @@ public final class Housekeeper {
           putOff.stream().filter(PrimaryHandle::serving).forEach(due::add);
           putOff.clear();
           noticeFinishedLists();
-          noticeUpgrade();
           sweepNext();
         });
   }
@@ -88,15 +85,6 @@ public final class Housekeeper {
   /** For a shard that is known to have garbage. */
   public void sweepSoon(PrimaryHandle primary) {
     due.add(primary);
-  }
-
-  /** Until then, sweeps pass over the erasures of 0.4.0. */
-  private void noticeUpgrade() {
-    boolean upgraded = configView.groupRuns(Release.V0_4_1);
-    if (upgraded && !notesErasures) {
-      due.addAll(shards.primaries());
-    }
-    notesErasures = upgraded;
   }
 
   private void watchNewLists() {

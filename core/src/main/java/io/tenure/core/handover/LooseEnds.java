@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -112,8 +111,7 @@ public final class LooseEnds {
   private boolean isUnnotedErasure(Head head) {
     return !head.getErasureNoted()
         && head.getKind() != Head.Kind.MOVED
-        && Stamps.of(head).getErasedMs() > 0
-        && configView.groupRuns(Release.V0_4_1);
+        && Stamps.of(head).getErasedMs() > 0;
   }
 
   /** No turn lasts while the keepers are asked, so that no claimant waits for a silent one. */

@@ -103,7 +103,7 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
           if (absence.away && now - absence.beganNanos < waitNanos(host, absence)) {
             outlook.awaited.add(host);
           }
-          if (absence.away && now - absence.changedNanos < KEPT_NANOS && canKeep()) {
+          if (absence.away && now - absence.changedNanos < KEPT_NANOS) {
             outlook.keeping.add(host);
           }
           Verdict verdict = health.verdict(host);
@@ -136,18 +136,13 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
     if (verdict != null && verdict.getGradual()) {
       return 0;
     }
-    if (absence.planned || !canKeep()) {
+    if (absence.planned) {
       return KEPT_NANOS;
     }
     if (verdict == null || !health.usable(host)) {
       return DOWN_NANOS;
     }
     return verdict.getKind() == Verdict.Kind.SILENT ? SILENT_NANOS : 0;
-  }
-
-  /** A host of 0.3.1 drops its copy as soon as its substitute is complete. */
-  private boolean canKeep() {
-    return controller.clusterRuns(Release.V0_4);
   }
 
   /** On the leader, from time to time. */

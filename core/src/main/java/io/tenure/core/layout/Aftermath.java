@@ -9,7 +9,6 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
@@ -285,10 +284,8 @@ public final class Aftermath {
   }
 
   private boolean mayBeGivenUp(ShardState state) {
-    // An earlier release's shard map would not note it, and all hosts must have the same.
-    return controller.clusterRuns(Release.V0_4)
-        && doubting(state)
-            .anyMatch(rebuild -> Rebuilds.mayHaveForgottenVersions(group.configuration(), rebuild));
+    return doubting(state)
+        .anyMatch(rebuild -> Rebuilds.mayHaveForgottenVersions(group.configuration(), rebuild));
   }
 
   private Stream<Rebuild> doubting(ShardState state) {

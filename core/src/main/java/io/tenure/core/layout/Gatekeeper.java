@@ -79,7 +79,6 @@ public final class Gatekeeper implements HostPolicy {
   private long expectedBytes;
   private long waryUntilNanos;
   private boolean toldExhausted;
-  private List<Integer> toldToSpare = List.of();
 
   public Gatekeeper(Ports ports, Messenger messenger, Views views, Memory memory, Store store) {
     this.store = store;
@@ -209,9 +208,6 @@ public final class Gatekeeper implements HostPolicy {
     if (waryUntilNanos - ports.scheduler().nowNanos() <= 0 && disk.isNearABound()) {
       notice.request();
     }
-    if (!disk.tablesToBeSpared().equals(toldToSpare)) {
-      notice.request();
-    }
   }
 
   private void checkRoom() {
@@ -281,7 +277,7 @@ public final class Gatekeeper implements HostPolicy {
       waryUntilNanos = now + WARY_NANOS;
     }
     boolean wary = waryUntilNanos - now > 0;
-    toldToSpare = disk.tablesToBeSpared();
+
     ports.probe().count("layout_disk_notice");
     Address leader = views.current().leader();
     if (leader != null) {
@@ -293,7 +289,6 @@ public final class Gatekeeper implements HostPolicy {
               .setExhausted(exhausted)
               .setWary(wary)
               .addAllShortTables(lender.shortTables())
-              .addAllShortTables(toldToSpare)
               .addAllCrampedTables(lender.crampedTables())
               .addAllFullTables(refusedBytes.keySet())
               .build());
@@ -303,9 +298,7 @@ public final class Gatekeeper implements HostPolicy {
     tables
         .all()
         .forEach(table -> toldTightness.put(table.number(), disk.tightness(table.number())));
-    if (wary
-        || !toldToSpare.isEmpty()
-        || toldTightness.values().stream().anyMatch(each -> each > 0)) {
+    if (wary || toldTightness.values().stream().anyMatch(each -> each > 0)) {
       repeat.request();
     }
   }

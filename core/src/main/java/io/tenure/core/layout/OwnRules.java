@@ -3,12 +3,10 @@ package io.tenure.core.layout;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.store.Store;
 import io.tenure.core.view.Views;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -54,21 +52,6 @@ final class OwnRules {
       }
     }
     return null;
-  }
-
-  /**
-   * The tables whose states a rule keeps off this host, while its leader may run 0.3.1. Such a
-   * leader spares only a host that says it is short of room, and its primaries go on sending states
-   * to any other.
-   */
-  List<Integer> tablesToBeSpared() {
-    if (views.current().clusterRuns(Release.V0_4)) {
-      return List.of();
-    }
-    return tables.all().stream()
-        .filter(table -> Exclusion.of(table, withFree(0)) != null)
-        .map(Table::number)
-        .toList();
   }
 
   /** How much more could be saved, after so much, without breaking a strict rule. */

@@ -3,10 +3,8 @@ package io.tenure.core.layout;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.config.Group;
-import io.tenure.core.config.change.Exclusions;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -30,7 +28,6 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -175,8 +172,7 @@ final class Previews {
 
   /** Every joined cluster, or before the first configuration, this one. */
   private Async<List<Answer>> askAll(List<ObjectClass> classes, Configuration joining) {
-    var request =
-        ClassPreviewRequest.newBuilder().addAllClasses(classes).setChecksExclusions(true).build();
+    var request = ClassPreviewRequest.newBuilder().addAllClasses(classes).build();
     var answers = new ArrayList<Async<Answer>>();
     for (Seat seat : joining.getSeatsList()) {
       if (seat.getRemovedVersion() == 0) {
@@ -208,31 +204,7 @@ final class Previews {
     } catch (IllegalArgumentException bad) {
       throw new Refusal(ErrorCode.INVALID, String.valueOf(bad.getMessage()));
     }
-    return terrain
-        .get()
-        .then(now -> preview(now, tables))
-        .map(
-            reply ->
-                group.groupRuns(Release.V0_4) || request.getChecksExclusions()
-                    ? reply
-                    : vetoed(request, reply));
-  }
-
-  /**
-   * Release 0.3.1 lets no other answer stop a change, and puts "too many classes" before it. To
-   * refuse the vote would be too late: a value that some cluster has voted for blocks every other.
-   */
-  private ClassPreviewReply vetoed(ClassPreviewRequest request, ClassPreviewReply reply) {
-    List<ObjectClass> applied = group.configuration().getClassesList();
-    return request.getClassesList().stream()
-        .filter(type -> type.getTable() > 0 && type.getTable() <= applied.size())
-        .map(type -> Exclusions.objection(applied.get(type.getTable() - 1), type, "the group"))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .map(
-            why ->
-                reply.toBuilder().setNoRoom("or rather, a rule that must wait, in " + why).build())
-        .orElse(reply);
+    return terrain.get().then(now -> preview(now, tables));
   }
 
   /** Planning every shard takes tens of milliseconds, for which clients would wait. */

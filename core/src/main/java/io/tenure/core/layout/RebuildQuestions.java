@@ -8,7 +8,6 @@ import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.RebuildFacts;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -53,13 +52,7 @@ public final class RebuildQuestions {
               "no rebuild of %s waits for that; `tenure cluster recover` shows what is needed"
                   .formatted(cluster)));
     }
-    // An earlier release would take the command for the beginning of another rebuild.
-    if (!controller.clusterRuns(Release.V0_4)) {
-      return Async.refused(
-          new Refusal(
-              ErrorCode.CHANGE_PENDING,
-              "every host of %s must first run release %s".formatted(cluster, Release.V0_4)));
-    }
+
     return controller.noteSwitchedOff(pending.getEra());
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
@@ -206,7 +205,7 @@ public final class Grants {
       return record.refuse(bar);
     }
     Head.Builder fresh = fresh(tombstone);
-    if (isLost(tombstone, claim) && configView.groupRuns(Release.V0_4)) {
+    if (isLost(tombstone, claim)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
       fresh.setPostsAfterMs(PostFence.afterALoss(configView.group().configuration()).stored());
     }

@@ -12,14 +12,24 @@ public record Release(int number) implements Comparable<Release> {
   public static final Release V0_3_1 = new Release(301);
   public static final Release V0_4 = new Release(400);
   public static final Release V0_4_1 = new Release(401);
-  public static final Release CURRENT = V0_4_1;
+  public static final Release V0_5 = new Release(500);
+  public static final Release CURRENT = V0_5;
 
   /** The oldest release that this one runs beside. Data of every release opens. */
-  public static final Release OLDEST_PEER = V0_3_1;
+  public static final Release OLDEST_PEER = V0_4_1;
+
+  /** The reverse of {@link #toString}. */
+  public static Release parse(String text) {
+    int number = 0;
+    for (String part : text.split("\\.", 3)) {
+      number = 100 * number + Integer.parseInt(part);
+    }
+    return new Release(number);
+  }
 
   /** Whether a host of this release does no work beside a host of that one. */
   public boolean refuses(Release other) {
-    return atLeast(V0_4) && !other.atLeast(OLDEST_PEER);
+    return compareTo(OLDEST_PEER) > 0 && !other.atLeast(OLDEST_PEER);
   }
 
   /** Tells an operator what to do about hosts or clusters that this release {@link #refuses}. */

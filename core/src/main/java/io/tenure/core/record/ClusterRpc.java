@@ -78,19 +78,16 @@ public final class ClusterRpc {
     contactWatch = new ContactWatch(scheduler, messenger, configView, servedShards::isSetAside);
     shortcuts = new Shortcuts(scheduler);
     self = ports.self().address();
-    var olderAskers = new OlderAskers(configView);
+
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
         (from, request) -> {
           Async<ClusterAnswer> answer = gate.admit(request, () -> receive(request));
-          if (request.getForwarded()) {
-            return answer;
+          if (!request.getForwarded()) {
+            answer.always(() -> contactWatch.answered(from));
           }
-          answer.always(() -> contactWatch.answered(from));
-          return OlderAskers.mayMake(request)
-              ? answer.map(found -> olderAskers.requireReadable(from.cluster(), found))
-              : answer;
+          return answer;
         });
   }
 

@@ -55,7 +55,10 @@ public final class Refusals {
     }
   }
 
-  /** An older host would show an envelope as the state, and drop it at the next write. */
+  /**
+   * This host has no dealings with a cluster that was left behind, but one of 0.4.1 could pass an
+   * envelope on to it. That would show it as the state, and drop it at the next write.
+   */
   public static void requireEnvelopes(ConfigView configView) {
     if (!configView.groupRuns(Release.V0_4)) {
       throw unavailable(

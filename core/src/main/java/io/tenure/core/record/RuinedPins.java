@@ -2,7 +2,6 @@ package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -38,13 +37,13 @@ final class RuinedPins {
       primary.head(KEY);
     } catch (Refusal damaged) {
       if (mending.add(primary)) {
-        Async.attempt(() -> mend(primary, damaged)).always(() -> mending.remove(primary));
+        Async.attempt(() -> mend(primary)).always(() -> mending.remove(primary));
       }
       throw damaged;
     }
   }
 
-  private Async<Done> mend(PrimaryHandle primary, Refusal damaged) {
+  private Async<Done> mend(PrimaryHandle primary) {
     ShardMark.Builder mark = ShardMark.newBuilder().setVersion(configView.version());
     if (primary.shard().table() == ShardId.DIRECTORY) {
       // It is slot 0's mark too, which closes the lists whose entries this keeper has let go of.
@@ -52,10 +51,7 @@ final class RuinedPins {
       KeeperList current = ConfigView.current(chain);
       List<KeeperList> unfinished = configView.unfinished(chain);
       if (unfinished.stream().anyMatch(list -> mayHaveLetGo(chain, list))) {
-        // An earlier release would take the lists for open.
-        if (!configView.view().floor().atLeast(Release.V0_4_1)) {
-          throw damaged;
-        }
+
         mark.setMaybeClosedBelow(current.getIndex());
       }
       mark.setOpenFrom((unfinished.isEmpty() ? current : unfinished.getLast()).getIndex());

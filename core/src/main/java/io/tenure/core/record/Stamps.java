@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.Head;
@@ -62,13 +61,7 @@ public final class Stamps {
 
   private static Head.Builder version(
       SeatRecord record, Head.Builder draft, Stamp.Cause cause, String writer, String principal) {
-    ConfigView configView = record.configView();
-    // An older host would leave the stamp on the versions that it makes.
-    if (record.served().feed() == null
-        && !configView.groupRuns(Release.V0_4)
-        && draft.getStamp().isEmpty()) {
-      return draft;
-    }
+
     Stamp before = of(draft);
     Stamp.Builder stamp = Stamp.newBuilder().setTimeMs(record.wallMillis()).setCause(cause);
     stamp.setErasedMs(

@@ -4,7 +4,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Paced;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
@@ -103,10 +102,8 @@ final class Claims {
     }
     telling.rest(NOTICES_REST_NANOS);
     Address leader = controller.leader();
-    if (leader != null && controller.clusterRuns(Release.V0_4)) {
+    if (leader != null) {
       messenger.send(leader, notices.build());
-    } else if (leader != null) {
-      notices.getNoticesList().forEach(notice -> messenger.send(leader, notice));
     }
     notices.clear();
   }

@@ -6,7 +6,6 @@ import io.tenure.core.config.Group;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -178,7 +177,7 @@ public final class ClusterSessions implements Sessions {
             .setSeat(seat.getId())
             .setLabel(label)
             .setPrincipal(principal)
-            .setMayUseReserve(controller.clusterRuns(Release.V0_4_1));
+            .setMayUseReserve(true);
     if (!table.hasRoom(open)) {
       return Async.refused(tooManySessions());
     }
@@ -203,7 +202,7 @@ public final class ClusterSessions implements Sessions {
     var renewal = SessionRenewal.newBuilder().setSession(session).setPrincipal(principal).build();
     Supplier<Async<Lease>> alone = () -> askLeader(renewal, Lease.class, this::renewHere);
     Supplier<Async<Lease>> byLeader =
-        count() < GatheredRenewals.LEAST_SESSIONS || !controller.clusterRuns(Release.V0_4)
+        count() < GatheredRenewals.LEAST_SESSIONS
             ? alone
             : () ->
                 gathered

@@ -6,7 +6,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Electorate.Majority;
 import io.tenure.core.controller.Paced;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
@@ -60,9 +59,9 @@ final class VoterRenewals {
     List<Asked> open = next.stream().filter(asked -> !asked.result().isDone()).toList();
     next = new ArrayList<>();
     sending.rest(restNanos());
-    int size = controller.clusterRuns(Release.V0_4_1) ? MOST_IN_A_BATCH : 1;
-    for (int from = 0; from < open.size(); from += size) {
-      send(open.subList(from, Math.min(from + size, open.size())));
+
+    for (int from = 0; from < open.size(); from += MOST_IN_A_BATCH) {
+      send(open.subList(from, Math.min(from + MOST_IN_A_BATCH, open.size())));
     }
   }
 

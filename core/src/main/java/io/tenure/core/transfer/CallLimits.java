@@ -1,7 +1,6 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
@@ -66,7 +65,7 @@ final class CallLimits {
         "the states and letters of one call are at most 4 MiB together");
   }
 
-  static void check(Post post, ConfigView configView, long nowMs) {
+  static void check(Post post, ConfigView configView) {
     check(post.getTo(), configView);
     checkBody(post.getBody());
     require(
@@ -75,8 +74,8 @@ final class CallLimits {
         post.getKeyBytes().size() <= Limits.ID_BYTES,
         ErrorCode.TOO_LARGE,
         "a key is at most 256 bytes of UTF-8");
-    // A receiver of 0.4.1 asks its own clock, once it knows that the post is no repeat.
-    checkTime(post, configView.groupRuns(Release.V0_4_1) ? PostFence.LAST_MS : nowMs);
+    // The receiver asks its own clock, once it knows that the post is no repeat.
+    checkTime(post, PostFence.LAST_MS);
   }
 
   /** A time far ahead would, once its key is forgotten, make every honest post too old. */

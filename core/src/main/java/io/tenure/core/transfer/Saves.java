@@ -3,7 +3,6 @@ package io.tenure.core.transfer;
 import com.google.protobuf.ByteString;
 import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
@@ -249,7 +248,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
             .setState(write.getState())
             .addAllConsume(step.getPart().getConsumeList())
             .setEpoch(write.getHold().getEpoch())
-            .setAwaited(configView.groupRuns(Release.V0_4_1)));
+            .setAwaited(true));
     return draft
         .commit()
         .map(

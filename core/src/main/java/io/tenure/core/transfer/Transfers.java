@@ -34,7 +34,6 @@ import java.util.function.Consumer;
 
 /** Where clients' calls enter this package. An object that has no envelope never comes here. */
 public final class Transfers {
-  private final Ports ports;
   private final ConfigView configView;
   private final Finder finder;
   private final Courier courier;
@@ -51,7 +50,6 @@ public final class Transfers {
       OwnerCalls ownerCalls,
       Directory directory,
       Inspector inspector) {
-    this.ports = ports;
     this.configView = configView;
     var mail = new Mail(ports);
     var tickets = new Tickets();
@@ -116,7 +114,7 @@ public final class Transfers {
   }
 
   public Async<Response.Builder> post(Post post) {
-    CallLimits.check(post, configView, ports.scheduler().wallMillis());
+    CallLimits.check(post, configView);
     return ask(post.getTo(), TransferStep.newBuilder().setPost(post))
         .handle(
             answer -> Async.of(Response.newBuilder().setPosted(answer.getPosted())),

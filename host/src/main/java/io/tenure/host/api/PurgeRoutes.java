@@ -5,7 +5,6 @@ import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.history.Remains;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -79,10 +78,7 @@ public final class PurgeRoutes implements RouteSet {
     if (list.archive() == 0 || list.place().length() > LONGEST_PLACE) {
       throw new Refusal(ErrorCode.INVALID, "that is not as `tenure history erase` sends it");
     }
-    if (!group.runs(Release.V0_4)) {
-      throw new Refusal(
-          ErrorCode.CONFLICT, "erasing needs release 0.4.0 on every host; upgrade them first");
-    }
+
     Configuration held = group.configuration();
     if (held.getErasuresList().stream().anyMatch(each -> each.getId() == list.archive())) {
       return Async.DONE;

@@ -5,7 +5,6 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,31 +30,6 @@ public record Status(
     List<String> protectedClasses,
     List<String> safeToSwitchOff,
     @Nullable List<String> unarchived) {
-
-  /**
-   * Without what an older host calls protected or safe to switch off, which rests on no evidence.
-   */
-  public Status proven() {
-    if (release != null || (protectedClasses.isEmpty() && safeToSwitchOff.isEmpty())) {
-      return this;
-    }
-    List<String> unproven = Stream.concat(unprotected.stream(), protectedClasses.stream()).toList();
-    return new Status(
-        host,
-        null,
-        problem,
-        group,
-        version,
-        settled,
-        clusters,
-        lagging,
-        unfinished,
-        stranded,
-        unproven,
-        List.of(),
-        List.of(),
-        unarchived);
-  }
 
   /** A cluster that is dark, or was never joined, lists no hosts unless it is the one asked. */
   public record Cluster(

@@ -2,10 +2,8 @@ package io.tenure.sim.world;
 
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.wire.Flat;
 import java.time.Duration;
@@ -257,7 +255,7 @@ public final class SimNetwork {
       refuse(to, address, sender);
       return;
     }
-    SimProcess thread = process.thread(entrance(sender.machine(), packet));
+    SimProcess thread = process.thread(Side.of(packet));
     Network.Receiver receiver = thread.receiver();
     if (receiver != null && receiver.parser(typeId(packet.body())) != null) {
       thread.deliver(
@@ -269,14 +267,6 @@ public final class SimNetwork {
             }
           });
     }
-  }
-
-  /** A host of 0.3.1 knows only lanes, so its packets may come to the wrong thread. */
-  private static Side entrance(Machine<?> from, Packet packet) {
-    if (from.release().atLeast(Release.V0_4)) {
-      return Side.of(packet);
-    }
-    return Lane.of(packet.body()) == Lane.CONTROL ? Side.CONTROL : Side.SHARDS;
   }
 
   private void refuse(Machine<?> gone, Address address, SimProcess caller) {

@@ -9,32 +9,26 @@ import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.config.change.Folding;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.controller.UnfitHost;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterAnswer;
-import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.GossipFile;
-import io.tenure.core.wire.GossipNews;
-import io.tenure.core.wire.HostBeat;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No work is done beside a host from before 0.3.1, and its data opens once all are upgraded. */
+/** No work is done beside a host from before 0.4.1, and its data opens once all are upgraded. */
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3, 4})
 class OlderReleasesTest {
   private static final List<String> JOINED = List.of("a", "b", "c");
-  private static final String UPGRADE_STEP = "Upgrade every host to 0.3.1 first";
+  private static final String UPGRADE_STEP = "Upgrade every host to 0.4.1 first";
 
   private final World world;
   private final SimGroup group;
@@ -43,7 +37,7 @@ class OlderReleasesTest {
   OlderReleasesTest(long seed) {
     world = new World(seed);
     group = new SimGroup(world, Settings.DEFAULTS);
-    older = seed % 2 == 0 ? Release.V0_2 : Release.V0_3;
+    older = List.of(Release.V0_2, Release.V0_3, Release.V0_3_1, Release.V0_4).get((int) seed - 1);
     List.of("a", "b", "c", "spare").forEach(name -> group.addCluster(name, 4, 4));
     group.hosts().forEach(host -> host.install(older));
   }
@@ -70,11 +64,11 @@ class OlderReleasesTest {
   }
 
   @Test
-  void soDoesOneWhoseClusterIsOnlyPartWayTo031() {
+  void aHostStopsIfItsClusterIsOnlyPartWayToTheLastRelease() {
     foundOnTheOlderRelease();
     Machine<Node> behind = hostOfA(false);
     behind.kill();
-    restartOn(Release.V0_3_1, runningInA());
+    restartOn(Release.OLDEST_PEER, runningInA());
     world.runFor(ofSeconds(10));
     restartOn(Release.CURRENT, List.of(follower("a")));
 
@@ -84,53 +78,11 @@ class OlderReleasesTest {
   }
 
   @Test
-  void untilItStopsItLeavesNoFoldedChainsForRelease02ToOverlook() throws IOException {
-    group.hosts("spare").forEach(host -> host.install(Release.V0_2));
-    JOINED.forEach(name -> group.hosts(name).forEach(host -> host.install(Release.V0_3_1)));
-    foundOnTheOlderRelease();
-    group.change("a", new ConfigChange.Retire(List.of("c"), false, "a"));
-    world.runFor(ofSeconds(30));
-    List<String> voters = group.node("spare").roster().voters();
-    Machine<Node> early = group.host("spare/" + voters.getFirst());
-    early.kill();
-    var passedOn = new ArrayList<Configuration>();
-    world
-        .network()
-        .watch(
-            flight -> {
-              // Any sender will do, since all run this code.
-              if (flight.from().cluster().equals("spare")
-                  && flight.to().cluster().equals("spare")
-                  && flight.body() instanceof GossipNews news) {
-                passedOn.add(news.getConfiguration());
-              }
-            });
-    // It would stop on being admitted.
-    world.network().drop(flight -> flight.from() == early && flight.body() instanceof HostBeat);
-
-    early.install(Release.CURRENT);
-    early.start();
-    world.runFor(ofSeconds(3));
-    group.change("a", new ConfigChange.ApplyClasses(List.of(SimGroup.INVENTORY, SimGroup.ESCROW)));
-    world.runFor(ofSeconds(20));
-
-    Configuration latest = group.configurations().latest();
-    Configuration stored =
-        GossipFile.parseFrom(early.disk().contents("configuration"))
-            .getContents()
-            .getConfiguration();
-    assertThat(latest.getFoldedList()).isNotEmpty();
-    assertThat(Folding.fold(stored)).isEqualTo(latest);
-    assertThat(stored.getFoldedCount()).isZero();
-    assertThat(passedOn).map(Configuration::getFoldedCount).containsOnly(0);
-  }
-
-  @Test
   void aHostThatIsLeftBehindHoldsItsClusterBackUntilItIsUpgraded() {
     Machine<Node> behind = upgradeAllButOneHost();
     behind.start();
     world.runFor(ofSeconds(10));
-    assertThat(behind.get().controller().problem()).contains("needs 0.3.1 or later");
+    assertThat(behind.get().controller().problem()).contains("needs 0.4.1 or later");
     assertThat(behind.get().roster().admitted()).isFalse();
 
     restartOn(Release.CURRENT, List.of(behind));
@@ -139,7 +91,7 @@ class OlderReleasesTest {
   }
 
   @Test
-  void orUntilItIsDeclaredLost() {
+  void aHostThatIsLeftBehindCanBeDeclaredLost() {
     Machine<Node> behind = upgradeAllButOneHost();
 
     world.await(group.node("a").controller().recover(List.of(behind.name()), false));

@@ -22,7 +22,7 @@ class ReleasesTest {
 
   private void found(String... oldHosts) {
     List.of("a", "b", "c", "spare").forEach(name -> group.addCluster(name, 4, 4));
-    List.of(oldHosts).forEach(name -> group.host(name).install(Release.V0_3_1));
+    List.of(oldHosts).forEach(name -> group.host(name).install(Release.V0_4_1));
     group.init(2);
     group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
   }
@@ -50,7 +50,7 @@ class ReleasesTest {
     Machine<Node> old = group.host("b/h4");
     assertThat(group.node("b").controller().status().hosts())
         .extracting(host -> host.release())
-        .containsExactly("0.4.1", "0.4.1", "0.4.1", "0.3.1");
+        .containsExactly("0.5.0", "0.5.0", "0.5.0", "0.4.1");
     old.kill();
     world.runFor(Duration.ofSeconds(20));
     assertThat(clusterRuns("a")).isTrue();
@@ -68,10 +68,10 @@ class ReleasesTest {
   void aHostOfTheLastReleaseHoldsBackOnlyWhatIsNewer() {
     List.of("a", "b", "c").forEach(name -> group.addCluster(name, 4, 4));
     Machine<Node> old = group.host("b/h4");
-    old.install(Release.V0_3_1);
+    old.install(Release.V0_4_1);
     group.init(2);
     group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
-    assertThat(group.node("a").group().groupRuns(Release.V0_3_1)).isTrue();
+    assertThat(group.node("a").group().groupRuns(Release.V0_4_1)).isTrue();
     assertThat(clusterRuns("b")).isFalse();
     assertThat(groupRuns("a")).isFalse();
 
@@ -87,10 +87,10 @@ class ReleasesTest {
   void anOldHostIsRefusedOnceItsClusterHasMovedOn() {
     found();
     Machine<Node> old = group.addHost("a", Map.of("rack", "r1"));
-    old.install(Release.V0_3_1);
+    old.install(Release.V0_4_1);
     old.start();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(old.get().controller().problem()).contains("runs 0.3.1", "moved on to 0.4.1");
+    assertThat(old.get().controller().problem()).contains("runs 0.4.1", "moved on to 0.5.0");
     assertThat(group.node("a").roster().host(old.name())).isNull();
   }
 
@@ -99,6 +99,6 @@ class ReleasesTest {
     found("spare/h2");
     assertThat(groupRuns("a")).isTrue();
     assertThatThrownBy(() -> group.change("a", new ConfigChange.Add(List.of("spare"))))
-        .hasMessageContaining("spare has hosts of release 0.3.1");
+        .hasMessageContaining("spare has hosts of release 0.4.1");
   }
 }

@@ -14,11 +14,16 @@ import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.port.Release;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.TransferStep.KindCase;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
@@ -34,7 +39,6 @@ import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
-import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -100,31 +104,47 @@ class AtomicWriteTest {
   }
 
   @Test
-  void butNotBeforeAPartThatAnOlderReleaseMayHaveAcknowledged() {
-    stage =
-        new Stage(
-            new World(1),
-            3,
-            group -> group.hosts().forEach(host -> host.install(Release.V0_4)),
-            List.of("a", "b", "c"));
-    story = new Exchanges(stage);
-    client = stage.client("a");
+  void aListingWaitsForAPartThatAnOlderReleaseMayHaveAcknowledged() {
     hold(RACK);
     SimNetwork.Fault unheard = unheard(BOB);
-    // A real host of 0.4.0 acknowledges this.
+
     decideOnly(part(ann, 2, "new"), part(bob, 2, "new"));
+    storeBobsPartAsRelease040Did();
     for (var host : stage.group.hosts()) {
-      host.install(Release.CURRENT);
       host.restart();
       stage.run(30);
     }
     stage.run(60);
-    assertThat(stage.group.node("b").group().groupRuns(Release.V0_4_1)).isTrue();
 
     assertThat(listedVersionOfBob()).isEqualTo("UNAVAILABLE");
     unheard.heal();
     stage.run(60);
     assertThat(listedVersionOfBob()).isEqualTo("2");
+  }
+
+  /** That release acknowledged a write before its parts were applied, and did not mark them. */
+  private void storeBobsPartAsRelease040Did() {
+    for (var host : stage.group.hosts("a")) {
+      for (PrimaryHandle primary : host.get().loop().shards().primaries()) {
+        for (ByteString key : primary.scan().next(64)) {
+          if (Key.parse(key).kind() == Key.Kind.HOME && Key.parse(key).id().equals(BOB)) {
+            Wrapped now = Wrapped.parse(primary.body(key, Permit.WITHIN_STEP));
+            var envelope = now.envelope().toBuilder();
+            envelope.getPreparedBuilder().clearAwaited();
+            var older =
+                new Change.Save(
+                    key, primary.head(key), new Wrapped(envelope.build(), now.state()).body());
+            var saved = new Async<Done>();
+            host.get()
+                .loop()
+                .ports()
+                .scheduler()
+                .soon(() -> primary.commit(older).forwardTo(saved));
+            stage.await(saved);
+          }
+        }
+      }
+    }
   }
 
   private String listedVersionOfBob() {

@@ -12,6 +12,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.util.List;
@@ -225,12 +226,14 @@ final class ErasedMintTest {
     survivor = new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE);
     stage.put("a", "inventory", "ann", "me");
     Keeper.Backup backup = survivor.backup();
+    // That release told the directory of no erasure.
+    SimNetwork.Fault untold = stage.drop(ClusterRequest.KindCase.DIRECTORY, (_, _) -> true);
     erase(hold("ann"));
-    for (var host : stage.group.hosts()) {
-      stage.run(120);
-      host.install(Release.CURRENT);
-      host.restart();
-    }
+    stage.run(120);
+    stage.group.hosts().forEach(Machine::kill);
+    untold.heal();
+    stage.group.hosts().forEach(host -> host.install(Release.CURRENT));
+    stage.group.hosts().forEach(Machine::start);
     stage.run(seconds);
     abandon();
 

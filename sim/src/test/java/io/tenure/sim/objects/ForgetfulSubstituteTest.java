@@ -132,7 +132,10 @@ class ForgetfulSubstituteTest {
   void norDoesOneThatAnEarlierReleaseCompacted() {
     saveWithoutTheVoter(
         new Stage(
-            new World(1), 3, group -> group.host("a/h1").install(Release.V0_3_1), List.of("a")));
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_3_1)),
+            List.of("a")));
     destroyTheOtherRacks();
     spoil(Damage.HEADER_AND_ITS_COPIES);
     substitute.start();

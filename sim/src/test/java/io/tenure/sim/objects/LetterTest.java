@@ -24,13 +24,11 @@ import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.TransferStep.KindCase;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.ObjectRef;
-import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.Keeper;
@@ -499,38 +497,38 @@ class LetterTest {
   }
 
   @Test
-  void allOfItWaitsForTheLastHostOfTheGroupToBeUpgraded() {
+  void noEnvelopeIsMadeWhileAClusterThatWouldMisreadItIsLeftBehind() {
     var mixed =
         new Stage(
             new World(1),
             3,
-            group -> group.host("b/h2").install(Release.V0_3_1),
-            List.of("a", "b"));
+            group -> {
+              group.hosts().forEach(host -> host.install(Release.V0_4_1));
+              group.host("b/h2").install(Release.V0_3_1);
+            },
+            List.of("a", "b", "c"));
     var early = new Exchanges(mixed);
     Holding cat = early.holding("a", RACK, "cat", "cap");
     mixed.put("b", RACK, "dan", "");
+    for (Machine<Node> host : mixed.group.hosts("a")) {
+      host.install(Release.CURRENT);
+      host.restart();
+      mixed.run(10);
+    }
     assertThat(mixed.refusal(early.give("a", cat, "dan"))).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(early.post("a", RACK, "cat", "k", 1)).isEqualTo("UNKNOWN");
-    assertThat(apiLevel(mixed)).isLessThan(Requests.TRANSFERS_LEVEL);
+
     var look = Request.newBuilder().setLook(ObjectRef.newBuilder().setClassName(RACK).setId("cat"));
     assertThat(mixed.raw("a", look).getFailure().getMessage())
-        .as("to a client that pays no heed to that level")
         .contains("once every host of the group runs release 0.4.0");
 
     Machine<Node> old = mixed.group.host("b/h2");
     old.kill();
-    old.install(Release.CURRENT);
+    old.install(Release.V0_4_1);
     old.start();
     mixed.await(early.give("a", cat, "dan"));
     mixed.run(10);
     assertThat(early.inbox("b", mixed.hold("b", RACK, "dan"))).containsExactly("cap");
     assertThat(early.inbox("a", cat)).as("the early post").isEmpty();
-    assertThat(apiLevel(mixed)).isEqualTo(Requests.TRANSFERS_LEVEL);
-  }
-
-  private static int apiLevel(Stage at) {
-    return at.raw("a", Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()))
-        .getLease()
-        .getApiLevel();
   }
 }

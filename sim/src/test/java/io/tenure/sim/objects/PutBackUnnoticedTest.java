@@ -13,7 +13,6 @@ import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Rebuild;
@@ -262,33 +261,6 @@ class PutBackUnnoticedTest {
 
     assertThat(keepOlder(stage, "a")).endsWith("not of escrow");
     assertThat(keepOlder(stage, "b")).endsWith("; a now keeps its older copies of escrow");
-  }
-
-  @Test
-  void noListOfARebuiltClusterLosesItsStandbysUntilThatIsUpgraded() {
-    var stage =
-        new Stage(
-            new World(1),
-            3,
-            group -> {
-              group.skipComparingMaps();
-              group.hosts("b").forEach(host -> host.install(Release.V0_4));
-            },
-            List.of("a", "b", "c"));
-    stage.rebuild("b", RecoveryOption.SWITCHED_OFF);
-    sayPutBack(stage, "a");
-    sayPutBack(stage, "c");
-
-    assertThat(stage.refusal(stage.group.node("a").aftermath().questions().keepOlder("test")))
-        .isEqualTo(ErrorCode.INVALID);
-
-    for (Machine<Node> host : stage.group.hosts("b")) {
-      host.powerOff();
-      host.install(Release.V0_4_1);
-      host.start();
-      stage.run(30);
-    }
-    assertThat(keepOlder(stage, "a")).endsWith("also of escrow");
   }
 
   @Test

@@ -11,13 +11,14 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.TermProgress;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -63,10 +64,26 @@ class ReturningRackTest {
   }
 
   @Test
-  void alsoIfAnEarlierReleaseTookThoseTermsForSettled() {
-    host("h2").install(Release.V0_3_1);
+  void aReturningRackKeepsItsCopiesIfAnEarlierReleaseTookThoseTermsForSettled() {
     saveAll(SimGroup.INVENTORY);
     drainWhile(host("h1")::powerOff);
+    // Release 0.3.1 reported no term as falling short.
+    List<TermProgress> reports =
+        shards().stream()
+            .map(
+                shard ->
+                    TermProgress.newBuilder()
+                        .setShard(
+                            new ShardId(
+                                    shard.getPlacement().getTable(),
+                                    shard.getPlacement().getIndex())
+                                .packed())
+                        .setTerm(shard.getOpen().getNumber())
+                        .addAllComplete(shard.getCompleteList())
+                        .build())
+            .toList();
+    world.await(
+        group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
     assertThat(shards()).anyMatch(shard -> !shard.getFormerList().contains("h1"));
 
     returnAndOutliveTheRest("h1");

@@ -155,9 +155,8 @@ class RolledBackTest {
     assertStopped();
   }
 
-  /** Milestones name no run until every host has 0.4.1, so until then only positions show it. */
   static List<Release> releases() {
-    return List.of(Release.V0_4, Release.CURRENT);
+    return List.of(Release.OLDEST_PEER, Release.CURRENT);
   }
 
   @Test

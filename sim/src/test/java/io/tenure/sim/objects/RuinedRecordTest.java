@@ -11,7 +11,6 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
@@ -26,7 +25,6 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
-import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -106,18 +104,6 @@ class RuinedRecordTest {
   void inARetiredClusterThatLeavesNothingToGiveUpAndItsObjectsAreKept() {
     ruinThePinsOfARetiredCluster(
         () -> assertThatThrownBy(this::giveUp).hasMessageContaining("has no lost shard"));
-  }
-
-  /** Beside such a host, the directory's pin is not written anew. */
-  @Test
-  void withAnOlderHostThereThatMarkIsGivenUpAndItsObjectsAreKept() {
-    stage =
-        new Stage(
-            new World(1),
-            3,
-            group -> group.host("a/h1").install(Release.V0_4),
-            List.of("a", "b", "c"));
-    ruinThePinsOfARetiredCluster(this::giveUp);
   }
 
   private void ruinThePinsOfARetiredCluster(Runnable operator) {

@@ -1,6 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -90,10 +89,8 @@ public final class Chains {
             .map(list -> Seats.byId(next, list.getMembers(0)))
             .anyMatch(earlier -> earlier.getClusterId() != inLine.getClusterId());
     Seat subject = Seats.byId(next, chain.getSubject());
-    // An earlier release would not look for the rebuilds of such a holder.
-    if (!inherits
-        || !isUnable(inLine, type)
-        || !Gate.keptShutBy(next, world, Release.V0_4).isEmpty()) {
+
+    if (!inherits || !isUnable(inLine, type)) {
       return inLine;
     }
     return joined.stream()

@@ -2,11 +2,9 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.NamedStandbys;
 import io.tenure.core.wire.ObjectClass;
-import io.tenure.core.wire.Seat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,15 +37,13 @@ public final class Classes {
           build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next)
               .setAlwaysSurvivedCluster(always)
               .build();
-      if (spec.history() && (at < 0 || !next.getClasses(at).getHistory())) {
-        requireFeeds(spec, Gate.keptShutBy(next, world, Release.V0_4));
-      }
+
       if (at < 0) {
         next.addClasses(type);
         changes.add("add class " + spec.name());
       } else if (!type.equals(next.getClasses(at))) {
         requireAsSafe(next.getClasses(at), type);
-        requireKept(next.getClasses(at), type, Seats.joined(next.build()), world);
+
         changes.add(
             "change class %s (%s)".formatted(spec.name(), differences(next.getClasses(at), type)));
         next.setClasses(at, type);
@@ -116,32 +112,12 @@ public final class Classes {
         .toList();
   }
 
-  private static void requireFeeds(ClassSpec spec, List<String> older) {
-    if (!older.isEmpty()) {
-      throw invalid(
-          "class %s: history needs release %s on every host; finish the upgrade of %s first",
-          spec.name(), Release.V0_4, String.join(" and ", older));
-    }
-  }
-
   private static void requireAsSafe(ObjectClass old, ObjectClass type) {
     if (old.getSurvivesCluster() && !type.getSurvivesCluster()) {
       throw invalid(
           "class %s cannot go back from 'survive: cluster' to 'survive: rack'; export its objects"
               + " and import them into a new class, with a name in place of each minted id",
           old.getName());
-    }
-  }
-
-  private static void requireKept(
-      ObjectClass old, ObjectClass type, List<Seat> joined, Surroundings world) {
-    List<Seat> older =
-        joined.stream()
-            .filter(seat -> !world.release(seat.getClusterId()).atLeast(Release.V0_4))
-            .toList();
-    String objection = Exclusions.objection(old, type, String.join(" and ", Seats.names(older)));
-    if (objection != null && !older.isEmpty()) {
-      throw invalid("%s", objection);
     }
   }
 

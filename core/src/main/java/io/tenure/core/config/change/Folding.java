@@ -1,7 +1,6 @@
 package io.tenure.core.config.change;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.FoldedChains;
 import io.tenure.core.wire.KeeperList;
@@ -43,20 +42,5 @@ public final class Folding {
                     .setList(fold.list())
                     .setTables(ByteString.copyFrom(tables.toByteArray()))));
     return folded.build();
-  }
-
-  /**
-   * The configuration in a form that a host of that release reads whole. Release 0.2 overlooks
-   * folded chains, and says that their objects do not exist. A host that is upgraded too early
-   * gossips until it stops, and its disk then goes back to that release.
-   */
-  public static Configuration spelledFor(Release reader, Configuration configuration) {
-    return reader.atLeast(Release.V0_3) || configuration.getFoldedCount() == 0
-        ? configuration
-        : configuration.toBuilder()
-            .clearFolded()
-            .clearChains()
-            .addAllChains(new ChainIndex(configuration).all())
-            .build();
   }
 }

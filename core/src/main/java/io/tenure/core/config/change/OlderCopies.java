@@ -1,6 +1,5 @@
 package io.tenure.core.config.change;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
@@ -40,24 +39,6 @@ final class OlderCopies {
             && keepers.stream().noneMatch(each -> hasOnlyItsStandbys(each, holder))) {
           list.clearMembers().addMembers(holder).setLostStandbysIn(next.getVersion());
         }
-      }
-    }
-  }
-
-  /**
-   * 0.4.0 keeps a class whose list has lost its standbys, but then goes on standing by for other
-   * clusters with its older copies.
-   */
-  void requireUpgradedHolders(Surroundings world) {
-    for (KeeperList.Builder list : lists().toList()) {
-      Seat holder = Seats.byId(next, list.getMembers(0));
-      if (list.getLostStandbysIn() == next.getVersion()
-          && Seats.of(next, holder.getClusterId()) != null
-          && closing(holder.getClusterId()).findAny().isPresent()
-          && !world.release(holder.getClusterId()).atLeast(Release.V0_4_1)) {
-        throw NextConfiguration.invalid(
-            "%s was rebuilt too, and has hosts of an earlier release; upgrade them to 0.4.1, and try again",
-            holder.getCluster());
       }
     }
   }

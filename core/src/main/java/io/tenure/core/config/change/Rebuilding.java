@@ -126,7 +126,7 @@ final class Rebuilding {
       asking.stream()
           .filter(each -> each.getKeptTablesList().contains(table) || !copies.areStillListed(each))
           .forEach(each -> doubtOnly(each, other -> other != table));
-      copies.requireUpgradedHolders(world);
+
       for (Rebuild.Builder each : asking) {
         Seat seat = Seats.of(next, each.getClusterId());
         if (seat != null

@@ -3,7 +3,6 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.store.Store;
@@ -28,7 +27,6 @@ final class Answers {
   @SuppressWarnings("ArrayRecordComponent")
   record Taken(Address from, long id, long atNanos, int[] tables, RunRemark[] remarks) {}
 
-  final boolean readsFlat;
   private final Ports ports;
   private final Messenger messenger;
   private final Store store;
@@ -48,7 +46,7 @@ final class Answers {
       Runnable onSync) {
     this.onSync = onSync;
     this.ports = ports;
-    readsFlat = ports.release().atLeast(Release.V0_4);
+
     this.messenger = messenger;
     this.store = store;
     this.placementCheck = placementCheck;
@@ -86,7 +84,8 @@ final class Answers {
         ShardBatchAck.newBuilder()
             .setId(batch.id())
             .setMarkingNanos(markingNanos)
-            .setReadsFlat(readsFlat);
+            // Release 0.4.1 sends messages until it has seen this.
+            .setReadsFlat(true);
     MemoryState memory = placementCheck.memory();
     for (int run = 0; run < batch.tables().length; run++) {
       RunRemark remark = batch.remarks()[run];

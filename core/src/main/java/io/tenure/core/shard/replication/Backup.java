@@ -64,9 +64,8 @@ public final class Backup {
 
     this.onJoined = onJoined;
     answers = new Answers(ports, messenger, store, placementCheck, primaries.outbox()::shareSync);
-    if (answers.readsFlat) {
-      messenger.onFlat(this::receive);
-    }
+    messenger.onFlat(this::receive);
+    // Release 0.4.1 opens each link with these.
     messenger.on(
         ShardBatch.class,
         Messenger.Scope.CLUSTER,

@@ -6,8 +6,8 @@ import io.tenure.core.wire.ShardRun;
 import java.util.Objects;
 
 /**
- * Turns a flat batch into the message that says the same, and back. Release 0.3.1 knows only the
- * message, so a link sends that until its peer has said that it reads the other.
+ * Turns a flat batch into the message that says the same, and back. Release 0.4.1 opens each link
+ * with the message.
  */
 public final class BatchMessages {
   private BatchMessages() {}

@@ -3,7 +3,6 @@ package io.tenure.core.shard.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardTerm;
@@ -73,9 +72,7 @@ final class LateGrants {
 
   /** The grant is the last entry of the primary's tail. */
   void watch(Primary primary, Pending grant) {
-    if (!views.current().clusterRuns(Release.V0_4)) {
-      return;
-    }
+
     boolean atOnce = hasLaggard(primary.term()) && saved > MOST_SAVED / 2;
     if (atOnce) {
       saved--;

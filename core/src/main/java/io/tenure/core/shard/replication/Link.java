@@ -82,7 +82,6 @@ final class Link {
   private long lastBatch;
   private int users;
   private boolean ready;
-  private boolean readsFlat;
 
   /**
    * @param address null for a host that has left the roster, and will be replaced
@@ -181,7 +180,7 @@ final class Link {
   }
 
   void acknowledge(ShardBatchAck ack) {
-    readsFlat |= ack.getReadsFlat();
+
     Flight flight = find(ack.getId());
     if (flight == null) {
       repeatOvertaken(ack.getId());
@@ -309,10 +308,8 @@ final class Link {
   }
 
   private void send() {
-    if (address != null && readsFlat) {
+    if (address != null) {
       messenger.sendFlat(address, batch.array(), 0, batch.size());
-    } else if (address != null) {
-      messenger.send(address, BatchMessages.toMessage(batch.array(), batch.size()));
     }
   }
 

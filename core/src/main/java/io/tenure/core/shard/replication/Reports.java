@@ -1,7 +1,6 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Coalesced;
-import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -123,7 +122,7 @@ public final class Reports {
             .setShard(replica.id.packed())
             .setTerm(term.getNumber())
             .setPrimaryFilling(replica.coverage().hasGaps())
-            .setFallsShort(mustNotSettle(state, term));
+            .setFallsShort(!placementCheck.isFullSet(state, term));
     if (replica.complete()) {
       progress.addComplete(term.getMembers(0).getHost());
     }
@@ -141,10 +140,5 @@ public final class Reports {
             && state.getPrimaryFilling() == progress.getPrimaryFilling()
             && (!state.getLost() || progress.getPrimaryFilling());
     return known ? null : progress.build();
-  }
-
-  /** An older host would settle the term all the same, and its map would differ. */
-  private boolean mustNotSettle(ShardState state, ShardTerm term) {
-    return views.current().clusterRuns(Release.V0_4) && !placementCheck.isFullSet(state, term);
   }
 }

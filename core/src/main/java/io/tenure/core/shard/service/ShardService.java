@@ -3,7 +3,6 @@ package io.tenure.core.shard.service;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -244,7 +243,7 @@ public final class ShardService implements Shards {
     if (state != null && replica.equals(replicas.find(replica.id.packed()))) {
       replica.damage().forgo(state.getForgoneList());
       Address primary = primaryAddress(replica.id);
-      if (replica.complete() && primary != null && views.current().clusterRuns(Release.V0_4)) {
+      if (replica.complete() && primary != null) {
         messenger.send(primary, CopyFinished.newBuilder().setShard(replica.id.packed()).build());
       }
     }

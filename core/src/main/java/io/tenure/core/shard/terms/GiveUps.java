@@ -6,7 +6,6 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.gossip.Lineage;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
@@ -106,7 +105,7 @@ public final class GiveUps {
         .setIndex(state.getPlacement().getIndex())
         .addAllPositions(state.getRuinedList())
         .addAllDigests(state.getDigestsList())
-        .setJudgedByName(group.groupRuns(Release.V0_4))
+        .setJudgedByName(true)
         .build();
   }
 

@@ -292,13 +292,8 @@ final class Succession {
         : primary.equals(placement.getHosts(0)) && state.getCompleteList().contains(primary);
   }
 
-  /**
-   * The term that the shard should have, unnumbered; null if too few hosts are usable.
-   *
-   * @param marksOneRack whether every host knows what a term in one rack may not do
-   */
-  static @Nullable ShardTerm term(
-      ShardState state, String primary, Hosts hosts, boolean marksOneRack) {
+  /** The term that the shard should have, unnumbered; null if too few hosts are usable. */
+  static @Nullable ShardTerm term(ShardState state, String primary, Hosts hosts) {
     Set<String> backups = backups(state, primary, hosts);
     if (backups == null) {
       return null;
@@ -308,7 +303,7 @@ final class Succession {
         ShardTerm.newBuilder()
             .setRelaxed(placement.getRelaxed())
             .setUnmet(placement.getUnmet())
-            .setInOneRack(marksOneRack && isConfinedToOneRack(placement))
+            .setInOneRack(isConfinedToOneRack(placement))
             .setReplicas(placement.getReplicas());
     addMember(term, primary, placement, hosts);
     backups.forEach(host -> addMember(term, host, placement, hosts));

@@ -3,7 +3,6 @@ package io.tenure.core.shard.terms;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
-import io.tenure.core.port.Release;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
@@ -25,12 +24,11 @@ public final class Successor implements Succession.Hosts {
   private final Set<String> listed = new HashSet<>();
   private final Map<String, Verdict> verdicts = new HashMap<>();
   private final long position;
-  private final boolean marksOneRack;
 
   /** The shards' states must be read at the same moment. */
   public Successor(Controller controller, Roster roster, HostHealth health) {
     position = controller.position();
-    marksOneRack = controller.clusterRuns(Release.V0_4);
+
     for (Roster.Host host : roster.hosts()) {
       String name = host.peer().name();
       listed.add(name);
@@ -51,7 +49,7 @@ public final class Successor implements Succession.Hosts {
     }
     Succession.Hosts hosts = Succession.withoutSick(state, this);
     String primary = Succession.survivor(state, hosts);
-    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts, marksOneRack);
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
     return term == null || Succession.isCurrent(state, term)
         ? null
         : Succession.issueAfter(state, position).setTerm(term).build();

@@ -4,7 +4,6 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
@@ -183,10 +182,7 @@ public final class TermIssuer implements Succession.Hosts {
     } else if (!Terms.lacksCompleteMember(state)) {
       canvass.forget(shard);
     }
-    ShardTerm term =
-        primary == null
-            ? null
-            : Succession.term(state, primary, hosts, controller.clusterRuns(Release.V0_4));
+    ShardTerm term = primary == null ? null : Succession.term(state, primary, hosts);
     if (term != null && !Succession.isCurrent(state, term)) {
       issue.setTerm(term);
     } else if (state.getLost() || !isLost(shard, state, primary)) {
@@ -248,8 +244,8 @@ public final class TermIssuer implements Succession.Hosts {
           }
         });
     Map<String, DiskReport> sound = receipts.discount(state, answers);
-    // An earlier release's shard map would not note it, and all hosts must have the same.
-    issue.setPutBack(!sound.equals(answers) && controller.clusterRuns(Release.V0_4));
+
+    issue.setPutBack(!sound.equals(answers));
     String chosen = Succession.latestDisk(state, asked, sound, this);
     if (chosen != null) {
       ports.probe().count("shard_primary_chosen_by_disk");

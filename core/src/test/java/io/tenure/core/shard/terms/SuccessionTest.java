@@ -260,7 +260,7 @@ class SuccessionTest implements Succession.Hosts {
 
   /** Of the next term. Those who are leaving are in brackets. */
   private @Nullable String members(String primary) {
-    ShardTerm term = Succession.term(shard.build(), primary, this, true);
+    ShardTerm term = Succession.term(shard.build(), primary, this);
     return term == null
         ? null
         : term.getMembersList().stream()
