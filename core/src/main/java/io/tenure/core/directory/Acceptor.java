@@ -145,7 +145,10 @@ public final class Acceptor {
     if (!Places.isInPlace(current) || call.getStep() == DirectoryCall.Step.LEARN) {
       return;
     }
-
+    // A spare cluster may still run 0.2, and can import. It would ask too few of the old keepers.
+    if (!call.hasOldestList() && call.getStep() != DirectoryCall.Step.LOOK) {
+      throw Refusals.unavailable("the group has been upgraded, and the host that asks has not");
+    }
     if (call.getOldestList() < current.getIndex()) {
       Keeping.requireOpen(configView, served, request.getSubject(), call.getOldestList());
     }

@@ -40,6 +40,7 @@ class ForgetfulSubstituteTest {
     voter = stage.group.host("a/h3");
     substitute = stage.group.addHost("a", Map.of("rack", "r3"));
     lost = List.of(stage.group.host("a/h1"), stage.group.host("a/h2"));
+    substitute.install(voter.release());
     substitute.disk().capacity(1024L * SEGMENT_BYTES);
     substitute.start();
     stage.run(30);
@@ -143,7 +144,8 @@ class ForgetfulSubstituteTest {
     substitute.powerOff();
     // That release notes nothing.
     substitute.disk().restore(beforeItStoodIn, name -> name.startsWith("controller.identity"));
-    lost.getFirst().install(substitute.release());
+    stage.group.hosts().forEach(Machine::powerOff);
+    stage.group.hosts().forEach(host -> host.install(Release.CURRENT));
     rebuild(SWITCHED_OFF, UNCHANGED);
 
     assertThat(shown()).containsOnly("UNAVAILABLE");

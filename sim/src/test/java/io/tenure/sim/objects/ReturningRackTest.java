@@ -27,6 +27,7 @@ import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -66,24 +67,7 @@ class ReturningRackTest {
   @Test
   void aReturningRackKeepsItsCopiesIfAnEarlierReleaseTookThoseTermsForSettled() {
     saveAll(SimGroup.INVENTORY);
-    drainWhile(host("h1")::powerOff);
-    // Release 0.3.1 reported no term as falling short.
-    List<TermProgress> reports =
-        shards().stream()
-            .map(
-                shard ->
-                    TermProgress.newBuilder()
-                        .setShard(
-                            new ShardId(
-                                    shard.getPlacement().getTable(),
-                                    shard.getPlacement().getIndex())
-                                .packed())
-                        .setTerm(shard.getOpen().getNumber())
-                        .addAllComplete(shard.getCompleteList())
-                        .build())
-            .toList();
-    world.await(
-        group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
+    drainWhile(host("h1")::powerOff, this::settleAsRelease031Did);
     assertThat(shards()).anyMatch(shard -> !shard.getFormerList().contains("h1"));
 
     returnAndOutliveTheRest("h1");
@@ -225,7 +209,21 @@ class ReturningRackTest {
   }
 
   /** The trouble comes when h4 has joined the shards of h3, and has yet to be filled. */
-  private void drainWhile(Runnable trouble) {
+  /** It reported no term as falling short. */
+private void settleAsRelease031Did() {
+Predicate<ShardState> copied = shard -> shard.getCompleteCount() == 3 && shard.getOpen().getMembersCount() == 3 && shard.getFormerList().contains("h1");
+world.runUntil(() -> shards().stream().anyMatch(copied));
+List<TermProgress> reports = shards().stream().filter(copied).map(shard -> TermProgress.newBuilder()
+.setShard(new ShardId(shard.getPlacement().getTable(), shard.getPlacement().getIndex()).packed())
+.setTerm(shard.getOpen().getNumber()).addAllComplete(shard.getCompleteList()).build()).toList();
+world.await(group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
+}
+
+private void drainWhile(Runnable trouble) {
+drainWhile(trouble, () -> {});
+}
+
+private void drainWhile(Runnable trouble, Runnable asCopiesFinish) {
     SimNetwork.Fault held = world.network().drop(flight -> flight.body() instanceof CopyRequest);
     world.await(group.persist(() -> group.node("a").layout().drain("h3")));
     world.runFor(ofSeconds(5));
@@ -233,7 +231,8 @@ class ReturningRackTest {
     trouble.run();
     world.runFor(ofSeconds(10));
     held.heal();
-    world.runFor(ofSeconds(90));
+asCopiesFinish.run();
+world.runFor(ofSeconds(90));
   }
 
   private void returnAndOutliveTheRest(String... hosts) {
