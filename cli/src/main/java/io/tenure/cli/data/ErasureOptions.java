@@ -119,13 +119,9 @@ final class ErasureOptions {
   /**
    * Refuses if there are {@link Namesakes} from before the backup, or with the option, says that
    * they are restored. Gives those that would be left out.
-   
    */
-  Harms judge(
-      Supplier<Namesakes.Found> namesakes,
-      
-      boolean revived,
-      Consumer<String> progress) {
+  Harms judge(Supplier<Namesakes.Found> namesakes, boolean revived, Consumer<String> progress) {
+
     var harms = new Harms();
     String doubt;
     try {
@@ -142,7 +138,7 @@ final class ErasureOptions {
     } catch (CommandFailure unread) {
       doubt = unread.getMessage();
     }
-    
+
     if (!revive) {
       throw CommandFailure.refused(doubt + WAY_OUT);
     }

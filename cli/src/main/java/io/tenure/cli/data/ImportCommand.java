@@ -5,7 +5,6 @@ import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.host.api.CatalogRoutes.Saved;
-import io.tenure.protocol.wire.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

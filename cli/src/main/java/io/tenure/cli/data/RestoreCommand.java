@@ -7,8 +7,8 @@ import io.tenure.cli.OldHost;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.backup.Restores;
-import io.tenure.core.record.ConfigView;
 import io.tenure.core.port.Release;
+import io.tenure.core.record.ConfigView;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -131,7 +131,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
 
     BackupRoutes.Standing standing = standing();
     if (standing.withLostMarks() == null) {
-throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"));
+      throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"));
     }
     leaveOutErased(standing);
     long objects = erasures.nameAny() ? checkAndCount() : selected;
@@ -351,7 +351,7 @@ throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"
             named, folder, parts(), homes, losses, selection, standing.era(), out::progress);
     String first = mustBeEmpty ? look : name;
     // Only an open group can be spared the closing.
-    boolean looksAhead = unfinished == null ;
+    boolean looksAhead = unfinished == null;
     if (looksAhead) {
       steps.findHomesOfLosses(saved.live());
     }
@@ -407,8 +407,7 @@ throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"
     String unfinished = standing.backup();
     Harms harms =
         unfinished == null || unfinished.endsWith(ConfigView.ONLY_LOOKS)
-            ? erasures.judge(
-                () -> namesakes.find(parts(), live), revived, out::progress)
+            ? erasures.judge(() -> namesakes.find(parts(), live), revived, out::progress)
             : Namesakes.inAClosedGroup(revived);
     harms.requireAccepted(force || dryRun, out::progress);
   }
@@ -422,8 +421,6 @@ throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"
         Objects.requireNonNullElse(standing.withLostMarks(), List.of()),
         ErasureOptions.mayBeElsewhere(manifest, standing.origin()) ? 0 : manifest.era());
   }
-
-  
 
   private long revivesThroughMs(BackupRoutes.Standing standing) {
     return erasures.revivesThroughMs(manifest, standing.origin(), selection);

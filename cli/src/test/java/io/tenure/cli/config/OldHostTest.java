@@ -57,9 +57,15 @@ class OldHostTest {
     assertThat(run(CLUSTER.replace("MORE", ""), args)).isEqualTo(1);
     assertThat(run(CLUSTER.replace("MORE", ", \"release\": \"0.3.0\""), args)).isEqualTo(1);
 
-    assertThat(run(CLUSTER.replace("\"formed\"", "\"release\": \"0.4.0\", \"formed\"").replace("MORE", ""), args)).isEqualTo(1);
+    assertThat(
+            run(
+                CLUSTER
+                    .replace("\"formed\"", "\"release\": \"0.4.0\", \"formed\"")
+                    .replace("MORE", ""),
+                args))
+        .isEqualTo(1);
 
-assertThat(methods).containsOnly("GET");
+    assertThat(methods).containsOnly("GET");
     assertThat(said.toString()).contains("before 0.4.1", "command of its own release");
   }
 

@@ -112,18 +112,18 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
-void transfersOpenWhole(String fixture) throws IOException {
-unpack(WITH_TRANSFERS.resolve(fixture));
+  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+  void transfersOpenWhole(String fixture) throws IOException {
+    unpack(WITH_TRANSFERS.resolve(fixture));
     try (Lab lab = up(TOPOLOGY)) {
       assertEachTransferWasMadeOnce(lab);
     }
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
-void aBackupBringsItsTransfersToAnotherGroup(String fixture) throws IOException {
-unpack(WITH_TRANSFERS.resolve(fixture));
+  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+  void aBackupBringsItsTransfersToAnotherGroup(String fixture) throws IOException {
+    unpack(WITH_TRANSFERS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 3");
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());

@@ -208,22 +208,39 @@ class ReturningRackTest {
     world.runFor(ofSeconds(5));
   }
 
-  /** The trouble comes when h4 has joined the shards of h3, and has yet to be filled. */
   /** It reported no term as falling short. */
-private void settleAsRelease031Did() {
-Predicate<ShardState> copied = shard -> shard.getCompleteCount() == 3 && shard.getOpen().getMembersCount() == 3 && shard.getFormerList().contains("h1");
-world.runUntil(() -> shards().stream().anyMatch(copied));
-List<TermProgress> reports = shards().stream().filter(copied).map(shard -> TermProgress.newBuilder()
-.setShard(new ShardId(shard.getPlacement().getTable(), shard.getPlacement().getIndex()).packed())
-.setTerm(shard.getOpen().getNumber()).addAllComplete(shard.getCompleteList()).build()).toList();
-world.await(group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
-}
+  private void settleAsRelease031Did() {
+    Predicate<ShardState> copied =
+        shard ->
+            shard.getCompleteCount() == 3
+                && shard.getOpen().getMembersCount() == 3
+                && shard.getFormerList().contains("h1");
+    world.runUntil(() -> shards().stream().anyMatch(copied));
+    List<TermProgress> reports =
+        shards().stream()
+            .filter(copied)
+            .map(
+                shard ->
+                    TermProgress.newBuilder()
+                        .setShard(
+                            new ShardId(
+                                    shard.getPlacement().getTable(),
+                                    shard.getPlacement().getIndex())
+                                .packed())
+                        .setTerm(shard.getOpen().getNumber())
+                        .addAllComplete(shard.getCompleteList())
+                        .build())
+            .toList();
+    world.await(
+        group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
+  }
 
-private void drainWhile(Runnable trouble) {
-drainWhile(trouble, () -> {});
-}
+  /** The trouble comes when h4 has joined the shards of h3, and has yet to be filled. */
+  private void drainWhile(Runnable trouble) {
+    drainWhile(trouble, () -> {});
+  }
 
-private void drainWhile(Runnable trouble, Runnable asCopiesFinish) {
+  private void drainWhile(Runnable trouble, Runnable asCopiesFinish) {
     SimNetwork.Fault held = world.network().drop(flight -> flight.body() instanceof CopyRequest);
     world.await(group.persist(() -> group.node("a").layout().drain("h3")));
     world.runFor(ofSeconds(5));
@@ -231,8 +248,8 @@ private void drainWhile(Runnable trouble, Runnable asCopiesFinish) {
     trouble.run();
     world.runFor(ofSeconds(10));
     held.heal();
-asCopiesFinish.run();
-world.runFor(ofSeconds(90));
+    asCopiesFinish.run();
+    world.runFor(ofSeconds(90));
   }
 
   private void returnAndOutliveTheRest(String... hosts) {
