@@ -11,27 +11,44 @@ namespace {
 
 constexpr int kMaxRenumberings = 2;
 
-void claim_orphan(Context& context, SessionKeeper& keeper, const ObjectName& name);
+// The object of a mint that was given up. It is deleted through any number of sessions and holds.
+struct Orphan {
+  Context& context;
+  SessionKeeper& keeper;
+  ObjectName name;
+  // A later one shows that somebody has found the object and saved it.
+  uint64_t minted_version;
 
-void try_orphan_again(Context& context, SessionKeeper& keeper, const ObjectName& name,
-                      const Failure& why) {
-  if (!is_passing(why) && why.code() != RULES_UNMET && why.code() != SESSION_EXPIRED) return;
-  const Task repeat = [&context, &keeper, name] { claim_orphan(context, keeper, name); };
-  context.ports.after(std::chrono::seconds(1), context.saves.track(repeat));
-}
+  void claim() const {
+    Claim wish;
+    wish.class_name = name.class_name();
+    wish.id = name.id();
+    wish.if_owned = WAIT;
+    const ClaimReply granted = [self = *this](const std::shared_ptr<Holding>& held,
+                                              const Failure& why) {
+      held ? self.erase(*held) : self.try_again(why);
+    };
+    std::make_shared<Claimant>(context, keeper, wish, context.saves.track(granted))->submit();
+  }
 
-void claim_orphan(Context& context, SessionKeeper& keeper, const ObjectName& name) {
-  Claim claim;
-  claim.class_name = name.class_name();
-  claim.id = name.id();
-  claim.if_owned = WAIT;
-  const ClaimReply erase = [&context, &keeper, name](const std::shared_ptr<Holding>& orphan,
-                                                     const Failure& why) {
-    orphan ? Claimant::delete_orphan(context, keeper, *orphan)
-           : try_orphan_again(context, keeper, name, why);
-  };
-  std::make_shared<Claimant>(context, keeper, claim, context.saves.track(erase))->submit();
-}
+  void erase(Holding& held) const {
+    if (held.ownership().saved().version > minted_version) {
+      held.release([](const Response&) {});
+      return;
+    }
+    held.erase([self = *this](const Response& verdict) {
+      if (verdict.has_failure()) self.try_again(verdict.failure());
+    });
+  }
+
+  void try_again(const Failure& why) const {
+    const ErrorCode code = why.code();
+    if (is_passing(why) || code == RULES_UNMET || code == SESSION_EXPIRED || code == STALE_EPOCH) {
+      const Task repeat = [self = *this] { self.claim(); };
+      context.ports.after(std::chrono::seconds(1), context.saves.track(repeat));
+    }
+  }
+};
 
 }  // namespace
 
@@ -119,12 +136,12 @@ void Claimant::session_ended(const ObjectName& name, bool unknown) {
   submit();
 }
 
-void Claimant::delete_orphan(const ObjectName& name) { claim_orphan(context_, keeper_, name); }
+void Claimant::delete_orphan(const ObjectName& name) {
+  Orphan{context_, keeper_, name, claim_.first_state ? 1U : 0U}.claim();
+}
 
 void Claimant::delete_orphan(Context& context, SessionKeeper& keeper, Holding& orphan) {
-  orphan.erase([&context, &keeper, name = orphan.name()](const Response& verdict) {
-    if (verdict.has_failure()) try_orphan_again(context, keeper, name, verdict.failure());
-  });
+  Orphan{context, keeper, orphan.name(), orphan.ownership().saved().version}.erase(orphan);
 }
 
 void Claimant::grant(const std::shared_ptr<Holding>& holding) {

@@ -6,7 +6,6 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The application's wish to own an object. It outlives a session that ends while it waits. */
@@ -170,7 +169,7 @@ final class Claimant implements Callback<Session> {
   void sessionEnded(ObjectName name, boolean unknown) {
     if (unknown && mints()) {
       // Another try would have another id, and so make a second object.
-      deleteOrphan(context, keeper, name);
+      orphan(name).claim();
       failed(Failures.of(ErrorCode.UNKNOWN, "the session ended while the object was being minted"));
     } else {
       mayHaveCreated |= unknown && (claim.create() || claim.acceptLoss());
@@ -182,32 +181,9 @@ final class Claimant implements Callback<Session> {
     return Repeats.passing(failure) || failure.getCode() == ErrorCode.RULES_UNMET;
   }
 
-  /** For the object of a mint that was not undone, and whose id the application never learned. */
-  static void deleteOrphan(Context context, SessionKeeper keeper, ObjectName name) {
-    keeper.unwantedMints().add(name);
-    Callback<Holding> delete =
-        Callback.of(orphan -> deleteOrphan(context, keeper, orphan), again(context, keeper, name));
-    new Claimant(context, keeper, name.className(), name.id(), null, Claim.WAIT, delete).submit();
-  }
-
-  /** The same for one that is held. */
-  static void deleteOrphan(Context context, SessionKeeper keeper, Holding orphan) {
-    ObjectName name = orphan.slot().name();
-    keeper.unwantedMints().add(name);
-    orphan.delete(
-        Callback.of(deleted -> keeper.unwantedMints().remove(name), again(context, keeper, name)));
-  }
-
-  private static Consumer<Failure> again(Context context, SessionKeeper keeper, ObjectName orphan) {
-    return failure -> {
-      if (mayPass(failure) || failure.getCode() == ErrorCode.SESSION_EXPIRED) {
-        context
-            .ports()
-            .after(TimeUnit.SECONDS.toNanos(1), () -> deleteOrphan(context, keeper, orphan));
-      } else {
-        keeper.unwantedMints().remove(orphan);
-      }
-    };
+  /** What this mint may have made under that name. */
+  Orphan orphan(ObjectName name) {
+    return new Orphan(context, keeper, name, firstState == null ? 0 : 1);
   }
 
   void submit() {

@@ -82,7 +82,7 @@ public final class ClientCore {
 
   /** For the grant of a mint that was given up. Nobody else knows its id, to delete it by. */
   void deleteUnclaimed(Holding minted) {
-    Claimant.deleteOrphan(context, keeper, minted);
+    new Orphan(context, keeper, minted.slot().name(), minted.grant().getVersion()).delete(minted);
   }
 
   /**

@@ -232,19 +232,19 @@ final class Slot {
   }
 
   void release(long epoch) {
-    leave(new Tidying.LetGo(this, epoch, false));
+    leave(new Tidying.LetGo(this, epoch, null));
   }
 
   void leave(Tidying call) {
     clear();
     leaving = call;
-    if (call.undoesMint) {
+    if (call.orphan != null) {
       session.keeper().unwantedMints().add(name);
     }
     List.copyOf(queue).forEach(this::expire);
     if (session.valid()) {
       call.startUnobserved();
-    } else if (call.undoesMint) {
+    } else if (call.orphan != null) {
       vacate();
     }
   }
@@ -255,8 +255,8 @@ final class Slot {
 
   /** A tidying is unfinished if it failed, and a later try may not. */
   void vacate(boolean unfinished) {
-    boolean undidMint = leaving != null && leaving.undoesMint;
-    boolean orphaned = undidMint && (unfinished || !session.valid());
+    Orphan orphan = leaving == null ? null : leaving.orphan;
+    boolean mayBeLeft = unfinished || !session.valid();
     clear();
     leaving = null;
     // One that is out of time would be sent with none for an answer, and end unknown.
@@ -271,9 +271,9 @@ final class Slot {
       resubmit();
     }
     late.forEach(each -> each.failed(tooLate()));
-    if (orphaned) {
-      Claimant.deleteOrphan(session.context(), session.keeper(), name);
-    } else if (undidMint) {
+    if (orphan != null && mayBeLeft) {
+      orphan.claim();
+    } else if (orphan != null) {
       session.keeper().unwantedMints().remove(name);
     }
   }

@@ -5,6 +5,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call that nobody waits for, which frees an object that the session may own by accident. If it
@@ -13,12 +14,12 @@ import io.tenure.protocol.wire.Response;
 abstract class Tidying extends Call {
   private static final long EFFORT_NANOS = 120_000_000_000L;
 
-  /** Then nobody else could do its work, so a close waits for it. */
-  final boolean undoesMint;
+  /** If it undoes a mint. Then nobody else could do its work, so a close waits for it. */
+  final @Nullable Orphan orphan;
 
-  Tidying(Slot slot, boolean undoesMint) {
+  Tidying(Slot slot, @Nullable Orphan orphan) {
     super(slot.session(), slot.name(), slot.session().context().now() + EFFORT_NANOS);
-    this.undoesMint = undoesMint;
+    this.orphan = orphan;
   }
 
   final boolean unfinished(Response verdict) {
@@ -30,15 +31,15 @@ abstract class Tidying extends Call {
     private final Slot slot;
     private final Hold hold;
 
-    LetGo(Slot slot, long epoch, boolean delete) {
-      super(slot, delete);
+    LetGo(Slot slot, long epoch, @Nullable Orphan orphan) {
+      super(slot, orphan);
       this.slot = slot;
       this.hold = slot.proof(epoch);
     }
 
     @Override
     Request.Builder request() {
-      return undoesMint
+      return orphan != null
           ? Request.newBuilder().setDelete(hold)
           : Request.newBuilder().setRelease(hold);
     }
@@ -56,7 +57,7 @@ abstract class Tidying extends Call {
     private final Claimant claimant;
 
     Undo(Slot slot, Activate.Builder activate, Claimant claimant) {
-      super(slot, claimant.mints());
+      super(slot, claimant.mints() ? claimant.orphan(slot.name()) : null);
       this.slot = slot;
       this.activate = activate;
       this.claimant = claimant;
@@ -80,7 +81,7 @@ abstract class Tidying extends Call {
       if (verdict.hasGrant()) {
         slot.noteWithdrawn(verdict.getGrant(), claimant);
         // Nobody learned a minted id, so nobody else could ever delete its object.
-        slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), claimant.mints()));
+        slot.leave(new LetGo(slot, verdict.getGrant().getEpoch(), orphan));
       } else {
         slot.vacate(unfinished(verdict));
       }

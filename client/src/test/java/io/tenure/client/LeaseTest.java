@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaseTest {
   private final Rig rig = new Rig();
@@ -146,9 +145,6 @@ class LeaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stale-delete-leaves-mint: its deletion stops at STALE_EPOCH",
-      withExceptions = AssertionError.class)
   void anUnwantedMintIsDeletedThoughTheStandingHasEnded() {
     var mint = new Rig.Result<Holding>();
     rig.client.mint("c", mint);
@@ -163,6 +159,20 @@ class LeaseTest {
 
     rig.next(ACTIVATE).grant(2);
     rig.next(CallCase.DELETE);
+  }
+
+  @Test
+  void anUnwantedMintThatItsTakerHasSavedIsKept() {
+    var mint = new Rig.Result<Holding>();
+    rig.client.mint("c", mint);
+    rig.next(CallCase.MINT).grant(1);
+    rig.client.deleteUnclaimed(mint.value);
+    rig.next(CallCase.DELETE).refuse(ErrorCode.STALE_EPOCH);
+
+    var saved = Grant.newBuilder().setEpoch(3).setVersion(1);
+    rig.next(ACTIVATE).answer(Response.newBuilder().setGrant(saved));
+
+    assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(3);
   }
 
   @Test
