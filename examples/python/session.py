@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -118,7 +119,8 @@ class Session:
         self.hosts, self.timeout = hosts, timeout
         self._orphaned = orphaned  # Told of a mint that this session failed to undo.
         self.id, self.mint_prefix = lease.session, lease.mint_prefix
-        self.requests = itertools.count(1)
+        # A cluster whose disks were put back deals out session ids again. Minted ids must differ.
+        self.requests = itertools.count(1 + secrets.randbits(52))
         self.slots: dict[Name, Slot] = {}
         self._chores: set[asyncio.Task[None]] = set()
         self._ended = False

@@ -5,6 +5,13 @@
 #include "core/slot.h"
 
 namespace tenure::core {
+namespace {
+
+/// Request numbers begin anywhere below this. A cluster whose disks were put back deals out session
+/// ids again, and a minted id is made of the two.
+constexpr uint64_t kFirstRequestBound = uint64_t{1} << 52;
+
+}  // namespace
 
 Session::Session(Context& context, const Lease& lease, LeaseTime sent_at, Task on_end)
     : context_(context),
@@ -12,6 +19,7 @@ Session::Session(Context& context, const Lease& lease, LeaseTime sent_at, Task o
       mint_prefix_(lease.mint_prefix()),
       on_end_(std::move(on_end)),
       terms_(context.ports.clock(), lease, sent_at),
+      last_request_(context.ports.random_below(kFirstRequestBound)),
       position_(lease.position()),
       api_level_(lease.api_level()),
       ttl_(lease.ttl_ms() * 1ms),

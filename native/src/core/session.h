@@ -60,7 +60,7 @@ class Session : public std::enable_shared_from_this<Session> {
   const Task on_end_;
   LeaseTerms terms_;
   std::unordered_map<ObjectName, std::shared_ptr<Slot>, ObjectName::Hash> slots_;
-  uint64_t last_request_ = 0;
+  uint64_t last_request_;
   uint64_t position_;
   uint32_t api_level_;
   uint64_t last_watch_ = 0;

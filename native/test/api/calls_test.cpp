@@ -46,7 +46,7 @@ TEST_F(Calls, TheLargestStateIsMintedReadAndDeleted) {
   EXPECT_TRUE(text_of(game.event.state) == state);
   EXPECT_EQ(game.outcome(tenure_delete(game.event.object, 0)), TENURE_OK);
   host.with_cluster(
-      [](ModelCluster& cluster) { EXPECT_FALSE(cluster.objects.at("~g1-101-1").exists); });
+      [](ModelCluster& cluster) { EXPECT_FALSE(cluster.objects.at(cluster.first_minted).exists); });
 }
 
 TEST_F(Calls, APrefetchThatIsTurnedAwayIsNoFailure) {
@@ -143,8 +143,9 @@ struct LateGrants : Calls, testing::WithParamInterface<ErrorCode> {
 
   void expect_no_object_after_closing() {
     tenure_destroy(std::exchange(game.client, 0), 20'000);
-    host.with_cluster(
-        [](ModelCluster& cluster) { EXPECT_FALSE(cluster.objects.at("~g1-101-1").exists); });
+    host.with_cluster([](ModelCluster& cluster) {
+      EXPECT_FALSE(cluster.objects.at(cluster.first_minted).exists);
+    });
   }
 };
 
@@ -167,7 +168,7 @@ TEST_P(LateGrants, SoIsOneThatWasYetToBePolled) {
   game.start_activating("ada", 2);
   game.start_activating("ada", 3, TENURE_IF_OWNED_TAKE);
   ASSERT_TRUE(host.comes_true([](ModelCluster& cluster) {
-    return cluster.objects["~g1-101-1"].exists && cluster.objects["ada"].epoch > 1;
+    return cluster.objects[cluster.first_minted].exists && cluster.objects["ada"].epoch > 1;
   }));
   ASSERT_EQ(tenure_cancel(game.client, 1), TENURE_OK);
   expect_no_object_after_closing();

@@ -19,6 +19,10 @@ Activate last_claim(const Rig& rig) {
   return rig.sent(Request::kActivate).back().request.activate();
 }
 
+uint64_t first_number(const Rig& rig) {
+  return rig.sent(Request::kActivate).front().request.activate().request();
+}
+
 }  // namespace
 
 TEST(Claims, AreDatedAndRepeatedAtOnceIfTooOld) {
@@ -57,17 +61,23 @@ TEST(Claims, AnAbsentObjectIsNotFoundEvenAfterAnUnknownAttempt) {
   rig.handlers.clear();
   rig.run(6s);
   EXPECT_EQ(bag.code(), "NOT_FOUND");
-  EXPECT_EQ(last_claim(rig).request(), 2);
+  EXPECT_EQ(last_claim(rig).request(), first_number(rig) + 1);
+}
+
+TEST(Claims, ASessionsNumbersBeginAtRandom) {
+  Rig rig;
+  rig.activate("ada");
+  EXPECT_GT(first_number(rig), uint64_t{1} << 20);
 }
 
 TEST(Claims, AnUnknownMintIsDeleted) {
   Rig rig;
   rig.lose_answers(Request::kMint);
   const Result& minted = rig.claim(Rig::creating(std::nullopt));
-  ASSERT_TRUE(rig.cluster.objects["~g1-101-1"].exists);
+  ASSERT_TRUE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
   rig.run(16s);
   EXPECT_EQ(minted.code(), "UNKNOWN");
-  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+  EXPECT_FALSE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
 }
 
 TEST(Claims, AMintIsNotMadeAgainInAnotherSession) {
@@ -79,7 +89,7 @@ TEST(Claims, AMintIsNotMadeAgainInAnotherSession) {
   rig.run(6s);
   EXPECT_EQ(minted.code(), "UNKNOWN");
   EXPECT_EQ(rig.sent(Request::kMint).size(), 1);
-  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+  EXPECT_FALSE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
 }
 
 TEST(Claims, AMintIsUndoneInTheNextSessionIfItsOwnEndsDuringTheWithdrawal) {
@@ -89,11 +99,11 @@ TEST(Claims, AMintIsUndoneInTheNextSessionIfItsOwnEndsDuringTheWithdrawal) {
   const Result& minted = rig.claim(Rig::creating(std::nullopt));
   rig.run(20s);
   ASSERT_EQ(minted.code(), "UNKNOWN");
-  ASSERT_TRUE(rig.cluster.objects["~g1-101-1"].exists);
+  ASSERT_TRUE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
   rig.cluster.sessions.clear();
   rig.handlers.clear();
   rig.run(10s);
-  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+  EXPECT_FALSE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
 }
 
 TEST(Claims, AMintIsUndoneAfterALongOutage) {
@@ -103,10 +113,10 @@ TEST(Claims, AMintIsUndoneAfterALongOutage) {
   rig.cluster.sessions.clear();
   rig.ignore(Request::kOpenSession);
   rig.run(120s);
-  ASSERT_TRUE(rig.cluster.objects["~g1-101-1"].exists);
+  ASSERT_TRUE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
   rig.handlers.clear();
   rig.run(10s);
-  EXPECT_FALSE(rig.cluster.objects["~g1-101-1"].exists);
+  EXPECT_FALSE(rig.cluster.objects.at(rig.cluster.first_minted).exists);
 }
 
 TEST(Claims, OneThatMayHaveCreatedItsObjectInAnEarlierSessionIsUnknown) {
@@ -191,7 +201,7 @@ TEST(Claims, OneBehindAWaitLearnsWhoTheRealOwnerIs) {
   const Result& behind = rig.activate("ada");
   ASSERT_EQ(behind.code(), "OWNED");
   EXPECT_EQ(behind.verdict->failure().owner_label(), "rival");
-  EXPECT_EQ(last_claim(rig).request(), 1);
+  EXPECT_EQ(last_claim(rig).request(), first_number(rig));
   EXPECT_FALSE(last_claim(rig).create());
 }
 

@@ -97,6 +97,7 @@ Response ModelCluster::activate(const Activate& claim) {
 Response ModelCluster::mint(const Mint& mint) {
   Activate claim;
   claim.set_id(lease_for(mint.session()).lease().mint_prefix() + std::to_string(mint.request()));
+  if (first_minted.empty()) first_minted = claim.id();
   claim.set_session(mint.session());
   claim.set_request(mint.request());
   claim.set_create(true);

@@ -36,6 +36,8 @@ struct ModelCluster {
   bool grants_need_standing = false;
   std::set<uint64_t> sessions;
   std::map<std::string, Record> objects;
+  /// The id of the first mint that arrived.
+  std::string first_minted;
 
  private:
   Response decide(const Request& request);

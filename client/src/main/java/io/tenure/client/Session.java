@@ -18,6 +18,12 @@ import java.util.concurrent.TimeUnit;
  * extended, since revocations may have come and gone unseen; the client opens a new session.
  */
 final class Session {
+  /**
+   * Request numbers begin anywhere below this. A cluster whose disks were put back deals out
+   * session ids again, and a minted id is made of the two.
+   */
+  private static final long FIRST_REQUEST_BOUND = 1L << 52;
+
   private final Context context;
   private final SessionKeeper keeper;
   private final long id;
@@ -38,6 +44,7 @@ final class Session {
     this.keeper = keeper;
     id = lease.getSession();
     mintPrefix = lease.getMintPrefix();
+    lastRequest = context.ports().random().nextLong(FIRST_REQUEST_BOUND);
     leaseEnd = sentAt;
     standingEnd = sentAt;
     extend(lease, sentAt);

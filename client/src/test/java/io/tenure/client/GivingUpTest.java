@@ -33,7 +33,9 @@ class GivingUpTest {
 
   @Test
   void aCancelledMintIsDeletedThoughTheClientClosesAtOnce() {
-    String next = client.mint("purse").id().replaceFirst("1$", "2");
+    String first = client.mint("purse").id();
+    int number = first.lastIndexOf('-') + 1;
+    String next = first.substring(0, number) + (Long.parseLong(first.substring(number)) + 1);
     loop.execute(resume::join);
     assertThat(client.mintAsync("purse", new byte[1]).cancel(false)).isTrue();
     resume.complete(true);

@@ -602,11 +602,13 @@ class RepeatTest {
   void anOvertakenMintTakesANewNumber() {
     var result = new Rig.Result<Holding>();
     rig.client.mint("c", result);
-    rig.next(MINT).refuse(ErrorCode.INVALID);
+    Rig.Sent overtaken = rig.next(MINT);
+    long next = overtaken.request().getMint().getRequest() + 1;
+    overtaken.refuse(ErrorCode.INVALID);
     Rig.Sent again = rig.next(MINT);
-    assertThat(again.request().getMint().getRequest()).isEqualTo(2);
+    assertThat(again.request().getMint().getRequest()).isEqualTo(next);
     again.grant(1);
-    assertThat(result.value.id()).endsWith("2");
+    assertThat(result.value.id()).endsWith("-" + next);
   }
 
   @Test

@@ -581,10 +581,7 @@ class PutBackUnnoticedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "put-back-reuses-sessions: the same disks deal out the same session ids",
-      withExceptions = AssertionError.class)
-  void evenIfGamesAreLetInBeforeTheWord() {
+  void aForgottenMintsIdIsNotMintedAgainIfGamesAreLetInBeforeTheWord() {
     assertThat(mintsBesideAnUndoing(false)).containsOnly("sword");
   }
 
