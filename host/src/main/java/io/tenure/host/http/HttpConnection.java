@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -54,6 +56,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean admitted;
   private boolean overrun;
 
+  /** The caller has shut down its sending side, and may still be listening. */
+  private boolean halfClosed;
+
   private HttpConnection(
       Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
     super(false);
@@ -69,6 +74,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public static void setUp(
       Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
     var connection = new HttpConnection(loop, router, guard, handlers, channel);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     guard.accepted(channel);
     channel
         .pipeline()
@@ -112,6 +118,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       context.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      halfClosed = true;
+      if (!busy || ((DuplexChannel) channel).isOutputShutdown()) {
+        context.close();
+      }
     }
   }
 
@@ -143,7 +154,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
           });
       request.release();
     }
-    channel.config().setAutoRead(waiting.isEmpty());
+    // Netty closes a connection that is asked to read past its end.
+    channel.config().setAutoRead(waiting.isEmpty() && !halfClosed);
   }
 
   private void carryOut(FullHttpRequest request, boolean mayKeep) {
@@ -202,9 +214,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
             written -> {
               sending = false;
               sent.complete(Done.DONE);
-              if (!keepAlive && overrun && written.isSuccess()) {
+              if (!keepAlive && overrun && !halfClosed && written.isSuccess()) {
                 closeOnceDrained();
-              } else if (!keepAlive || !written.isSuccess()) {
+              } else if (!keepAlive || !written.isSuccess() || (halfClosed && waiting.isEmpty())) {
                 channel.close();
               } else if (waiting.isEmpty()) {
                 busy = false;

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpConnectionTest {
@@ -218,6 +219,20 @@ class HttpConnectionTest {
     for (String header : List.of("Origin: http://page.example", "Host: page.example:7480")) {
       assertThat(exchange(post("/echo/a", "{\"count\":1}", header + "\r\nConnection: close")))
           .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aCallerThatShutsDownItsSendingSideGetsEveryAnswerAndThenTheEnd(int calls)
+      throws IOException {
+    try (var socket = new Socket()) {
+      socket.connect(Endpoints.resolve(listener.address()));
+      socket.getOutputStream().write("GET /later HTTP/1.1\r\n\r\n".repeat(calls).getBytes(UTF_8));
+      socket.shutdownOutput();
+
+      String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(answers.split("HTTP/1.1 429", -1)).hasSize(calls + 1);
     }
   }
 
