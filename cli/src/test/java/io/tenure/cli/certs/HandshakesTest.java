@@ -22,12 +22,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -110,6 +112,31 @@ class HandshakesTest {
     }
 
     assertThat(delayed).hasValue(0);
+  }
+
+  /** They need more than the bucket holds, and more than it gains before the host would hang up. */
+  @Test
+  void aCrowdFromManyAddressesAllGetsIn() throws Exception {
+    var crowd = new ArrayList<Future<Boolean>>();
+    for (int i = 0; i < 2_500; i++) {
+      String from = "127.1.%d.%d".formatted(i / 250, i % 250 + 1);
+      crowd.add(strangers.submit(() -> echoesSoonerOrLater(from)));
+    }
+
+    for (Future<Boolean> caller : crowd) {
+      assertThat(caller.get()).isTrue();
+    }
+  }
+
+  private boolean echoesSoonerOrLater(String from) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        return echoes(from, 1);
+      } catch (IOException hungUp) {
+        // It dials again, as a game server would.
+      }
+    }
+    return false;
   }
 
   private long spentNanos() {

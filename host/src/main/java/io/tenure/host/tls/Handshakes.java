@@ -1,5 +1,6 @@
 package io.tenure.host.tls;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,14 +9,10 @@ import io.tenure.core.port.Probe;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its processor time is charged to a token bucket and to the caller's address, and is refunded
  * once the caller has shown a certificate. So strangers are limited, and a fleet is not. While the
- * bucket is empty callers wait, and then the address that owes least goes first.
+ * bucket is empty callers wait.
+ *
+ * <p>A handshake that has begun goes first, since only its end brings the refund. Then comes the
+ * address that owes least, and then a caller that has the time left to finish.
  */
 final class Handshakes {
   private static final int THREADS = 2;
@@ -33,15 +33,22 @@ final class Handshakes {
   private static final long DEBT_HALF_LIFE_NANOS = SECONDS.toNanos(10);
   private static final long LEAST_DEBT_NANOS = 100_000;
 
-  /** An address, with the steps that wait. Later steps go first, since they bring the refunds. */
+  /** A caller that has waited longer may hang up before it is through. */
+  private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
+
+  /** An address. */
   private static final class Source {
-    final SequencedMap<Handshake, Runnable> first = new LinkedHashMap<>();
-    final SequencedMap<Handshake, Runnable> later = new LinkedHashMap<>();
     long debtNanos;
     int connections;
   }
 
-  private record Step(Handshake handshake, Runnable work) {}
+  private record Step(Handshake handshake, Runnable work, boolean first, long queuedAt) {
+    /** The fresh in their order, and then the latest of the rest. */
+    long rankByAge(long now) {
+      long waited = now - queuedAt;
+      return waited < FRESH_NANOS ? -waited : waited;
+    }
+  }
 
   private final Probe probe;
 
@@ -49,8 +56,7 @@ final class Handshakes {
   private final double share;
 
   private final Map<InetAddress, Source> sources = new HashMap<>();
-  private final Source self = new Source();
-  private final Set<Source> waiting = new LinkedHashSet<>();
+  private final Map<Handshake, Step> waiting = new LinkedHashMap<>();
   private long creditNanos = BURST_NANOS;
   private long filledAt = System.nanoTime();
   private long halvedAt = filledAt;
@@ -70,7 +76,7 @@ final class Handshakes {
   }
 
   synchronized Handshake dialled() {
-    return new Handshake(self, true);
+    return new Handshake(new Source(), true);
   }
 
   /** One connection's, which gives it one step at a time. */
@@ -89,13 +95,12 @@ final class Handshakes {
     @Override
     public void execute(Runnable step) {
       synchronized (Handshakes.this) {
-        Source payer = free ? self : source;
-        (begun ? payer.later : payer.first).put(this, step);
+        waiting.put(this, new Step(this, step, !begun, System.nanoTime()));
         if (!free && creditNanos <= 0) {
           probe.count("tls_handshake_delayed");
         }
         begun = true;
-        waiting.add(payer);
+
         Handshakes.this.notifyAll();
       }
     }
@@ -111,8 +116,7 @@ final class Handshakes {
 
     void closed() {
       synchronized (Handshakes.this) {
-        source.first.remove(this);
-        source.later.remove(this);
+        waiting.remove(this);
         source.connections--;
       }
     }
@@ -143,24 +147,26 @@ final class Handshakes {
   }
 
   private synchronized Step take() throws InterruptedException {
-    Source source;
-    while ((source = next()) == null) {
+    Step step;
+    while ((step = next()) == null) {
       NANOSECONDS.timedWait(
           this, waiting.isEmpty() ? Long.MAX_VALUE : (long) ((1 - creditNanos) / share));
     }
-    var step = (source.later.isEmpty() ? source.first : source.later).pollFirstEntry();
-    return new Step(step.getKey(), step.getValue());
+    waiting.remove(step.handshake());
+    return step;
   }
 
-  private @Nullable Source next() {
+  private @Nullable Step next() {
     refill();
-    waiting.removeIf(source -> source.first.isEmpty() && source.later.isEmpty());
-    if (waiting.contains(self)) {
-      return self;
-    }
-    return creditNanos <= 0 || waiting.isEmpty()
-        ? null
-        : Collections.min(waiting, Comparator.comparingLong(source -> source.debtNanos));
+    long now = filledAt;
+    return waiting.values().stream()
+        .filter(step -> step.handshake().free || creditNanos > 0)
+        .min(
+            Comparator.comparing((Step step) -> !step.handshake().free)
+                .thenComparing(Step::first)
+                .thenComparingLong(step -> step.handshake().source.debtNanos)
+                .thenComparingLong(step -> step.rankByAge(now)))
+        .orElse(null);
   }
 
   private void refill() {
