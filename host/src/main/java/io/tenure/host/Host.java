@@ -26,6 +26,7 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabFaults;
+import io.tenure.host.log.HostLog;
 import io.tenure.host.monitor.Monitor;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
@@ -118,6 +119,7 @@ public final class Host implements AutoCloseable {
     clients = roomy ? loop.feeder("clients") : loop;
     http = new Loop("http", onBug);
     this.spec = spec;
+    HostLog.countDropsWith(counters);
     guard = spec.tls() == null ? Guard.NONE : secure(spec.tls());
     listener = new Listener(door, spec.listen(), counters);
     httpListener = new Listener(http, spec.http(), counters);
@@ -328,6 +330,7 @@ public final class Host implements AutoCloseable {
       } else {
         log.error("Stopping, as this host can no longer be trusted. Restarting it is safe.", cause);
       }
+      HostLog.drain();
     } finally {
       Runtime.getRuntime().halt(CRASHED);
     }

@@ -10,6 +10,7 @@ import io.tenure.core.Settings;
 import io.tenure.core.port.Address;
 import io.tenure.host.Host;
 import io.tenure.host.HostSpec;
+import io.tenure.host.log.HostLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,10 +104,12 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
 
   @Override
   public Integer call() {
+
     HostSpec spec;
     Host host;
     try {
       spec = spec(file == null ? HostFile.EMPTY : StrictFile.read(file, HostFile.class));
+      HostLog.install();
       host = Host.start(spec);
     } catch (IllegalArgumentException bad) {
       throw CommandFailure.badInput((file == null ? "" : file + ": ") + bad.getMessage());
@@ -123,7 +126,13 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
             host.httpUrl());
     HeapSizer.start();
     // Java runs this at SIGTERM and at Ctrl-C, and ends when it returns.
-    var handOver = new Thread(host::handOver, "hand-over");
+    var handOver =
+        new Thread(
+            () -> {
+              host.handOver();
+              HostLog.drain();
+            },
+            "hand-over");
     Runtime.getRuntime().addShutdownHook(handOver);
     Long owner = spec.lab() == null ? null : spec.lab().owner();
     if (owner == null) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.host.log.HostLog;
 import io.tenure.host.net.Guard;
 import io.tenure.protocol.tls.Identity.Kind;
 import io.tenure.protocol.wire.ErrorCode;
@@ -56,6 +57,10 @@ record Access(Guard guard, Channel channel) {
   /** Records who asks for each action. Looking is no action. */
   private String logged(HttpRequest request, String operator) {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+      Refusal bar = HostLog.barToOperators();
+      if (bar != null) {
+        throw bar;
+      }
       LOG.info(
           "{} at {} asks {} {}",
           operator.isEmpty() ? "a caller with no certificate" : "operator " + operator,

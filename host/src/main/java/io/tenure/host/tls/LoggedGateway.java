@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.joining;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.Reply;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.host.log.HostLog;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,12 @@ public record LoggedGateway(Gateway gateway) implements Gateway {
   public void handle(Caller caller, Request request, Reply reply) {
     String change = Identity.isOperator(caller.principal()) ? change(request) : null;
     if (change != null) {
+      Refusal bar = HostLog.barToOperators();
+      if (bar != null) {
+        reply.respond(
+            Response.newBuilder().setId(request.getId()).setFailure(bar.failure()).build());
+        return;
+      }
       LOG.info("operator {} asks to {}", caller.principal(), change);
     }
     gateway.handle(caller, request, reply);

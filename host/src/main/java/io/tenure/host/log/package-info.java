@@ -1,0 +1,2 @@
+/** Keeps the host's threads from waiting for whoever reads its log. */
+package io.tenure.host.log;
