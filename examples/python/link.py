@@ -23,6 +23,9 @@ SLOW_MEMORY_SECONDS = 15.0
 CONNECT_SECONDS = 1.0
 PING_SECONDS = 2.0
 GIVE_UP_SECONDS = 8.0
+TICK_SECONDS = 0.25
+SILENT_TICKS = 4
+UPLOAD_BYTES_PER_TICK = 256 << 10
 FRAME_BYTES = (4 << 20) + (64 << 10)
 
 
@@ -74,6 +77,12 @@ class Link:
         self._slow_seconds, self._slow_until = 0.0, -math.inf
         self._unheard_since: float | None = None
         self._probing: asyncio.Task[None] | None = None
+        self._minding: asyncio.Task[None] | None = None
+        self._redials: set[asyncio.Task[None]] = set()
+        self._overtaken = False
+        self._silent_ticks = 0
+        self._unanswered_bytes: dict[int, int] = {}
+        self._cuts = 0  # Connections that were given up since a state was last saved.
 
     def silence(self) -> float:
         """For how long the host has owed a sign of life; for ever, if the connection failed."""
@@ -116,6 +125,9 @@ class Link:
         if errand and not request.activate.wait_ms:
             answer.add_done_callback(lambda _: self._note_if_slow(answer.result(), sent_at))
         self._expect_answer()
+        self._unanswered_bytes[number] = request.ByteSize()
+        if self._minding is None or self._minding.done():
+            self._minding = asyncio.create_task(self._mind_silence(writer))
         writer.write(frame(request))
         try:
             # A wait for an owner, or for a slow host, lasts only while the host is alive.
@@ -137,13 +149,47 @@ class Link:
             self._running.cancel()
 
     def close(self) -> None:
-        for task in self._running, self._probing:
+        for task in self._running, self._probing, self._minding, *self._redials:
             if task:
                 task.cancel()
 
     def _expect_answer(self) -> None:
         if self._unheard_since is None:
             self._unheard_since = time.monotonic()
+
+    async def _mind_silence(self, writer: asyncio.StreamWriter) -> None:
+        """Counts ticks and not time, so that a pause of this process is not blamed on the host."""
+        while self._unanswered_bytes and self._silent_ticks < GIVE_UP_SECONDS / TICK_SECONDS:
+            await asyncio.sleep(TICK_SECONDS)
+            self._silent_ticks += 1
+            # A new connection would overtake a slow upload each time, and end it.
+            backlog = sum(self._unanswered_bytes.values()) << 2 * min(self._cuts, 3)
+            late = self._silent_ticks - SILENT_TICKS - backlog // UPLOAD_BYTES_PER_TICK
+            if self._silent_ticks == 2:
+                writer.write(frame(wire.Request(id=next(self._ids))))
+            elif late >= 0 and late % 2 == 0 and len(self._redials) < 2:
+                redial = asyncio.create_task(self._redial())
+                self._redials.add(redial)
+                redial.add_done_callback(self._redials.discard)
+
+    async def _redial(self) -> None:
+        """A firewall may have forgotten the connection. It has if a new one is answered first."""
+        with contextlib.suppress(OSError, EOFError, DecodeError):
+            reader, writer = await self._connect()
+            with contextlib.closing(writer):
+                writer.write(b"TNC1" + frame(wire.Request(id=1)))
+                async with asyncio.timeout(PING_SECONDS):
+                    length = int.from_bytes(await reader.readexactly(4), "big")
+                    pong = wire.Response.FromString(await reader.readexactly(length))
+            if pong.HasField("done") and self._running:
+                self._cuts, self._trouble = self._cuts + 1, "its connection fell silent"
+                self._overtaken = True
+                self._running.cancel()
+
+    def _heard(self) -> None:
+        self._unheard_since, self._silent_ticks = None, 0
+        for redial in self._redials:
+            redial.cancel()
 
     def _grace(self, errand: Errand, seconds: float) -> float:
         """A slow host must serve each repeat too, ahead of the object's next call."""
@@ -211,7 +257,13 @@ class Link:
         except (OSError, EOFError, DecodeError) as error:
             self._trouble = str(error) or repr(error)
         finally:
-            self._writer, self._unheard_since = None, -math.inf
+            self._heard()
+            self._unanswered_bytes.clear()
+            if self._minding:
+                self._minding.cancel()
+            # The silence of a connection that another has overtaken is not held against the host.
+            self._writer, self._unheard_since = None, None if self._overtaken else -math.inf
+            self._minding, self._overtaken = None, False
             self._dialled.set()
             if watch:
                 watch.cancel()
@@ -259,13 +311,19 @@ class Link:
 
     async def _receive(self, reader: asyncio.StreamReader) -> wire.Response:
         length = int.from_bytes(await reader.readexactly(4), "big")
-        self._unheard_since = None
-        return wire.Response.FromString(await reader.readexactly(length))
+        self._heard()
+        body = bytearray()
+        while len(body) < length:  # A large answer that trickles in is no silence.
+            body += await reader.readexactly(min(length - len(body), 16 << 10))
+            self._heard()
+        return wire.Response.FromString(bytes(body))
 
     def _deliver(self, response: wire.Response, origin: Origin) -> None:
         self._hang_up_if(self._home.objection_to(origin))
         if response.HasField("lease"):
             self._hang_up_if(self._home.objection_to_lease(origin, response.lease))
+        self._unanswered_bytes.pop(response.id, None)
+        self._cuts = 0 if response.HasField("written") else self._cuts
         answer = self._waiting.get(response.id)
         if answer and not answer.done():
             answer.set_result(response)

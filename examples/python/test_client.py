@@ -124,6 +124,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await owned.write(b"shield")
         self.assertEqual(stranger.calls, [])
 
+    async def test_saves_go_on_each_time_that_a_firewall_forgets_the_connections(self) -> None:
+        self.route_to(self.hosts[0])
+        async with Tenure(*self.seeds, timeout=4) as tenure:
+            owned = await tenure.activate("c", "p")
+            for _ in range(4):
+                for host in self.hosts:
+                    host.move_away()
+                await owned.write(b"sword")
+                self.assertGreater(sum(host.count("write") for host in self.hosts), 0)
+
     async def test_most_of_the_seeds_say_which_cluster_is_meant(self) -> None:
         self.hosts[0].origin.cluster = "us"
         for _ in range(20):
