@@ -11,6 +11,7 @@ internal static class Bench
     internal static async Task Run(bool polled, string hosts, string atOnce, string bytes)
     {
         using var client = new Client(new Options(hosts) { Polled = polled });
+        var loop = polled ? new LoopContext() : null;
         var state = new byte[int.Parse(bytes, CultureInfo.InvariantCulture)];
         var clock = Stopwatch.StartNew();
         var players = Task.WhenAll(
@@ -20,6 +21,7 @@ internal static class Bench
         {
             client.Poll(TimeSpan.FromSeconds(1));
         }
+        loop?.Dispose();
         var micros = (await players).SelectMany(cycles => cycles).Order().ToList();
         double cpu = (Cpu() - await cpuBefore).TotalMicroseconds;
         int calls = 3 * micros.Count;

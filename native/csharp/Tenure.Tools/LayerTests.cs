@@ -12,9 +12,14 @@ internal sealed class LayerTests(string hosts)
     internal static async Task Run(string hosts)
     {
         var tests = new LayerTests(hosts);
-        tests.APolledClientEndsTasksOnlyInsidePoll();
-        tests.APolledClientMayBeDisposedOfFromInsidePoll();
-        tests.OrByAThreadThatCodeInsidePollWaitsFor();
+        await tests.AThreadWithNoContextMayNotPoll();
+        using (new LoopContext())
+        {
+            tests.APolledClientEndsTasksOnlyInsidePoll();
+            tests.EveryAwaiterOfOneTaskGoesOnInsidePoll();
+            tests.APolledClientMayBeDisposedOfFromInsidePoll();
+            tests.OrByAThreadThatCodeInsidePollWaitsFor();
+        }
         await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
         await tests.APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing();
         await tests.ACancelledClaimLeavesTheObjectFree();
@@ -104,7 +109,14 @@ internal sealed class LayerTests(string hosts)
         Check(exited.Result);
     }
 
-    internal Task EveryAwaiterOfOneTaskGoesOnInsidePoll()
+    private async Task AThreadWithNoContextMayNotPoll()
+    {
+        using var client = Connect(polled: true);
+        var refusal = await Thrown<InvalidOperationException>(() => Task.FromResult(client.Poll()));
+        Check(refusal.Message.Contains("new LoopContext()", StringComparison.Ordinal));
+    }
+
+    private void EveryAwaiterOfOneTaskGoesOnInsidePoll()
     {
         using var client = Connect(polled: true);
         async Task<int> ThreadAfterConnecting()
@@ -118,7 +130,6 @@ internal sealed class LayerTests(string hosts)
             Check(client.Poll(Tick));
         }
         Check(threads.Result.All(thread => thread == Environment.CurrentManagedThreadId));
-        return threads;
     }
 
     private async Task AnOwnerHearsThatItIsWantedAndThenThatItHasLost()

@@ -168,9 +168,21 @@ namespace Tenure
         /// With <see cref="Options.Polled"/>: ends the tasks that are due, waiting up to <paramref name="wait"/> for the
         /// first. A game loop does not wait. False once the client is closed and all have ended.
         /// </summary>
-        public bool Poll(TimeSpan wait = default) =>
-            polled ? TakeEvents(Arguments.Milliseconds(wait, 0))
-            : throw new InvalidOperationException("This client polls by itself. Set Options.Polled to poll it.");
+        public bool Poll(TimeSpan wait = default)
+        {
+            if (!polled)
+            {
+                throw new InvalidOperationException("This client polls by itself. Set Options.Polled to poll it.");
+            }
+            // .NET resumes only a task's first awaiter in place, and would send the others to the thread pool.
+            var context = SynchronizationContext.Current ?? throw new InvalidOperationException(
+                "This thread has no SynchronizationContext, so awaits could go on beside its loop. Put " +
+                "`using var loop = new LoopContext();` before the loop's first await.");
+            var loop = context as LoopContext;
+            bool open = TakeEvents(loop?.RunDue() == true ? 0 : Arguments.Milliseconds(wait, 0));
+            loop?.RunDue();
+            return open;
+        }
 
         /// <summary>
         /// Ends all ownership at once, and the session after the writes under way: within the timeout and 2 s. Every
@@ -190,6 +202,7 @@ namespace Tenure
             if (polled)
             {
                 PollToTheEnd();
+                (SynchronizationContext.Current as LoopContext)?.RunDue();
             }
             closing.Wait();
         }

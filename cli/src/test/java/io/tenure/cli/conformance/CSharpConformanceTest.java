@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The native library through its C# layer. Without the tools, its check reports the skip. */
 @EnabledIf("hasTools")
@@ -27,13 +26,5 @@ class CSharpConformanceTest extends TransferConformance {
   @Test
   void passesItsOwnTests() throws IOException, InterruptedException {
     succeeds(DOTNET, TOOLS, "test", String.join(",", hosts()));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "polled-awaits-leave-the-loop: .NET resumes only a task's first awaiter in place",
-      withExceptions = AssertionError.class)
-  void everyAwaiterOfOneTaskGoesOnInsidePoll() throws IOException, InterruptedException {
-    succeeds(DOTNET, TOOLS, "test-awaiters", String.join(",", hosts()));
   }
 }
