@@ -6,8 +6,11 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Tenancy;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -25,7 +28,9 @@ import java.util.function.Supplier;
  * when it sent it. All copies of a claim are sent before it ends. Hence one that is dated after
  * both gaps cannot have ended in either, and any other is sent back for a new date.
  *
- * <p>A caller that gives no dates has its withdrawals stored in the shard instead.
+ * <p>A caller that gives no dates has its withdrawals stored in the shard instead. Its claims are
+ * no older than its session. If even that is too old, a claim is served all the same, and the
+ * session's next renewal lists the grant as doubted.
  */
 public final class EndedActivations {
   /** Two generations make at least four minutes of a host's planned load, in a megabyte. */
@@ -59,9 +64,14 @@ public final class EndedActivations {
    *
    * @param position the claim's date; zero if its client gives none
    */
-  public <T> Async<T> ifRecent(
-      ServedShard served, String id, Claimant claimant, long position, Supplier<Async<T>> claim) {
-    if (position > 0 && position < Math.max(forgottenBefore, served.sincePosition())) {
+  public Async<Grant.Builder> ifRecent(
+      ServedShard served,
+      String id,
+      Claimant claimant,
+      long position,
+      Supplier<Async<Grant.Builder>> claim) {
+    long knownSince = Math.max(forgottenBefore, served.sincePosition());
+    if (position > 0 && position < knownSince) {
       probe.count("claim_too_old");
       throw new Refusal(
           Failure.newBuilder()
@@ -81,7 +91,10 @@ public final class EndedActivations {
       throw Grants.ended();
     }
     underWay.addTo(fingerprint, 1);
-    Async<T> outcome = Async.attempt(claim);
+    Async<Grant.Builder> outcome = Async.attempt(claim);
+    if (position == 0 && Ids.positionOf(claimant.session()) < knownSince) {
+      outcome.whenDone(grant -> doubt(served, id, claimant, grant.getEpoch()), _ -> {});
+    }
     outcome.always(
         () -> {
           if (underWay.addTo(fingerprint, -1) == 1) {
@@ -124,6 +137,17 @@ public final class EndedActivations {
   boolean contains(ServedShard served, String id, Claimant claimant) {
     long fingerprint = fingerprint(served, id, claimant);
     return newer.contains(fingerprint) || older.contains(fingerprint);
+  }
+
+  private void doubt(ServedShard served, String id, Claimant claimant, long epoch) {
+    probe.count("undated_grant_doubted");
+    var grant =
+        Tenancy.newBuilder()
+            .setClassName(configView.objectClass(served.table()).getName())
+            .setId(id)
+            .setEpoch(epoch)
+            .setSession(claimant.session());
+    configView.control().sessions().tellDoubted(grant.build());
   }
 
   private void forgetOlder(long before) {

@@ -1,6 +1,7 @@
 package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
@@ -13,16 +14,19 @@ import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Mint;
+import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
+import io.tenure.protocol.wire.Tenancy;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of a claim arrives after its client has withdrawn it, or let its grant go. */
 class LateClaimTest {
@@ -57,24 +61,56 @@ class LateClaimTest {
   @Test
   void norAreCopiesWithNoPosition() {
     sendUndated(claim.toBuilder().setWithdraw(true));
-    assertNoUndatedCopyIsGrantedAfterRestarts();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "stray-grant: only a withdrawal with no position is stored",
-      withExceptions = AssertionError.class)
-  void evenIfTheirWithdrawalHadOne() {
-    assertNoUndatedCopyIsGrantedAfterRestarts();
-  }
-
-  private void assertNoUndatedCopyIsGrantedAfterRestarts() {
     restartEveryHost();
 
     for (int copy = 1; copy <= 2; copy++) {
       Response answer = stage.raw("use", Request.newBuilder().setActivate(claim));
       assertThat(answer.hasGrant()).as("copy %d", copy).isFalse();
     }
+  }
+
+  @Test
+  void anUndatedCopyOfAClaimWithADatedWithdrawalIsListedInTheNextRenewal() {
+    restartEveryHost();
+
+    assertNextRenewalFreesTheObject(sendUndated(claim.toBuilder()));
+  }
+
+  /** The limit. In both runs the next primary has the same disk, and is sent the same bytes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndatedCopyCreatesItsObjectWhetherItIsSlowOrWasGivenUp(boolean givenUp) {
+    Activate.Builder creation = claim.toBuilder().setId("q").setCreate(true);
+    if (givenUp) {
+      send(creation.clone().setWithdraw(true));
+    }
+    restartEveryHost();
+
+    assertThat(sendUndated(creation).getGrant().getCreated()).isTrue();
+  }
+
+  @Test
+  void aSessionThatIsYoungerThanThePrimaryHasNoGrantDoubted() {
+    restartEveryHost();
+    stage.put("use", "inventory", "p", "shield");
+    var open = Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance());
+    long session = stage.raw("use", open).getLease().getSession();
+
+    assertThat(sendUndated(claim.toBuilder().setSession(session)).hasGrant()).isTrue();
+    stage.run(1);
+    var renewal = Request.newBuilder().setRenew(SessionRef.newBuilder().setSession(session));
+    Lease renewed = stage.raw("use", renewal).getLease();
+    assertThat(renewed.getSession()).isEqualTo(session);
+    assertThat(renewed.getDoubtedList()).isEmpty();
+  }
+
+  /** No other claim is made meanwhile, as that would have the grant doubted too. */
+  private void assertNextRenewalFreesTheObject(Response stray) {
+    stage.world.runFor(Duration.ofMillis(50));
+    assertThat(renew().getDoubtedList())
+        .extracting(Tenancy::getId, Tenancy::getEpoch)
+        .contains(tuple("p", stray.getGrant().getEpoch()));
+    releaseAndPassOn(stray);
   }
 
   @Test
@@ -104,15 +140,12 @@ class LateClaimTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stray-grant: with no position, only a withdrawal outlasts the primary",
-      withExceptions = AssertionError.class)
-  void norIsOneWithNoPositionThatWasGrantedAndReleased() {
+  void anUndatedCopyOfAReleasedClaimIsListedInTheNextRenewal() {
     Activate.Builder ended = claim.toBuilder().setRequest(2_001);
     releaseAndPassOn(sendUndated(ended));
     restartEveryHost();
 
-    assertThat(sendUndated(ended).hasGrant()).isFalse();
+    assertNextRenewalFreesTheObject(sendUndated(ended));
   }
 
   @Test
