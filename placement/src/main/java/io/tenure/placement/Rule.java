@@ -99,9 +99,10 @@ public final class Rule {
     return strict && !tag().equals(Site.FREEDISK) && !tag().equals(Site.SHARDS);
   }
 
-  /** Whether it {@link #excludes} a host with some value of its tag, or with none. */
+  /** Whether it may bar hosts. A spread {@link #excludes} only one that lacks its tag. */
   public boolean mayExclude(int replicas) {
-    return form.cap(Form.PASSES, replicas) <= 0 || form.cap(Form.FAILS, replicas) <= 0;
+    return form.cap(Form.PASSES, replicas) <= 0
+        || (form.cap(Form.FAILS, replicas) <= 0 && !(form instanceof Form.Spread));
   }
 
   /** How many replicas breach the rule, in a layout that may be only part of {@code replicas}. */

@@ -45,6 +45,7 @@ public final class ClusterRpc {
   private final Parcels parcels;
   private final ContactWatch contactWatch;
   private final Shortcuts shortcuts;
+  private final AllowedContacts allowedContacts;
   private final Address self;
   private final Map<ClusterRequest.KindCase, Handler> handlers =
       new EnumMap<>(ClusterRequest.KindCase.class);
@@ -75,7 +76,11 @@ public final class ClusterRpc {
     memory = work.memory();
     bundles = new Bundles(scheduler, work, servedShards, this::carry);
     parcels = new Parcels(ports.probe(), memory, servedShards, bundles);
-    contactWatch = new ContactWatch(scheduler, messenger, configView, servedShards::isSetAside);
+    allowedContacts = new AllowedContacts(ports, configView, this::ask);
+    messenger.onDisconnect(allowedContacts::avoid);
+    contactWatch =
+        new ContactWatch(
+            scheduler, messenger, configView, servedShards::isSetAside, allowedContacts::avoid);
     shortcuts = new Shortcuts(scheduler);
     self = ports.self().address();
 
@@ -192,7 +197,23 @@ public final class ClusterRpc {
       ClusterRequest request,
       @Nullable ClusterRequest repeat,
       @Nullable Address failed) {
-    Address shortcut = failed == null ? shortcuts.find(request) : null;
+    if (allowedContacts.areNeeded(seat, request)) {
+      return allowedContacts
+          .choose(request)
+          .then(allowed -> send(seat, request, repeat, failed, allowed.orElse(null)));
+    }
+    return send(seat, request, repeat, failed, failed == null ? shortcuts.find(request) : null);
+  }
+
+  /**
+   * @param shortcut the host to take in place of the usual contact
+   */
+  private Async<ClusterAnswer> send(
+      Seat seat,
+      ClusterRequest request,
+      @Nullable ClusterRequest repeat,
+      @Nullable Address failed,
+      @Nullable Address shortcut) {
     Address contact = shortcut != null ? shortcut : configView.reach().contact(seat);
     if (contact == null || contact.equals(failed) || configView.reach().seemsDark(seat)) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
@@ -221,6 +242,9 @@ public final class ClusterRpc {
               if (shortcut != null) {
                 shortcuts.avoid(shortcut);
               }
+              if (silent) {
+                allowedContacts.avoid(contact);
+              }
               Async<Done> noted = configView.control().contacted(seat, contact, !silent);
               return silent && repeat != null
                   ? noted.then(_ -> send(seat, repeat, null, contact))
@@ -241,6 +265,11 @@ public final class ClusterRpc {
 
   /** One that a player waits for sees a change of primary out, as a client's call does. */
   private Async<ClusterAnswer> deliverWhenServed(ClusterRequest request) {
+    if (request.hasAllowedContacts()) {
+      return configView.isOurs(request.getToSeat())
+          ? Async.of(allowedContacts.offer(request.getTable()))
+          : Async.refused(misdirected());
+    }
     ShardId shard = servedShards.shardOf(request.getTable(), hash(request));
     Async<Done> failover =
         isBackground(request) || servedShards.at(shard) != null
@@ -263,6 +292,7 @@ public final class ClusterRpc {
           ? answer.map(plain -> withShortcut(plain, shard))
           : answer;
     }
+    allowedContacts.requireAllowed(servedShards.primaryAddress(shard), request);
     ClusterRequest onward = request.toBuilder().setForwarded(true).build();
     int timeoutMs = request.getTimeoutMs();
     // A sweep may wait long and is in no hurry, so watching it would cost more than it saves.

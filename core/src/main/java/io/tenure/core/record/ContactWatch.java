@@ -14,6 +14,7 @@ import io.tenure.protocol.wire.Empty;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Keeps requests away from another cluster's sick or silent contact. Word of it would come with the
@@ -27,6 +28,7 @@ final class ContactWatch {
   private final Messenger messenger;
   private final ConfigView configView;
   private final BooleanSupplier setAside;
+  private final Consumer<Address> sickContacts;
 
   /** Whether each contact answered. All its overdue requests share a probe, and for a while. */
   private final Map<Address, Async<Boolean>> probes = new HashMap<>();
@@ -35,7 +37,12 @@ final class ContactWatch {
    * @param setAside whether this host has been judged sick
    */
   ContactWatch(
-      Scheduler scheduler, Messenger messenger, ConfigView configView, BooleanSupplier setAside) {
+      Scheduler scheduler,
+      Messenger messenger,
+      ConfigView configView,
+      BooleanSupplier setAside,
+      Consumer<Address> sickContacts) {
+    this.sickContacts = sickContacts;
     this.scheduler = scheduler;
     this.messenger = messenger;
     this.configView = configView;
@@ -83,6 +90,7 @@ final class ContactWatch {
   }
 
   private void avoid(Peer contact) {
+    sickContacts.accept(contact.address());
     configView.group().configuration().getSeatsList().stream()
         .filter(seat -> seat.getCluster().equals(contact.cluster()))
         .findAny()

@@ -69,6 +69,10 @@ public final class ServedShards {
     return configView.view().shardCount();
   }
 
+  @Nullable Address primaryAddress(ShardId shard) {
+    return shards.primaryAddress(shard);
+  }
+
   /** See {@link Shards#failover}. */
   public @Nullable Async<Done> failover(ShardId shard) {
     return shards.failover(shard);

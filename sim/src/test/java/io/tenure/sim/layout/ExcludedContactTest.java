@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of a standby cluster's hosts are in a rack that a class's strict rule excludes. */
 class ExcludedContactTest {
@@ -39,9 +39,6 @@ class ExcludedContactTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "excluded-host-forwards-states: contacts are dealt whatever the rules say",
-      withExceptions = AssertionError.class)
   void noCopyIsSentToAnExcludedHost() {
     start(VAULT);
 
@@ -49,24 +46,41 @@ class ExcludedContactTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "excluded-host-forwards-states: all classes share their contacts",
-      withExceptions = AssertionError.class)
-  void evenIfAnotherClassExcludesAllTheOthers() {
+  void noCopyIsSentToAnExcludedHostThoughAnotherClassExcludesAllTheOthers() {
     start(VAULT, new ClassSpec("scratch", 2, false, List.of("rack = barred")));
 
     assertSavesAvoidTheBarredRack();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "excluded-host-forwards-states: any door stands in for a silent contact",
-      withExceptions = AssertionError.class)
-  void orTheOthersAreOutOfReach() {
+  void noCopyIsSentToAnExcludedHostThoughTheOthersAreOutOfReach() {
     start(VAULT);
     world.network().cut(group.hosts("a"), group.hosts("b").subList(0, 3));
 
     assertSavesAvoidTheBarredRack();
+  }
+
+  @Test
+  void savesAndMovesGoOnAroundExcludedHostsWhileEachAllowedOneIsDownInTurn() {
+    start(VAULT);
+    watchTheState();
+    for (var host : group.hosts("b").subList(0, 3)) {
+      host.pause();
+      world.runFor(ofSeconds(5));
+      held.forEach(each -> world.await(game.write(each, STATE)));
+      host.resume();
+      world.runFor(ofSeconds(20));
+    }
+    SimClient there = group.client("b");
+    held.forEach(each -> world.await(game.release(each)));
+    var back =
+        held.stream()
+            .map(each -> world.await(there.activate("vault", each.id(), Claim.FAIL)))
+            .toList();
+    back.forEach(each -> world.await(there.release(each)));
+    held.forEach(each -> world.await(game.activate("vault", each.id(), Claim.FAIL)));
+
+    assertTheBarredRackGotNothing();
   }
 
   private void start(ClassSpec... classes) {
@@ -80,7 +94,7 @@ class ExcludedContactTest {
     world.runFor(ofSeconds(5));
   }
 
-  private void assertSavesAvoidTheBarredRack() {
+  private void watchTheState() {
     world
         .network()
         .watch(
@@ -89,9 +103,17 @@ class ExcludedContactTest {
                 sentTheState.add(flight.to());
               }
             });
+  }
+
+  private void assertSavesAvoidTheBarredRack() {
+    watchTheState();
     held.forEach(each -> game.write(each, STATE));
     world.runFor(ofSeconds(15));
 
+    assertTheBarredRackGotNothing();
+  }
+
+  private void assertTheBarredRackGotNothing() {
     assertThat(sentTheState)
         .isNotEmpty()
         .doesNotContainAnyElementsOf(group.hosts("b").subList(3, 6));
