@@ -58,7 +58,7 @@ public final class Contacts {
     ClusterCard card = cards.get(cluster);
     List<String> doors = card == null ? List.of() : card.getDoorsList();
     long now = scheduler.nowNanos();
-    return Stream.concat(doors.stream().map(Address::new), dealt(cluster).stream())
+    return Stream.concat(addressesIn(cluster, doors).stream(), dealt(cluster).stream())
         .distinct()
         .sorted(Comparator.comparingLong(address -> shunnedForNanos(address, now)))
         .toList();
@@ -103,10 +103,16 @@ public final class Contacts {
       }
       // A new leader has no list at first, and the old contacts are likely to be good still.
       if (cluster.getContactsCount() > 0) {
-        dealt.put(cluster.getId(), cluster.getContactsList().stream().map(Address::new).toList());
+        dealt.put(cluster.getId(), addressesIn(cluster.getId(), cluster.getContactsList()));
       }
     }
     listener.run();
+  }
+
+  private List<Address> addressesIn(long cluster, List<String> texts) {
+    ClusterCard card = cards.get(cluster);
+    String meantFor = card == null ? "" : card.getName() + "/";
+    return texts.stream().map(text -> new Address(text, meantFor)).toList();
   }
 
   boolean isShunned(@Nullable Address contact) {

@@ -1,7 +1,40 @@
 package io.tenure.core.port;
 
-/** Where a host listens for hosts and clients, as {@code host:port}. */
-public record Address(String text) {
+/**
+ * Where a host listens for hosts and clients, as {@code host:port}.
+ *
+ * @param meantFor who is expected there: {@code cluster/name}, {@code cluster/} for any of a
+ *     cluster's hosts, or empty for anyone, as at a seed. A certificate names no port, so with TLS
+ *     it is this that keeps a packet from another host of the same machine. It is no part of
+ *     equality, since an address has one listener whoever is expected
+ */
+public record Address(String text, String meantFor) {
+  public Address(String text) {
+    this(text, "");
+  }
+
+  /** An empty name stands for any of the cluster's hosts. */
+  public Address of(String cluster, String name) {
+    return new Address(text, cluster + "/" + name);
+  }
+
+  /** Whether packets for this may go to a host, given as {@code cluster/name}. */
+  public boolean isMeantFor(String host) {
+    return meantFor.equals(host)
+        || meantFor.isEmpty()
+        || (meantFor.endsWith("/") && host.startsWith(meantFor));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Address address && text.equals(address.text);
+  }
+
+  @Override
+  public int hashCode() {
+    return text.hashCode();
+  }
+
   @Override
   public String toString() {
     return text;

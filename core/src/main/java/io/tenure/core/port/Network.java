@@ -24,10 +24,8 @@ public interface Network {
 
   void listen(Receiver receiver);
 
-  /**
-   * Whether packets for an address that is not the peer's own, such as a seed, may have reached it.
-   */
-  default boolean mayBeAt(Peer peer, Address alias) {
+  /** Whether packets for an address may have reached the peer, so that it may answer them. */
+  default boolean mayBeAt(Peer peer, Address called) {
     return true;
   }
 

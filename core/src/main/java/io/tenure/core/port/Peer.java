@@ -6,6 +6,10 @@ package io.tenure.core.port;
  * @param incarnation random and new at every start, since a restored disk looks like a restart
  */
 public record Peer(String cluster, String name, long incarnation, Address address) {
+  public Peer {
+    address = address.of(cluster, name);
+  }
+
   @Override
   public String toString() {
     return cluster + "/" + name;

@@ -446,7 +446,9 @@ public final class Messenger {
 
   private void relayed(Peer lastHop, RelayedPacket envelope) {
     if (!envelope.getPassedOn()) {
-      send(new Address(envelope.getTo()), envelope.toBuilder().setPassedOn(true).build());
+      send(
+          new Address(envelope.getTo(), envelope.getMeantFor()),
+          envelope.toBuilder().setPassedOn(true).build());
       return;
     }
     Packet packet = Relays.unwrap(envelope, head.parsers.get(envelope.getTypeId()));
@@ -487,8 +489,7 @@ public final class Messenger {
     }
     if (packet.call() < 0) {
       Call call = calls.get(-packet.call());
-      if (call != null
-          && (from.address().equals(call.to) || ports.network().mayBeAt(from, call.to))) {
+      if (call != null && ports.network().mayBeAt(from, call.to)) {
         calls.remove(-packet.call());
         call.timer.cancel();
         call.reply.complete(packet.body());

@@ -24,6 +24,7 @@ public final class Relays {
                 .setIncarnation(from.incarnation())
                 .setAddress(from.address().text()))
         .setTo(to.text())
+        .setMeantFor(to.meantFor())
         .setTypeId(Network.typeId(packet.body()))
         .setGroup(packet.group())
         .setClusterId(packet.clusterId())

@@ -17,8 +17,11 @@ import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.LinkHello;
 import io.tenure.core.wire.RelayedPacket;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One connection between two hosts, in the format of link.proto. Both send on it. */
@@ -53,6 +56,13 @@ final class Link extends Framed {
   private final Way way;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
+
+  /** With TLS, the one host that the other end's certificate is bound to. */
+  private Optional<String> certified = Optional.empty();
+
+  /** Until it is connected: whom the packets that wait in it are meant for. */
+  private final Set<String> awaited = new HashSet<>();
+
   private boolean unused = true;
   private boolean parting;
   private int idleSweeps;
@@ -145,12 +155,39 @@ final class Link extends Framed {
 
   void attach(Channel connected) {
     channel = connected;
+    certified = network.guard().boundHost(connected);
     silence.sent();
     install(connected.pipeline(), HEADER_BYTES + Network.MAX_BODY_BYTES);
     outbox.attach(connected);
     if (parting && forerunner != null) {
       connected.close();
     }
+  }
+
+  Optional<String> certified() {
+    return certified;
+  }
+
+  boolean mayCarry(Address to) {
+    return certified.isEmpty() || to.isMeantFor(certified.get());
+  }
+
+  /** Whether a packet for that address may be sent now. The handshake checks those that wait. */
+  boolean takesFor(Address to) {
+    if (channel == null) {
+      awaited.add(to.meantFor());
+    } else if (!mayCarry(to)) {
+      // Its own host may have gone without a word, and left the address to the one that is meant.
+      silence.sent();
+      return false;
+    }
+    return true;
+  }
+
+  /** Whether all the packets that wait are meant for the host that a certificate is bound to. */
+  boolean mayGoTo(Optional<String> host) {
+    return host.isEmpty()
+        || awaited.stream().allMatch(each -> new Address("", each).isMeantFor(host.get()));
   }
 
   /** A peer that is this far behind is sent nothing more for now. */

@@ -133,11 +133,17 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
-  public boolean mayBeAt(Peer peer, Address alias) {
-    Set<Optional<String>> hosts = reached.getOrDefault(alias, Set.of());
+  public boolean mayBeAt(Peer peer, Address called) {
+    String host = peer.address().meantFor();
     return !guard.encrypts()
-        || hosts.contains(Optional.<String>empty())
-        || hosts.contains(Optional.of(peer.toString()));
+        || (called.isMeantFor(host)
+            && (peer.address().equals(called)
+                || wasMetAt(called, Optional.empty())
+                || wasMetAt(called, Optional.of(host))));
+  }
+
+  private boolean wasMetAt(Address address, Optional<String> host) {
+    return reached.getOrDefault(address, Set.of()).contains(host);
   }
 
   Guard guard() {
@@ -154,9 +160,18 @@ public final class TcpNetwork implements Network {
 
   private @Nullable Link linkWithRoom(Address to, Way way) {
     Link link = routes(way).get(to);
+    if (link != null && !link.mayCarry(to) && !link.dialled() && !wasMetAt(to, link.certified())) {
+      // Its host only says that it listens there.
+      link.leave();
+      link = null;
+    }
     if (link == null) {
       link = route(to, way);
       dial(link, to, CONNECT_MS);
+    }
+    if (guard.encrypts() && !link.takesFor(to)) {
+      probe.count("packet_dropped_for_other_host");
+      return null;
     }
     if (link.isFull()) {
       probe.count("packet_dropped_for_slow_peer");
@@ -399,12 +414,21 @@ public final class TcpNetwork implements Network {
                 reached.computeIfAbsent(to, _ -> new HashSet<>()).add(guard.boundHost(channel));
                 channel.pipeline().remove(UntilLinked.class);
                 channel.write(Unpooled.copiedBuffer(Link.FORMAT, StandardCharsets.US_ASCII));
-                attach(link, channel);
+                attach(link.mayGoTo(guard.boundHost(channel)) ? link : emptied(link, to), channel);
               } else {
                 channel.close();
                 failed(link, to, !(shown.cause() instanceof SslHandshakeTimeoutException));
               }
             });
+  }
+
+  /** Another host listens there than the link's packets are for. Its connection is kept. */
+  private Link emptied(Link link, Address to) {
+    probe.count("packet_dropped_for_other_host");
+    link.drop();
+    var empty = new Link(this, new Outbox(outboxes), self, to, link.way());
+    routes(link.way()).putIfAbsent(to, empty);
+    return empty;
   }
 
   private void attach(Link link, Channel channel) {

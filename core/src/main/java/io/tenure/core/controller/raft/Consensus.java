@@ -360,14 +360,15 @@ public final class Consensus {
   }
 
   private void send(Voter to, RaftEnvelope.Builder envelope) {
+    Address address = runs.addressOf(to).of(ports.self().cluster(), to.name());
     RaftEnvelope message = envelope.setEra(log.era()).addAllRuns(runs.all()).build();
     if (log.voters().getVotersCount() > 2) {
-      messenger.send(runs.addressOf(to), message);
+      messenger.send(address, message);
       return;
     }
     // A sole voter that crashed having sent more than it had synced would pass for a restored disk.
     log.flush();
-    log.afterSync(() -> messenger.send(runs.addressOf(to), message));
+    log.afterSync(() -> messenger.send(address, message));
   }
 
   /** Stops a voter that a recovery left behind, before it and its like run a second controller. */
