@@ -121,6 +121,9 @@ public sealed interface ConfigChange {
   /** Has every later restore read that archive's list of erased objects. */
   record NoteErasures(ArchivePlace archive) implements ConfigChange {}
 
+  /** Has hosts refuse unbound certificates, as those of a new group do from the start. */
+  record BindCertificates() implements ConfigChange {}
+
   /** Gives up what a retired cluster never handed over. */
   record Abandon(String cluster) implements ConfigChange {
     @Override

@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClassHeir;
 import io.tenure.core.wire.Configuration;
@@ -148,6 +149,7 @@ public final class NextConfiguration {
       case ConfigChange.BeginRestore restore -> Restoring.begin(next, restore);
       case ConfigChange.EndRestore _ -> Restoring.end(next);
       case ConfigChange.NoteErasures(var archive) -> Restoring.noteErasures(next, archive);
+      case ConfigChange.BindCertificates _ -> bindCertificates();
       case ConfigChange.Abandon(var cluster) -> {
         Abandonment.apply(next, cluster, world);
         yield "abandon " + cluster;
@@ -163,8 +165,17 @@ public final class NextConfiguration {
             .min(Comparator.comparing(Seat::getCluster))
             .orElseThrow()
             .getClusterId());
-    Classes.apply(next, classes, world);
+    Classes.apply(next.setBoundCertificates(true), classes, world);
     return "found the group with " + String.join(", ", clusters);
+  }
+
+  private String bindCertificates() {
+    List<String> older = Gate.keptShutBy(next, world, Release.V0_5);
+    if (!older.isEmpty()) {
+      throw invalid("this needs release %s on every host; upgrade %s first", Release.V0_5, older);
+    }
+    next.setBoundCertificates(true);
+    return "refuse unbound certificates";
   }
 
   private String inject(List<String> clusters, @Nullable String heir) {
