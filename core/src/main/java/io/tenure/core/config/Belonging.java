@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Which group a cluster with no configuration comes to be in. The choice is for good, and any
  * stranger may offer a configuration, so it takes an operator's naming of this very cluster or of
- * its group, or the word of most of its seeds.
+ * its group, or, with TLS or on loopback, the word of most of its seeds.
  */
 final class Belonging {
   private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
@@ -125,7 +125,9 @@ final class Belonging {
       parts.count("foreign_group_ignored");
     } else if (names(offer) || parts.messenger().namedGroup().is(offer.getGroup())) {
       acceptor.learn(offer);
-    } else if (parts.controller().leading() && !polling) {
+    } else if (parts.controller().leading()
+        && !polling
+        && !parts.messenger().namedGroup().isMissing()) {
       polling = true;
       seeds.take().whenDone(poll -> decide(offer, poll), never -> polling = false);
     }

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * vote, it must be won again with those added.
  *
  * <p>A host that names its group needs no vote: it joins the cluster of that group, and no other.
+ * One that should name it, and does not, joins only a cluster that is in no group yet.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
@@ -134,6 +135,11 @@ final class Vetting {
         throw doubted(
             "has found a cluster named %s at %s, but that is not in %s yet. Run `tenure config add`, or correct --group or --join"
                 .formatted(leader.getCluster(), leader.getAddress(), named));
+      }
+      if (named.isMissing() && leader.getGroup() != 0) {
+        throw doubted(
+            "has found a cluster named %s at %s, but without TLS a new host must name its group. Restart it with --group and the id that `tenure status` shows in your own group"
+                .formatted(leader.getCluster(), leader.getAddress()));
       }
       if (named.isGiven() || seeds.isEmpty()) {
         return Async.of(leader);

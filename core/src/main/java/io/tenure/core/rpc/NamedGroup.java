@@ -15,6 +15,7 @@ public final class NamedGroup {
 
   private final @Nullable String id;
   private @Nullable String doubt;
+  private boolean required;
 
   NamedGroup(@Nullable String id) {
     this.id = id;
@@ -22,6 +23,16 @@ public final class NamedGroup {
 
   public boolean isGiven() {
     return id != null;
+  }
+
+  /** Before the host starts, if it has no TLS and is not on loopback. */
+  public void require() {
+    required = true;
+  }
+
+  /** Whether the host must not take its seeds' word for which group is its own. */
+  public boolean isMissing() {
+    return required && id == null;
   }
 
   public boolean is(long group) {

@@ -92,6 +92,49 @@ class NamedGroupTest {
         .hasMessageContaining("correct --group or --data");
   }
 
+  @Test
+  void anExposedHostJoinsNoGroupUntilItNamesOne() {
+    String id = ours.namedGroup;
+    ours.namedGroup = null;
+    ours.exposed = true;
+    Machine<Rig.Host> astray = startHost("x", seed(theirs, "x"));
+    Machine<Rig.Host> fresh = startHost("a", seed(ours, "a"));
+
+    assertThat(List.of(astray, fresh)).allMatch(NamedGroupTest::isInNoGroup);
+    assertThat(astray.get().controller().clusterId()).isZero();
+    assertThat(fresh.get().controller().problem()).contains("--group", "`tenure status`");
+
+    ours.namedGroup = id;
+    fresh.restart();
+    ours.world.runFor(ofSeconds(30));
+    assertThat(fresh.get().group().active()).isTrue();
+  }
+
+  @Test
+  void anExposedClusterThatNamesNoGroupFollowsOnlyOneThatAddsIt() {
+    ours.namedGroup = null;
+    ours.exposed = true;
+    ours.build("m", 3, List.of(seed(theirs, "x")));
+    ours.build("n", 3, List.of(seed(ours, "a")));
+    ours.world.runFor(ofSeconds(30));
+    assertThat(ours.hosts("m")).allMatch(NamedGroupTest::isInNoGroup);
+
+    ours.change("a", Rig.add("n"));
+    ours.world.runFor(ofSeconds(30));
+    assertThat(ours.hosts("n")).allMatch(host -> host.get().group().active());
+  }
+
+  @Test
+  void exposedHostsFoundAGroupAndRestartInItWithNoId() {
+    var fresh = new Rig(ours.world);
+    fresh.exposed = true;
+    fresh.found("pq", "");
+    fresh.hosts("q").getFirst().restart();
+    ours.world.runFor(ofSeconds(30));
+
+    assertThat(fresh.hosts("q")).allMatch(host -> host.get().group().active());
+  }
+
   private Machine<Rig.Host> startHost(String cluster, Address... seeds) {
     Machine<Rig.Host> host = ours.host(cluster, "h9", "r9", () -> List.of(seeds)).start();
     ours.world.runFor(ofSeconds(30));

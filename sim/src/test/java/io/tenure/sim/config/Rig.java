@@ -47,6 +47,9 @@ final class Rig {
   /** The group that hosts name, from their next start; null for none. */
   String namedGroup;
 
+  /** Whether hosts are beyond loopback with no TLS, from their next start. */
+  boolean exposed;
+
   Rig(World world) {
     this.world = world;
     referee = new Referee(world, this::running);
@@ -112,6 +115,9 @@ final class Rig {
               new GroupMember(ports, settings, messenger, controller, controller.roster(), seeds);
           if (namedGroup != null) {
             messenger.nameGroup(namedGroup);
+          }
+          if (exposed) {
+            messenger.namedGroup().require();
           }
           referee.follow(group);
           controller.start();
