@@ -62,6 +62,11 @@ public final class Survey {
     public Head head() {
       return answer.getHead();
     }
+
+    /** Whether its head has yet to be verified. Only an inherited one comes with a version. */
+    boolean isCandidate() {
+      return answer.getVersion() == 0;
+    }
   }
 
   /** Every seat's answer. */

@@ -23,6 +23,9 @@ import java.util.function.Predicate;
  * Finds out whether a record from before a rebuild is still the object. If it had left, the seat
  * that it left for has a later record, since each keeps one of every name that came. If that seat
  * has none, it never will: the rebuild began an era, and no move ends in another than it began in.
+ *
+ * <p>The one exception is an arrival that is {@linkplain Doubt#unconfirmed unconfirmed}, and turns
+ * up with its holder. That is verified too, and gives way if the object has gone on elsewhere.
  */
 public final class Verification implements Doubt.Judge {
   private final Probe probe;
@@ -45,22 +48,48 @@ public final class Verification implements Doubt.Judge {
             ? Async.DONE
             : directory.restore(table, id, seat);
     Peek candidates = Peek.newBuilder().setCandidates(true).build();
+    int era = configView.group().configuration().getEra();
     return entered
         .then(_ -> survey.ask(table, id, candidates, other -> other != seat))
-        .map(others -> doubt -> judge(table, seat, id, doubt, others));
+        .map(others -> doubt -> judge(table, seat, id, doubt, others, era));
   }
 
-  private Head judge(int table, int seat, String id, Doubt found, Survey.Sightings others) {
+  private Head judge(
+      int table, int seat, String id, Doubt found, Survey.Sightings others, int heardInEra) {
+    // After another loss, a seat may show what it did not, and take this one's silence for consent.
+    if (configView.group().configuration().getEra() != heardInEra) {
+      throw Refusals.superseded();
+    }
     Loss loss = configView.losses().missing(table, seat, id).atSeat();
     long returnsBelow =
         found.mayMissReturn()
             ? Epochs.generationOfEra(Rebuilds.lastEra(configView.group().configuration(), seat) + 1)
             : 0;
-    Head candidate = asPointedTo(seat, loss, returnsBelow, found.candidate(), others);
-    var doubt = new Doubt(candidate, found.rebuilds(), found.mayMissReturn());
-    return mustStayBlank(seat, loss, doubt.candidate(), others)
-        ? Head.getDefaultInstance()
-        : verdict(table, id, doubt, others);
+    Doubt doubt = found.about(asPointedTo(seat, loss, returnsBelow, found.candidate(), others));
+    if (mustStayBlank(seat, loss, doubt.candidate(), others)) {
+      return Head.getDefaultInstance();
+    }
+    Optional<Survey.Sighting> rival =
+        doubt.unconfirmed() ? rival(seat, doubt.candidate(), others) : Optional.empty();
+    return rival.map(Verification::pointerTo).orElseGet(() -> verdict(table, id, doubt, others));
+  }
+
+  /**
+   * Where the object has gone on, if an unconfirmed candidate was passed over. That need not be at
+   * a later generation. A lower candidate is no rival, as it will give way to this one.
+   */
+  static Optional<Survey.Sighting> rival(int seat, Head candidate, Survey.Sightings others) {
+    // A creation is one above the tombstone that came.
+    long arrivedAt = candidate.getGeneration() - (candidate.getCreated() ? 1 : 0);
+    Predicate<Survey.Sighting> isRival =
+        each ->
+            holds(each.head())
+                ? !each.isCandidate() || each.head().getGeneration() >= candidate.getGeneration()
+                : !each.isCandidate()
+                    && each.head().getCarrying() != Head.Kind.NONE
+                    && each.head().getGeneration() >= arrivedAt
+                    && !leadsTo(seat, each.head());
+    return new Survey.Sightings(others.all().stream().filter(isRival).toList()).latest();
   }
 
   /**
@@ -124,7 +153,8 @@ public final class Verification implements Doubt.Judge {
     if (!doubt.isTrusted() || mayHaveArrived) {
       // Inheriting raises it past every forgotten grant. But after each earlier rebuild it may have
       // been inherited and moved on too few replicas, and that been forgotten too.
-      int forgotten = candidate.getKind() == Head.Kind.HELD ? 2 * (doubt.rebuilds().size() - 1) : 0;
+      int forgotten =
+          candidate.getKind() == Head.Kind.HELD ? 2 * Math.max(0, doubt.rebuilds().size() - 1) : 0;
       return kept.setGeneration(candidate.getGeneration() + forgotten).build();
     }
     // An older copy may have missed whole moves.
@@ -209,10 +239,18 @@ public final class Verification implements Doubt.Judge {
 
   private void requireAllAnswered(int table, Doubt doubt, List<Survey.Sighting> others) {
     for (Survey.Sighting other : others) {
-      if (other.refusal() != null && mayHaveGoneTo(table, doubt, other)) {
-        throw inDoubt(
-            other,
-            "which must answer first, or be retired and abandoned: " + other.refusal().reason());
+      if (other.refusal() == null) {
+        continue;
+      }
+      String why =
+          "which must answer first, or be retired and abandoned: " + other.refusal().reason();
+      if (mayHaveGoneTo(table, doubt, other)) {
+        throw inDoubt(other, why);
+      }
+      if (doubt.unconfirmed()) {
+        throw Refusals.unavailable(
+            "no standby that is left has the object's last change, so it may have stayed in %s, %s"
+                .formatted(configView.seat(other.seat()).getCluster(), why));
       }
     }
   }

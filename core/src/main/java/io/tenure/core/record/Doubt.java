@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  * That may have forgotten granting the object and sending it on, so this is only a candidate. It
  * may even have forgotten that the object came, if the outcome of that was unknown.
  *
- * @param rebuilds each that may have forgotten something later; at least one
+ * @param rebuilds each that may have forgotten something later
  * @param mayMissReturn a rebuilt cluster has kept it since the seat was joined and received objects
+ * @param unconfirmed only a standby that is gone could have had it. So an earlier reading of the
+ *     standbys may have shown none, and another seat may have kept the object for that reason
  */
-public record Doubt(Head candidate, List<Rebuild> rebuilds, boolean mayMissReturn) {
+public record Doubt(
+    Head candidate, List<Rebuild> rebuilds, boolean mayMissReturn, boolean unconfirmed) {
   /** Before any seat has been asked. */
   static final Verdict UNHEARD = _ -> null;
 
@@ -30,6 +33,14 @@ public record Doubt(Head candidate, List<Rebuild> rebuilds, boolean mayMissRetur
   /** Reaches a verdict by asking other seats, so it runs outside the record's turn. */
   public interface Judge {
     Async<Verdict> hear(int table, int seat, String id, Doubt met);
+  }
+
+  public boolean needsVerdict() {
+    return unconfirmed || !rebuilds.isEmpty();
+  }
+
+  public Doubt about(Head other) {
+    return new Doubt(other, rebuilds, mayMissReturn, unconfirmed);
   }
 
   /** Whether an operator has kept copies of the class that may lack acknowledged writes. */

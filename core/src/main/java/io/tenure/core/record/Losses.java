@@ -37,6 +37,14 @@ public final class Losses {
     return missing(table, seat, id).atSeat() != Loss.NOTHING;
   }
 
+  /**
+   * Whether a superseded holder's record counts only if a standby has it. After a loss, another
+   * seat may have kept the object, or started it again, as those standbys showed nothing.
+   */
+  public boolean needsConfirming(int seat, Head held) {
+    return held.getUnconfirmed() && gone().anyAfter(configView.seat(seat).getJoinedVersion());
+  }
+
   /** Whether having no record anywhere means that the id is lost. */
   public boolean isLostUnlessRecorded(int table, String id) {
     int first = configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);

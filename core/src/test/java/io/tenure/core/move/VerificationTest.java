@@ -8,7 +8,10 @@ import io.tenure.core.config.change.Loss;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An heir finds the object at generation 8, and other seats have records of generation 9. */
 class VerificationTest {
@@ -57,6 +60,39 @@ class VerificationTest {
   @Test
   void whereRecordsWereWrittenOffSuchAPointerMayHaveSeenOneOfThem() {
     assertThat(generation(Loss.SHARD, inferred(HERE, 9))).isEqualTo(8);
+  }
+
+  /** The unconfirmed candidate is held at generation 9, and the other record is at another seat. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # kind  | generation | carried to | verified | candidate was created | gives way
+          HELD    | 9          | 0          | true     | false                 | true
+          DELETED | 7          | 0          | true     | true                  | true
+          HELD    | 9          | 0          | false    | false                 | true
+          HELD    | 8          | 0          | false    | false                 | false
+          MOVED   | 9          | 3          | true     | false                 | true
+          MOVED   | 8          | 3          | true     | true                  | true
+          MOVED   | 8          | 3          | true     | false                 | false
+          MOVED   | 9          | 3          | false    | false                 | false
+          MOVED   | 9          | 1          | true     | false                 | false
+          """)
+  void anUnconfirmedCandidateGivesWayToAnObjectThatHasGoneOn(
+      Head.Kind kind,
+      long generation,
+      int to,
+      boolean verified,
+      boolean created,
+      boolean givesWay) {
+    var candidate = Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(9).setCreated(created);
+    var other = Head.newBuilder().setKind(kind).setGeneration(generation).setMovedTo(to);
+    other.setCarrying(to == 0 ? Head.Kind.NONE : Head.Kind.HELD);
+    var answer = ClusterAnswer.newBuilder().setHead(other).setVersion(verified ? 5 : 0).build();
+    var others = new Survey.Sightings(List.of(new Survey.Sighting(SECOND, answer, null)));
+
+    assertThat(Verification.rival(HERE, candidate.build(), others).isPresent()).isEqualTo(givesWay);
   }
 
   private static Head.Builder inferred(int seat, long generation) {

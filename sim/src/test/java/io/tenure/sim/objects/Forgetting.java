@@ -100,7 +100,7 @@ record Forgetting(Stage stage) {
         .orElseThrow();
   }
 
-  private static int shardOf(String key) {
+  static int shardOf(String key) {
     return Ids.shard(Ids.hash(key), SHARDS);
   }
 }

@@ -30,6 +30,14 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return version != 0 && version <= asOf;
   }
 
+  /** Whether a later version abandoned any cluster, or gave anything up. A rebuild always does. */
+  public boolean anyAfter(long version) {
+    return LongStream.concat(
+            configuration.getLossesList().stream().mapToLong(ShardLoss::getVersion),
+            configuration.getSeatsList().stream().mapToLong(Seat::getAbandonedVersion))
+        .anyMatch(wentIn -> wentIn > version && wentIn <= asOf);
+  }
+
   /** Which of a table's shards are meant. Each cluster has its own number of them. */
   public interface Part {
     Part ANY = (_, _) -> true;
