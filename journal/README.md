@@ -146,6 +146,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | Entry | Decision |
 |---|---|
 | [simulator](simulator.md) | Faults come as ambushes, and planted bugs show what a sweep can find |
+| [disasters-beside-outages](disasters-beside-outages.md) | An outage and a slow handover last through a disaster, and no id may be held in two seats |
 | [tests-on-other-seeds](tests-on-other-seeds.md) | Scripted tests are run on other seeds, to show which pass by luck |
 | [checker](checker.md) | Epochs and versions state the order, so a history needs no search |
 | [lab-faults](lab-faults.md) | A lab delays and cuts inside each host's network port |

@@ -62,6 +62,13 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
   @Nullable Set<Trouble> without;
 
   @Option(
+      names = "--with",
+      split = ",",
+      paramLabel = "TROUBLE",
+      description = "For --seeds: skip those that do not choose all of these.")
+  Set<Trouble> with = EnumSet.noneOf(Trouble.class);
+
+  @Option(
       names = "--trace",
       arity = "0..1",
       fallbackValue = "info",
@@ -84,6 +91,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
     if (seeds != null) {
       return sweep(seeds);
+    }
+    if (!with.isEmpty()) {
+      throw CommandFailure.badInput("--with picks among seeds, so it needs --seeds");
     }
     long chosen = seed == null ? 1 : seed;
     if (scenario.asked()) {
@@ -110,7 +120,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
     long first = Long.parseLong(range.group(1));
     long last = Long.parseLong(range.group(2));
-    Sweep.Summary summary = Sweep.run(first, last, allowed(), threads, this::progress);
+    Sweep.Summary summary = Sweep.run(first, last, allowed(), with, threads, this::progress);
+    if (summary.seeds() == 0) {
+      throw CommandFailure.badInput(
+          "no seed of " + text + " chooses all of " + with + "; widen the range, or ask for fewer");
+    }
     out.print(summary, summary::describe);
     return summary.failed() == 0 ? 0 : CommandFailure.REFUSED;
   }

@@ -37,6 +37,7 @@ final class Audit {
   void run() {
     requireLeaders();
     requireActiveHosts();
+    SeatWatch.check(group);
     List<SimClient> clients = joined.stream().map(name -> group.client(name, PROMPT)).toList();
     var visits = new ArrayList<Async<Done>>();
     for (Catalog.Name name : load.catalog().touched()) {
@@ -49,6 +50,7 @@ final class Audit {
     }
     demand("FULL_SERVICE", Async.all(visits));
     requireHandoverDone();
+    SeatWatch.check(group);
     requireNoStatesHeld();
     var classes = new ArrayList<ClassSpec>();
     for (ObjectClass form : group.configurations().latest().getClassesList()) {

@@ -38,6 +38,7 @@ final class Disaster {
   private final World world;
   private final Dice dice;
   private final Plan plan;
+  private final Aftershocks aftershocks;
 
   /** Whether the surviving rack was with the others to the end. */
   private boolean stayed;
@@ -45,11 +46,12 @@ final class Disaster {
   /** Whether the surviving rack had a fault of its own as it left, and a host to stand in. */
   private boolean mayBeReplacing;
 
-  Disaster(SimGroup group, Dice dice, Plan plan) {
+  Disaster(SimGroup group, Dice dice, Plan plan, Operators operators) {
     this.group = group;
     this.world = group.world();
     this.dice = dice;
     this.plan = plan;
+    aftershocks = new Aftershocks(group, dice, plan, operators);
   }
 
   /**
@@ -59,6 +61,11 @@ final class Disaster {
    *     disaster. An operator would not declare a host lost for one that passes
    */
   void strike(String cluster, Runnable heal) {
+    destroyAndRecover(cluster, heal);
+    world.runFor(aftershocks.left());
+  }
+
+  private void destroyAndRecover(String cluster, Runnable heal) {
     boolean calm = dice.oneIn(2);
     if (calm) {
       heal.run();
@@ -70,9 +77,11 @@ final class Disaster {
             .toList();
     world.count("fault_disaster");
     world.runFor(dice.millis(1_000, 10_000));
+    aftershocks.begin(cluster);
     Runnable comeBack =
         keepAway(group.hosts(cluster).stream().filter(host -> !lost.contains(host)).toList());
     heal.run();
+    aftershocks.resume();
     for (Machine<Node> host : lost) {
       host.powerOff();
       host.disk().wipe();
@@ -111,7 +120,8 @@ final class Disaster {
     lost.forEach(Machine::start);
     boolean alone = stayed && unchanged && !plan.disturbsHosts();
     if (!(alone && knowsThatYet)) {
-      world.pollWithin(Duration.ofMinutes(1), () -> survivor.get().aftermath().problem() == null);
+      world.pollWithin(
+          aftershocks.left().plusMinutes(1), () -> survivor.get().aftermath().problem() == null);
     }
     if (unchanged && !knowsThatYet && isInDoubt()) {
       world.count("operator_unchanged_late");
@@ -152,15 +162,19 @@ final class Disaster {
     return tables;
   }
 
-  /** A colleague's change may come first. */
-  private static void insist(Runnable change) {
+  /** A colleague's change may come first, and an outage may hold this one up while it lasts. */
+  private void insist(Runnable change) {
     while (true) {
+      boolean amidAftershocks = aftershocks.left().isPositive();
       try {
         change.run();
         return;
       } catch (Refusal refusal) {
         if (refusal.code() != ErrorCode.CONFLICT) {
-          throw refusal;
+          if (!amidAftershocks) {
+            throw refusal;
+          }
+          world.runFor(Duration.ofSeconds(5));
         }
       }
     }

@@ -62,15 +62,14 @@ final class Faults {
       stranger = new Stranger(group, dice, plan);
     }
     if (plan.allows(Trouble.SLOW_HANDOVER)) {
-      slowHandover();
+      slowHandover(network, dice.between(0, plan.classes().size()));
     }
     scheduleNext();
   }
 
-  /** Names are handed over only on demand, so that unfinished lists pile up. */
-  private void slowHandover() {
-    int spared = dice.between(0, plan.classes().size());
-    network.drop(
+  /** In all tables but one, names are handed over only on demand, so unfinished lists pile up. */
+  static SimNetwork.Fault slowHandover(SimNetwork network, int spared) {
+    return network.drop(
         flight ->
             flight.body() instanceof ClusterRequest request
                 && request.hasAdopt()

@@ -56,13 +56,20 @@ record Plan(
           Trouble.HOST_CUT,
           Trouble.ONE_WAY_CUT,
           Trouble.CLUSTER_CUT,
+          Trouble.OUTAGE,
           Trouble.CLOCKS,
           Trouble.GAME_SERVERS,
-          Trouble.MEMBERSHIP);
+          Trouble.MEMBERSHIP,
+          Trouble.SLOW_HANDOVER);
 
   /** Those of them that take no host out of touch. */
   static final Set<Trouble> HARMLESS =
-      EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
+      EnumSet.of(
+          Trouble.DUPLICATION,
+          Trouble.CLOCKS,
+          Trouble.GAME_SERVERS,
+          Trouble.MEMBERSHIP,
+          Trouble.SLOW_HANDOVER);
 
   /** What keeps clusters coming and going, with many lists unfinished. */
   private static final Set<Trouble> TURNOVER =

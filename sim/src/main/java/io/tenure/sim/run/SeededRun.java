@@ -158,7 +158,7 @@ public final class SeededRun {
       archivist.backUpDuring(plan.span());
     }
     if (plan.allows(Trouble.DISASTER)) {
-      new Disaster(group, dice, plan).strike(dice.pick(plan.exposed()), faults::heal);
+      new Disaster(group, dice, plan, operators).strike(dice.pick(plan.exposed()), faults::heal);
     }
 
     operators.stop();

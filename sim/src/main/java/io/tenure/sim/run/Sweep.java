@@ -70,10 +70,16 @@ public final class Sweep {
   /**
    * Runs the seeds from {@code first} to {@code last}, both included.
    *
+   * @param required seeds that do not choose all of these are skipped
    * @param progress told of each outcome, one at a time
    */
   public static Summary run(
-      long first, long last, Set<Trouble> allowed, int threads, Consumer<Outcome> progress)
+      long first,
+      long last,
+      Set<Trouble> allowed,
+      Set<Trouble> required,
+      int threads,
+      Consumer<Outcome> progress)
       throws InterruptedException {
     var sweep = new Sweep();
     var next = new AtomicLong(first);
@@ -81,7 +87,10 @@ public final class Sweep {
         () -> {
           long seed = next.getAndIncrement();
           for (; seed <= last; seed = next.getAndIncrement()) {
-            sweep.add(new SeededRun(seed, allowed).run(), progress);
+            var run = new SeededRun(seed, allowed);
+            if (run.plan().troubles().containsAll(required)) {
+              sweep.add(run.run(), progress);
+            }
           }
           return seed;
         };

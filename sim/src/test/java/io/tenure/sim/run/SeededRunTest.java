@@ -30,7 +30,7 @@ class SeededRunTest {
 
   @Test
   void aFixedRangeOfSeedsKeepsEveryPromiseAndReachesTheRarePaths() throws InterruptedException {
-    Sweep.Summary summary = Sweep.run(1, 100, ALL, 4, outcome -> {});
+    Sweep.Summary summary = Sweep.run(1, 100, ALL, Set.of(), 4, outcome -> {});
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.probes())
         .containsKeys(
