@@ -115,8 +115,7 @@ final class EraseCommand implements Callable<Integer> {
     for (ObjectName object : objects) {
       // With one deadline, a long list would run out of time at the same name in every run.
       patience.restart();
-      var visit = new Visit(named, object);
-      try (visit) {
+      try (var visit = new Visit(named, object)) {
         Visit.Reach reach = visit.erase();
         // An id with no object may have yet to be minted, and must then keep its history.
         boolean found = reach.generation() != Erasures.EVERY_GENERATION;
@@ -128,6 +127,39 @@ final class EraseCommand implements Callable<Integer> {
       }
     }
     out.progress(erased.size() + " deleted. Waiting for every host to rewrite its log");
+    int hosts;
+    try {
+      hosts = removeStates(named, archive, erased, refused);
+      for (var each : ids.entrySet()) {
+        new Upkeep(archive).scrub(each.getKey(), each.getValue());
+      }
+      requireEra(named, era);
+    } catch (CommandFailure unfinished) {
+      String left =
+          refused.isEmpty()
+              ? "the objects are deleted, but not yet erased"
+              : "%d objects are deleted, but not yet erased, and these may not even be deleted: %s"
+                  .formatted(erased.size(), String.join(" ", refused));
+      throw unfinished.reworded(
+          left + "; run this again with every name. " + unfinished.getMessage());
+    }
+    if (!refused.isEmpty()) {
+      throw CommandFailure.refused(
+          "%d objects are erased, but not these; run this again for them: %s"
+              .formatted(erased.size(), String.join(" ", refused)));
+    }
+    out.print(
+        new Report(objects.size(), hosts),
+        () ->
+            "%d objects are erased from %d hosts and the archive. Backups and exports that you keep still have them, so give every restore this --archive"
+                .formatted(objects.size(), hosts));
+    return 0;
+  }
+
+  /** Gives the number of hosts. An id that has been minted meanwhile moves to the refused. */
+  private int removeStates(
+      HostClient named, Archive archive, List<PurgeRoutes.Erased> erased, List<String> refused)
+      throws IOException, InterruptedException {
     // Hosts keep a change until it is archived, so after this none is on its way there.
     patience.restart();
     int hosts = purge(named, erased);
@@ -143,25 +175,14 @@ final class EraseCommand implements Callable<Integer> {
         }
       }
     }
-    for (var each : ids.entrySet()) {
-      new Upkeep(archive).scrub(each.getKey(), each.getValue());
-    }
+    return hosts;
+  }
+
+  private void requireEra(HostClient named, int era) {
     patience.restart();
     if (era(named) != era) {
-      throw CommandFailure.refused(
-          "a restore or a loss may have brought objects back meanwhile; run this again");
+      throw CommandFailure.refused("A restore or a loss may have brought objects back meanwhile");
     }
-    if (!refused.isEmpty()) {
-      throw CommandFailure.refused(
-          "%d objects are erased, but not these; run this again for them: %s"
-              .formatted(erased.size(), String.join(" ", refused)));
-    }
-    out.print(
-        new Report(objects.size(), hosts),
-        () ->
-            "%d objects are erased from %d hosts and the archive. Backups and exports that you keep still have them, so give every restore this --archive"
-                .formatted(objects.size(), hosts));
-    return 0;
   }
 
   private boolean isGone(HostClient named, ObjectName object) {
@@ -214,8 +235,7 @@ final class EraseCommand implements Callable<Integer> {
         awaited.add(named.url() + ": " + unheard.getMessage());
       }
       if (patience.left().isNegative()) {
-        throw CommandFailure.refused(
-            "the objects are deleted, but not yet erased; run this again. " + awaited.getFirst());
+        throw CommandFailure.refused(awaited.getFirst());
       }
       ticker.accept("Waiting for " + awaited.getFirst());
       Thread.sleep(POLL);

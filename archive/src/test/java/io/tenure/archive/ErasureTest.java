@@ -30,11 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups that are kept outside the archive, on real hosts of two groups. */
 class ErasureTest {
@@ -203,32 +203,53 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "erase-makes-empty-object: it creates the object, and deletes it in a second call",
-      withExceptions = AssertionError.class)
-  void anErasureThatStopsMakesNoObject() throws IOException {
+  void anErasureThatStopsAtAnyCallMakesNoObject() throws IOException {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
     try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
-      var dropped = new AtomicBoolean();
-      HttpServer proxy =
-          proxy(
-              lab.host("use/h1").client(),
-              path -> {
-                dropped.compareAndSet(false, path.endsWith("/delete"));
-                return path.endsWith("/delete");
-              });
+      var callsLeft = new AtomicInteger(-1);
+      HttpServer proxy = proxy(lab.host("use/h1").client(), _ -> callsLeft.decrementAndGet() < 0);
       var through = new HostClient("127.0.0.1:" + proxy.getAddress().getPort());
-      try (var visit = new Visit(through, ObjectName.parse("inventory/nobody"))) {
-        visit.erase();
-      } catch (CommandFailure stopped) {
-        if (!dropped.get()) {
-          throw stopped;
+      try {
+        for (int calls = 1; callsLeft.get() < 0; calls++) {
+          callsLeft.set(calls);
+          String name = "inventory/nobody" + calls;
+          try (var visit = new Visit(through, ObjectName.parse(name))) {
+            visit.erase();
+          } catch (CommandFailure stopped) {
+            assertThat(callsLeft).as(stopped.getMessage()).hasNegativeValue();
+          }
+          assertThat(run(1, "object show " + name + " --host " + lab.host("use/h1").http()))
+              .contains("NOT_FOUND");
         }
       } finally {
         proxy.stop(0);
       }
-      assertThat(run(1, "object show inventory/nobody --host " + lab.host("use/h1").http()))
-          .contains("NOT_FOUND");
+    }
+  }
+
+  @Test
+  void anUnfinishedErasureCallsNoObjectDeletedThatItCouldNotDelete() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace("4s", "60s"));
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      create(lab, "ann", "stuck");
+      var deleting = new AtomicBoolean();
+      HttpServer proxy =
+          proxy(
+              lab.host("use/h1").client(),
+              path -> {
+                deleting.compareAndSet(false, path.endsWith("/erase"));
+                return path.contains("/stuck/") || (deleting.get() && path.equals("/v1/status"));
+              });
+      String options =
+          " --archive %s --host 127.0.0.1:%d"
+              .formatted(folder.resolve("archive"), proxy.getAddress().getPort());
+      try {
+        assertThat(run(1, "history erase inventory/stuck inventory/ann --timeout 5s" + options))
+            .contains("1 objects are deleted", "may not even be deleted: inventory/stuck;")
+            .doesNotContain("the objects are deleted");
+      } finally {
+        proxy.stop(0);
+      }
     }
   }
 

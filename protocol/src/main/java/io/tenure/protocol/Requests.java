@@ -12,6 +12,9 @@ public final class Requests {
   /** A lease states this once letters, posts, looks and atomic writes are served. */
   public static final int TRANSFERS_LEVEL = 3;
 
+  /** A lease states this once every host of the group serves the calls of release 0.5.0. */
+  public static final int LEVEL_OF_0_5 = 4;
+
   private Requests() {}
 
   /** The size of the states and letters that it carries. */

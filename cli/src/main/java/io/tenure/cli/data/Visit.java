@@ -2,10 +2,9 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
-import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.record.Epochs;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -20,10 +19,13 @@ public final class Visit implements AutoCloseable {
   private final HostClient host;
   private final ObjectName object;
   private final String session;
+  private final int apiLevel;
   private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
   private Granted grant = new Granted("0", 0);
 
-  private record Opened(String session, int ttlMs) {}
+  private record Opened(String session, int ttlMs, int apiLevel) {}
+
+  private record Tombstone(String epoch, long erasedAt) {}
 
   private record Granted(String epoch, long version) {}
 
@@ -33,6 +35,7 @@ public final class Visit implements AutoCloseable {
     var label = Map.of("label", "operator " + System.getProperty("user.name"));
     Opened opened = Backoff.retrying(() -> host.post("/v1/sessions", label, Opened.class));
     session = opened.session();
+    apiLevel = opened.apiLevel();
     long everyMs = Math.max(100, opened.ttlMs() / 5);
     var _ = renewer.scheduleAtFixedRate(this::renew, everyMs, everyMs, TimeUnit.MILLISECONDS);
   }
@@ -69,8 +72,16 @@ public final class Visit implements AutoCloseable {
   public record Reach(long generation, long mark) {}
 
   public Reach erase() {
+    if (apiLevel < Requests.LEVEL_OF_0_5) {
+      throw CommandFailure.refused(
+          "erasing needs release 0.5.0 on every host; finish the upgrade, or use the tenure command of 0.4.1");
+    }
+    var erasure = Map.of("session", session, "request", 1);
     try {
-      take(true);
+      Tombstone left =
+          Backoff.retrying(() -> host.post(object.path() + "/erase", erasure, Tombstone.class));
+      // Only the name's next object has the tombstone's own mark.
+      return new Reach(Epochs.generationOf(Long.parseLong(left.epoch())), left.erasedAt() - 1);
     } catch (CommandFailure failure) {
       if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
@@ -78,13 +89,6 @@ public final class Visit implements AutoCloseable {
       // A minted id, which is never made again.
       return new Reach(Epochs.generationOf(Long.MAX_VALUE), 0);
     }
-    String envelope =
-        Backoff.retrying(() -> host.get(object.path() + "?state&envelopes", ObjectInfo.class))
-            .envelope();
-    call("delete", Map.of("discard", true, "erase", true));
-    return new Reach(
-        Epochs.generationOf(Long.parseLong(grant.epoch())),
-        Erased.markIn(envelope == null ? null : Base64.getDecoder().decode(envelope)));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tenure.core.directory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
@@ -153,6 +154,26 @@ public final class Directory {
     var mark = DirectoryEntry.newBuilder().setErasedEra(era).setErasedMs(erasedMs);
     return Async.all(slot.tellInBackground(slot.current.getMembersList(), mark))
         .map(_ -> Done.DONE);
+  }
+
+  /**
+   * The same, once a quorum has it. That is enough for {@link #erasedMs}, and reaches beyond this
+   * cluster if the slot does.
+   *
+   * @param fence from before the tombstone was made
+   */
+  public Async<?> secureErasure(int table, String id, EraFence fence, long erasedMs) {
+    fence.check();
+    Slot slot = slot(name(table, id));
+    var mark = DirectoryEntry.newBuilder().setErasedEra(fence.era()).setErasedMs(erasedMs);
+    return Async.first(
+            slot.quorum(slot.current), slot.askAll(DirectoryCall.Step.LEARN, mark).getLast())
+        .recover(
+            refusal -> {
+              throw Refusals.unavailable(
+                  "the object is deleted, but too few other clusters have heard that it is erased: "
+                      + refusal.reason());
+            });
   }
 
   /** The latest erasure from that era on that any copy has heard of, or 0. It needs a quorum. */

@@ -13,6 +13,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.transfer.Transfers;
@@ -38,6 +39,7 @@ record ObjectCalls(
     Activations activations,
     Prefetches prefetches,
     OwnerCalls ownerCalls,
+    Erasures erasures,
     Transfers transfers) {
 
   /** Gives the caller's session. */
@@ -75,7 +77,10 @@ record ObjectCalls(
                   .build());
     }
     return switch (request.getCallCase()) {
-      case ACTIVATE, MINT -> claim(served, request, target);
+      case ACTIVATE, MINT ->
+          request.getActivate().getErase() && !request.getActivate().getWithdraw()
+              ? erase(served, request, target)
+              : claim(served, request, target);
       case RESERVE -> mints.reserve(served, target.id(), request.getReserve());
       case PREFETCH -> {
         prefetches.start(served, request.getPrefetch());
@@ -84,7 +89,7 @@ record ObjectCalls(
       case WRITE -> ownerCalls.write(served, request.getWrite());
       case READ -> ownerCalls.read(served, request.getRead());
       case RELEASE -> ownerCalls.release(served, request.getRelease());
-      case DELETE -> ownerCalls.delete(served, request.getDelete());
+      case DELETE -> delete(served, request.getDelete()).map(_ -> Done.DONE);
       case TRANSACT, INBOX -> transfers.perform(served, request);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
@@ -105,6 +110,17 @@ record ObjectCalls(
             .setId(target.id())
             .setSession(target.session());
     return Async.attempt(() -> transfers.unwrap(served, object, request.getActivate(), grant));
+  }
+
+  private Async<?> delete(ServedShard served, Hold hold) {
+    return hold.getErase() ? erasures.erase(served, hold) : ownerCalls.delete(served, hold);
+  }
+
+  private Async<Response.Builder> erase(ServedShard served, Request request, Target target) {
+    Activate call = request.getActivate().toBuilder().setCreate(true).setAcceptLoss(true).build();
+    return claim(served, request.toBuilder().setActivate(call).build(), target)
+        .then(grant -> erasures.finish(served, call, grant.getEpoch()))
+        .map(Response.newBuilder()::setErased);
   }
 
   private Async<Grant.Builder> claim(ServedShard served, Request request, Target target) {

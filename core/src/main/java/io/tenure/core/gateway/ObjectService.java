@@ -205,6 +205,7 @@ public final class ObjectService {
                 activations,
                 new Prefetches(activations),
                 ownerCalls,
+                new Erasures(configView, ownerCalls, transfers, directory),
                 transfers),
             intake);
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
@@ -67,7 +68,10 @@ public final class SessionGateway implements Gateway {
     return Response.newBuilder()
         .setLease(
             lease.toBuilder()
-                .setApiLevel(Requests.TRANSFERS_LEVEL)
+                .setApiLevel(
+                    configView.groupRuns(Release.V0_5)
+                        ? Requests.LEVEL_OF_0_5
+                        : Requests.TRANSFERS_LEVEL)
                 .setPosition(configView.view().position())
                 .setMintPrefix(configView.mintPrefix(lease.getSession())));
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
@@ -27,6 +28,12 @@ record Target(String className, String id, long session) {
         Activate call = request.getActivate();
         if (call.getIfOwned() == IfOwned.UNRECOGNIZED) {
           throw new Refusal(ErrorCode.INVALID, "ifOwned is one of fail, wait and take");
+        }
+        // Before the call is passed on, as an older primary would take it for a plain claim.
+        if (call.getErase() && !configView.groupRuns(Release.V0_5)) {
+          throw Refusals.unavailable(
+              "this call begins once every host of the group runs release 0.5.0; `tenure status`"
+                  + " shows which do not");
         }
         yield new Target(call.getClassName(), call.getId(), call.getSession());
       }

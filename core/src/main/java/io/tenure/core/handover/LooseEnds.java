@@ -20,7 +20,6 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
@@ -30,10 +29,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Finishes, a little later, what a call left behind: has a moved object collected, tells the
- * directory of an erasure, whose tombstone may one day be lost, and removes a deleted minted id
- * from every seat that it visited. What does not fit or keeps failing is found again by the {@link
- * Housekeeper}: garbage within the hour, and the rest, which is owed, at once.
+ * Finishes, a little later, what a call left behind: has a moved object collected, tells all of the
+ * directory's keepers of an erasure, whose tombstone may one day be lost, and removes a deleted
+ * minted id from every seat that it visited. What does not fit or keeps failing is found again by
+ * the {@link Housekeeper}: garbage within the hour, and the rest, which is owed, at once.
  */
 public final class LooseEnds {
   /** Long enough that a mint sent before this one, by the same session, has arrived or given up. */
@@ -92,18 +91,10 @@ public final class LooseEnds {
     }
   }
 
-  /** A new erasure is also tried at once. */
   private void noteChange(SeatRecord record) {
     note(record.served(), record.seat(), record.id(), record.head());
-    if (record.head().getKind() != Head.Kind.DELETED || !isUnnotedErasure(record.head())) {
-      return;
-    }
-    enqueue(record.served(), record.seat(), record.id(), true, 0);
-    if (Stamps.of(record.head()).getCause() == Stamp.Cause.ERASE) {
-      ports
-          .scheduler()
-          .soon(
-              () -> Async.attempt(() -> noteErasure(record.served(), record.seat(), record.id())));
+    if (record.head().getKind() == Head.Kind.DELETED && isUnnotedErasure(record.head())) {
+      enqueue(record.served(), record.seat(), record.id(), true, 0);
     }
   }
 

@@ -54,7 +54,9 @@ public final class Grants {
     if (isLost(tombstone, claim)) {
       return claim.getAcceptLoss() ? null : Refusals.lost();
     }
-    return claim.getCreate() && configView.minted(claim.getId()).isEmpty()
+    // A minted id is never made again, but its erasure may have to be repeated.
+    return (claim.getCreate() && configView.minted(claim.getId()).isEmpty())
+            || (claim.getErase() && Stamps.isErased(tombstone))
         ? null
         : Refusals.notFound();
   }
@@ -194,8 +196,14 @@ public final class Grants {
         .map(done -> describe(record.head(), state));
   }
 
-  /** Starts an object afresh, at a tombstone or at its first home, if the claim allows. */
+  /**
+   * Starts an object afresh, at a tombstone or at its first home, if the claim allows. A claim that
+   * erases leaves only a tombstone, and is given the epoch of that.
+   */
   public Async<Grant.Builder> create(SeatRecord record, Head tombstone, Activate claim) {
+    if (claim.getErase() && isRepeat(tombstone, claim)) {
+      return Async.of(describe(tombstone, ByteString.EMPTY));
+    }
     if (isRepeat(tombstone, claim)
         || (mayReplace(tombstone, claim) && !follows(tombstone, claim))) {
       return record.served().refuse(ended());
@@ -209,7 +217,13 @@ public final class Grants {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
       fresh.setPostsAfterMs(PostFence.afterALoss(configView.group().configuration()).stored());
     }
-    return install(record, fresh.build(), ByteString.EMPTY, claim);
+    if (!claim.getErase()) {
+      return install(record, fresh.build(), ByteString.EMPTY, claim);
+    }
+    requireOpen(record.served(), claim);
+    rememberLast(record);
+    return OwnerCalls.commitTombstone(record, ownedBy(fresh, claim), true)
+        .map(_ -> describe(record.head(), ByteString.EMPTY));
   }
 
   /** The head of a new object, where there was this tombstone or blank. */

@@ -118,7 +118,8 @@ public final class OwnerCalls {
                 : served.confirm());
   }
 
-  public Async<Done> delete(ServedShard served, Hold hold) {
+  /** Gives the tombstone. */
+  public Async<Head> delete(ServedShard served, Hold hold) {
     return atEpoch(
         served,
         hold,
@@ -137,10 +138,11 @@ public final class OwnerCalls {
    *
    * @param postsAfterMs for the next object of its name, as is {@code postsAhead}
    */
-  public Async<Done> bury(SeatRecord record, Hold hold, long postsAfterMs, ByteString postsAhead) {
+  public Async<Head> bury(SeatRecord record, Hold hold, long postsAfterMs, ByteString postsAhead) {
     Head head = record.head();
-    if (head.getKind() == Head.Kind.DELETED) {
-      return Custody.secure(record);
+    if (head.getKind() == Head.Kind.DELETED
+        && (!hold.getErase() || Stamps.of(head).getCause() == Stamp.Cause.ERASE)) {
+      return Custody.secure(record).map(_ -> head);
     }
     if (!head.getOwned()) {
       return record.served().refuse(stale());
@@ -150,12 +152,17 @@ public final class OwnerCalls {
     if (misplaced != null) {
       throw misplaced;
     }
-    var tombstone =
-        head.toBuilder().setKind(Head.Kind.DELETED).clearWrapping().setPostsAfterMs(postsAfterMs);
-    tombstone.clearOwned().clearCreated().clearVersion();
-    tombstone.setPostsAhead(hold.getErase() ? ByteString.EMPTY : postsAhead);
-    Stamp.Cause cause = hold.getErase() ? Stamp.Cause.ERASE : Stamp.Cause.DELETE;
-    return letGo(record, record.change(Stamps.version(record, tombstone, cause), ByteString.EMPTY));
+    var last = head.toBuilder().setPostsAfterMs(postsAfterMs).setPostsAhead(postsAhead);
+    return letGo(record, commitTombstone(record, last, hold.getErase())).map(_ -> record.head());
+  }
+
+  static Async<Done> commitTombstone(SeatRecord record, Head.Builder last, boolean erase) {
+    last.setKind(Head.Kind.DELETED).clearWrapping().clearOwned().clearCreated().clearVersion();
+    return record.change(
+        erase
+            ? Stamps.version(record, last.clearPostsAhead(), Stamp.Cause.ERASE)
+            : Stamps.version(record, last, Stamp.Cause.DELETE),
+        ByteString.EMPTY);
   }
 
   private static void requireBare(SeatRecord record) {

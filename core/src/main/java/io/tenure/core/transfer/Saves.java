@@ -139,19 +139,23 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
     return show(served, hold, Saves::inbox);
   }
 
-  Async<Done> delete(ServedShard served, Hold hold) {
-    return enter(
-        served,
-        hold,
-        Access.Owner.SAVE,
-        draft -> {
-          Refusal bar = draft.record.head().getOwned() ? barToDeleting(draft, hold) : null;
+  Async<Head> delete(ServedShard served, Hold hold) {
+    Function<SeatRecord, Async<Head>> bury =
+        record -> {
+          var draft = new Draft(record);
+          // An erasure wants neither of the states of an object that is in doubt.
+          if (!(hold.getErase() && draft.envelope.getPrepared().getInDoubt())) {
+            Tickets.requireSettled(draft);
+          }
+          Refusal bar = record.head().getOwned() ? barToDeleting(draft, hold) : null;
           if (bar != null) {
             return served.refuse(bar);
           }
           ByteString ahead = Posts.keysAhead(draft, mail.ports().scheduler().wallMillis());
-          return ownerCalls.bury(draft.record, hold, Posts.finalFence(draft).stored(), ahead);
-        });
+          return ownerCalls.bury(record, hold, Posts.finalFence(draft).stored(), ahead);
+        };
+    return courier.patiently(
+        place(served, hold), () -> ownerCalls.atEpoch(served, hold, Access.Owner.SAVE, bury));
   }
 
   /**

@@ -100,11 +100,15 @@ public final class Transfers {
       case READ -> saves.read(served, request.getRead()).map(response::setContents);
       case INBOX -> saves.inbox(served, request.getInbox()).map(response::setInbox);
       case DELETE ->
-          saves
-              .delete(served, request.getDelete())
+          delete(served, request.getDelete())
               .map(_ -> response.setDone(Empty.getDefaultInstance()));
       default -> throw new IllegalStateException("not an owner's call: " + request.getCallCase());
     };
+  }
+
+  /** For an object that has an envelope. Gives the tombstone. */
+  public Async<Head> delete(ServedShard served, Hold hold) {
+    return saves.delete(served, hold);
   }
 
   /** For a grant that is {@code wrapped}. */

@@ -84,6 +84,10 @@ public final class ObjectRoutes {
       boolean discard,
       boolean erase) {}
 
+  record Erasure(String session, @Count String request, @Nullable String position) {}
+
+  record Tombstone(String epoch, long erasedAt) {}
+
   record Granted(
       @Nullable String id,
       String epoch,
@@ -201,6 +205,23 @@ public final class ObjectRoutes {
             Removal.class,
             (call, body) -> calls.send(call, delete(call, body)).map(_ -> Done.DONE))
         .describe("deleteObject", Done.class, "Deletes an owned object");
+    router
+        .post(
+            OBJECT + "erase",
+            Role.GAME_SERVER,
+            Erasure.class,
+            (call, body) ->
+                calls
+                    .send(call, erase(call, body))
+                    .map(Response::getErased)
+                    .map(
+                        erased ->
+                            new Tombstone(
+                                Long.toUnsignedString(erased.getEpoch()), erased.getErasedAtMs())))
+        .describe(
+            "erase",
+            Tombstone.class,
+            "Takes and deletes an object, so that no restore brings it back");
   }
 
   private static Request.Builder dated(Request.Builder claim, @Nullable String position) {
@@ -276,6 +297,18 @@ public final class ObjectRoutes {
     return Request.newBuilder()
         .setDelete(
             body.version() == null ? hold : hold.setVersion(unsigned("version", body.version())));
+  }
+
+  private static Request.Builder erase(Call call, Erasure body) {
+    return dated(Request.newBuilder(), body.position())
+        .setActivate(
+            Activate.newBuilder()
+                .setClassName(call.path("class"))
+                .setId(call.path("id"))
+                .setSession(unsigned("session", body.session()))
+                .setRequest(unsigned("request", body.request()))
+                .setIfOwned(IfOwned.TAKE)
+                .setErase(true));
   }
 
   static Hold.Builder hold(Call call, Proof proof) {

@@ -17,20 +17,24 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
   @Override
   public void handle(Caller caller, Request request, Reply reply) {
     Rights rights = Identity.limitsOf(caller.principal());
-    if (rights == null || allows(rights, request)) {
+    if (rights == null || (!erases(request) && allows(rights, request))) {
       gateway.handle(caller, request, reply);
       return;
     }
     var refusal =
         new Refusal(
             ErrorCode.FORBIDDEN,
-            request.getDelete().getErase()
+            erases(request)
                 ? "a limited certificate may not erase; delete without `erase`, or use a game server's or an operator's"
                 : "this certificate may only "
                     + rights
                     + "; make another with `tenure certs limited`");
     reply.respond(
         Response.newBuilder().setId(request.getId()).setFailure(refusal.failure()).build());
+  }
+
+  private static boolean erases(Request request) {
+    return request.getDelete().getErase() || request.getActivate().getErase();
   }
 
   /** The clients open a session whatever they are for. With no default, no new call slips by. */
@@ -47,9 +51,7 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
       case READ -> rights.allow(Use.OWN, request.getRead().getClassName());
       case INBOX -> rights.allow(Use.OWN, request.getInbox().getClassName());
       case RELEASE -> rights.allow(Use.OWN, request.getRelease().getClassName());
-      case DELETE ->
-          !request.getDelete().getErase()
-              && rights.allow(Use.OWN, request.getDelete().getClassName());
+      case DELETE -> rights.allow(Use.OWN, request.getDelete().getClassName());
       case TRANSACT ->
           request.getTransact().getPartsList().stream().allMatch(part -> allows(rights, part));
     };

@@ -6,21 +6,23 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id is minted in cluster a, saved in a backup, and then erased by its owner. */
 final class ErasedMintTest {
@@ -115,7 +117,7 @@ final class ErasedMintTest {
     Hold hold = hold("ann");
     SimNetwork.Fault cut =
         stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> !from.equals(to));
-    erase(hold);
+    eraseUnheard(hold);
     stage.put("a", "inventory", "ann", "another");
     stage.run(20);
     cut.heal();
@@ -138,7 +140,7 @@ final class ErasedMintTest {
     Hold hold = hold(id);
     SimNetwork.Fault cut =
         stage.drop(ClusterRequest.KindCase.DIRECTORY, (from, to) -> !from.equals(to));
-    erase(hold);
+    eraseUnheard(hold);
     for (var host : stage.group.hosts("a")) {
       host.restart();
       stage.run(10);
@@ -153,21 +155,25 @@ final class ErasedMintTest {
     assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "erased-returns-after-abandon: no other cluster has heard of the erasure",
-      withExceptions = AssertionError.class)
-  void norIfItWasErasedBehindACut() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20, 40, 60, 80, 120, 200, 400})
+  void anErasureThatSucceedsOutlastsItsClusterWheneverThatIsCutOff(int afterMs) {
     String id = mint();
     Keeper.Backup backup = survivor.backup();
-    Hold hold = hold(id);
-    stage.darken("a");
-    erase(hold);
+    Request.Builder erasure = erasure(hold(id));
+    Async<Response> answer = stage.client("a").raw(stage.group.hosts("a").getFirst(), erasure);
+    stage.world.runFor(Duration.ofMillis(afterMs));
     abandon();
 
     survivor.restore(backup);
 
-    assertThat(stage.shown("c", "inventory", id)).isIn("NOT_FOUND", "LOST");
+    if (stage.await(answer).hasDone()) {
+      assertThat(afterMs).isPositive();
+      assertThat(stage.shown("c", "inventory", id)).isEqualTo("NOT_FOUND");
+    } else {
+      assertThat(afterMs).isLessThan(400);
+      assertThat(answer.now().getFailure().getCode()).isEqualTo(ErrorCode.UNKNOWN);
+    }
   }
 
   @Test
@@ -228,7 +234,7 @@ final class ErasedMintTest {
     Keeper.Backup backup = survivor.backup();
     // That release told the directory of no erasure.
     SimNetwork.Fault untold = stage.drop(ClusterRequest.KindCase.DIRECTORY, (_, _) -> true);
-    erase(hold("ann"));
+    eraseUnheard(hold("ann"));
     stage.run(120);
     stage.group.hosts().forEach(Machine::kill);
     untold.heal();
@@ -253,13 +259,17 @@ final class ErasedMintTest {
     return stage.holdDeaf("a", "inventory", id);
   }
 
+  private static Request.Builder erasure(Hold hold) {
+    return Request.newBuilder().setDelete(hold.toBuilder().setErase(true));
+  }
+
   private void erase(Hold hold) {
-    if (!stage
-        .raw("a", Request.newBuilder().setDelete(hold.toBuilder().setErase(true)))
-        .hasDone()) {
-      throw new IllegalStateException("not erased");
-    }
-    stage.run(1);
+    assertThat(stage.raw("a", erasure(hold)).hasDone()).isTrue();
+  }
+
+  /** The tombstone is made, and the directory cannot be told. */
+  private void eraseUnheard(Hold hold) {
+    assertThat(stage.raw("a", erasure(hold)).getFailure().getMessage()).contains("is deleted, but");
   }
 
   private void abandon() {

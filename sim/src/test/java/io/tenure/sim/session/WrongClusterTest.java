@@ -25,7 +25,7 @@ class WrongClusterTest {
     Origin origin = ask(group, "use", Request.newBuilder()).getOrigin();
     assertThat(origin.getCluster()).isEqualTo("use");
     assertThat(lease.getMintPrefix()).startsWith("~" + origin.getGroup() + "-");
-    assertThat(lease.getApiLevel()).isEqualTo(3);
+    assertThat(lease.getApiLevel()).isEqualTo(4);
   }
 
   @Test
