@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param isolationLimit how long after its standing ends a cluster still saves {@code survive:
  *     rack} objects, and so how long abandoning it must wait
  * @param forwardOnReceipt whether news is passed on at once, or only at each gossip interval
+ * @param coldStart what lets a cluster reopen once most of its voters have rebooted
  */
 public record Settings(
     Duration gossipInterval,
@@ -21,7 +22,19 @@ public record Settings(
     Duration hostLease,
     Duration standing,
     Duration isolationLimit,
-    boolean forwardOnReceipt) {
+    boolean forwardOnReceipt,
+    ColdStart coldStart) {
+
+  public enum ColdStart {
+    /** Other clusters that kept running, or an operator. */
+    WITNESSES,
+    /**
+     * Only an operator. That also catches copies with the original's hardware ids, and disks that
+     * are put back before anybody has heard of later work. It is not the default, as a region's
+     * power cut then waits for a person: see journal/cold-starts.md.
+     */
+    ASK
+  }
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -38,6 +51,28 @@ public record Settings(
     requireBetween("host-lease", hostLease, Duration.ofMillis(100), Duration.ofHours(1));
     requireBetween("standing", standing, Duration.ofMillis(100), Duration.ofDays(1));
     requireBetween("isolation-limit", isolationLimit, Duration.ofMillis(100), Duration.ofDays(30));
+  }
+
+  public Settings(
+      Duration gossipInterval,
+      Duration sessionTtl,
+      Duration hostLease,
+      Duration standing,
+      Duration isolationLimit,
+      boolean forwardOnReceipt) {
+    this(
+        gossipInterval,
+        sessionTtl,
+        hostLease,
+        standing,
+        isolationLimit,
+        forwardOnReceipt,
+        ColdStart.WITNESSES);
+  }
+
+  public Settings with(ColdStart other) {
+    return new Settings(
+        gossipInterval, sessionTtl, hostLease, standing, isolationLimit, forwardOnReceipt, other);
   }
 
   private static void requireBetween(String name, Duration value, Duration least, Duration most) {

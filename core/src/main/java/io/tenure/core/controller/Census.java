@@ -134,7 +134,13 @@ final class Census {
       consensus.resumeWithout(query.getResumeWithoutList());
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
-      return fence(query.getFence()).then(done -> describeFully());
+      // A rebuild has its own questions about the survivors' disks.
+      return fence(query.getFence())
+          .then(
+              done -> {
+                identity.confirmDisk();
+                return describeFully();
+              });
     }
     Async<HostReport> described =
         ours && query.getContacts() ? describeFully() : Async.of(describe().build());

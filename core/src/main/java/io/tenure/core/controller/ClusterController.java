@@ -23,6 +23,7 @@ import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.Countersign;
 import io.tenure.core.wire.CountersignRequest;
+import io.tenure.core.wire.DiskEvidence;
 import io.tenure.core.wire.LeastRelease;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterCommand;
@@ -104,6 +105,7 @@ public final class ClusterController implements Controller {
       "If its cluster has no leader, see `tenure cluster recover`";
 
   private final Ports ports;
+  private final Settings settings;
   private final Messenger messenger;
   private final Identity identity;
   private final StateMachines machines;
@@ -128,6 +130,7 @@ public final class ClusterController implements Controller {
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
   private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
   private Runnable advanceListener = () -> {};
+  private boolean confirmationDue;
 
   /**
    * Throws a refusal if the disk is another host's, or of an unknown format.
@@ -141,6 +144,7 @@ public final class ClusterController implements Controller {
       Map<String, String> tags,
       List<Address> seeds) {
     this.ports = ports;
+    this.settings = settings;
     this.messenger = messenger;
     identity = new Identity(ports, messenger);
     floor = new ReleaseFloor(ports.release());
@@ -170,6 +174,7 @@ public final class ClusterController implements Controller {
             new ThriftyPolls(ports, messenger, this));
     // So that a change of voters is dated when it comes, and not at the next poll.
     link.onBeat(electorate::view);
+    link.onBeat(this::confirmIfCaughtUp);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
     var changeRoster =
         register(
@@ -248,6 +253,11 @@ public final class ClusterController implements Controller {
                 identity.leaveIfNeverLed();
               }
               consensus.start(identity.era());
+              identity.weighDisk(
+                  settings.coldStart() != Settings.ColdStart.ASK,
+                  () ->
+                      RosterMachine.replay(ports.self(), consensus.everything())
+                          .lock(ports.self().name()));
               link.start();
             });
   }
@@ -275,6 +285,19 @@ public final class ClusterController implements Controller {
   @Override
   public long diskDeclaredCurrentAfter() {
     return identity.declaredCurrentAfter();
+  }
+
+  @Override
+  public void confirmOwnDisk() {
+    confirmationDue = identity.evidence() != DiskEvidence.RAN_ON;
+    confirmIfCaughtUp();
+  }
+
+  private void confirmIfCaughtUp() {
+    if (confirmationDue && (consensus.serial() == 0 || consensus.view() != null)) {
+      confirmationDue = false;
+      identity.confirmDisk();
+    }
   }
 
   @Override
@@ -417,12 +440,19 @@ public final class ClusterController implements Controller {
    */
   public Async<RecoveryPlan> recover(
       List<String> lost, boolean rebuild, RecoveryOption... options) {
+    return recover(lost, rebuild, 0, options);
+  }
+
+  /** The same, for disks that were put back: the group's next era is to be above that one. */
+  public Async<RecoveryPlan> recover(
+      List<String> lost, boolean rebuild, int aboveEra, RecoveryOption... options) {
     List<RecoveryOption> given = List.of(options);
     var request =
         ClusterRecoverRequest.newBuilder()
             .setConfirmed(true)
             .addAllLost(lost)
             .setRebuild(rebuild)
+            .setAboveEra(aboveEra)
             .setGather(
                 given.contains(RecoveryOption.GATHER)
                     || (given.contains(RecoveryOption.PUT_BACK) && !rebuild))
@@ -609,6 +639,11 @@ public final class ClusterController implements Controller {
     @Override
     public long graceNanos() {
       return messenger.allowanceNanos();
+    }
+
+    @Override
+    public DiskEvidence evidence() {
+      return identity.evidence();
     }
 
     @Override

@@ -220,6 +220,12 @@ final class ClusterRecovery {
     if (request.getRebuild() || request.getGather()) {
       found.requireNoneRefusedBy(ports.release());
     }
+    if (request.getAboveEra() != 0
+        && found.hosts().stream().anyMatch(host -> host.getRelease() < Release.V0_5.number())) {
+      throw new Refusal(
+          ErrorCode.CHANGE_PENDING,
+          "naming an era needs every running host on 0.5.0; upgrade them first");
+    }
   }
 
   /** A working controller may lose some of its missing hosts; a rebuilt one must lose them all. */
@@ -324,7 +330,9 @@ final class ClusterRecovery {
                 RebuildMachine.begin(
                     era, request, diskless, forgetful(found), found.hosts(), keepsVote))
             .addCommands(lose(plan.getLostList()));
-    return request.getPutBack() ? batch.addCommands(RebuildMachine.putBack(era)) : batch;
+    return request.getPutBack()
+        ? batch.addCommands(RebuildMachine.putBack(era, request.getAboveEra()))
+        : batch;
   }
 
   /**

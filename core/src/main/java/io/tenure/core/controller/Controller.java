@@ -77,6 +77,9 @@ public interface Controller extends VoterContacts {
   /** An operator has told this process that its replicas of later terms were not put back. */
   long diskDeclaredCurrentAfter();
 
+  /** The cluster's disks are the latest, and so is this host's once its log has caught up. */
+  void confirmOwnDisk();
+
   /** Gives what {@code cluster recover} shows beside the roster. */
   void reportRebuildFacts(Supplier<RebuildFacts> facts);
 

@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.ControlCommand;
+import io.tenure.core.wire.DiskEvidence;
 import io.tenure.core.wire.VoterId;
 import io.tenure.core.wire.VoterRun;
 import io.tenure.core.wire.VoterView;
@@ -39,6 +40,7 @@ public final class Electorate {
   private final Overlap ofAll = new Overlap(count -> count);
   private long unchangedSinceNanos;
   private Runnable startListener = () -> {};
+  private Runnable evidenceListener = () -> {};
 
   /** Whether this voter's appointment is known to be committed. */
   private boolean seated;
@@ -69,7 +71,21 @@ public final class Electorate {
     this.messenger = messenger;
     this.consensus = consensus;
     this.roster = roster;
-    consensus.onMessage(this::view);
+    consensus.onMessage(
+        () -> {
+          view();
+          evidenceListener.run();
+        });
+  }
+
+  /** See {@link Consensus#evidence}. */
+  public List<DiskEvidence> evidence() {
+    return consensus.evidence();
+  }
+
+  /** Told when the {@link #evidence} may have changed. */
+  public void onEvidence(Runnable listener) {
+    evidenceListener = listener;
   }
 
   /** What this host's answer must carry; null if it may give none. */

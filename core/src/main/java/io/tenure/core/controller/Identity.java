@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.controller.raft.Marks;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
@@ -12,12 +13,14 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.DiskEvidence;
 import io.tenure.core.wire.HostIdentity;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Whose data folder this is, and which cluster and era it belongs to. */
@@ -44,6 +47,7 @@ final class Identity {
   private Async<Done> joined = Async.DONE;
   private Runnable listener = () -> {};
   private boolean declaredCurrent;
+  private DiskEvidence evidence = DiskEvidence.NO_EVIDENCE;
 
   /** Refuses another host's folder, and one that can no longer say whose it is. */
   Identity(Ports ports, Messenger messenger) {
@@ -67,6 +71,7 @@ final class Identity {
                 .setCluster(self.cluster())
                 .setName(self.name())
                 .setDisk(ports.random().nextLong())
+                .setPlace(0)
                 .build();
     Formats.requireKnown(FILE, stored.getFormat(), PAST_0_3_1);
     if (!stored.getCluster().equals(self.cluster()) || !stored.getName().equals(self.name())) {
@@ -76,6 +81,10 @@ final class Identity {
               .formatted(stored.getCluster(), stored.getName(), self));
     }
     messenger.stampCluster(clusterId());
+    if (isCopy()) {
+      // Once this host is admitted, nothing else shows the copy.
+      stored = stored.toBuilder().setPlace(0).build();
+    }
     if (bytes != null && mayHaveLostReplicasUnnoted()) {
       var _ = noteLostReplicas();
     } else if (!Objects.equals(first, second)) {
@@ -147,6 +156,54 @@ final class Identity {
   /** An operator says that the disk was not put back. That holds for this process alone. */
   void declareCurrent() {
     declaredCurrent = true;
+    evidence = evidence == DiskEvidence.RAN_ON ? evidence : DiskEvidence.SAME_BOOT;
+  }
+
+  DiskEvidence evidence() {
+    return evidence;
+  }
+
+  /**
+   * Comes once the logs are open, and before this host says anything.
+   *
+   * @param trustsPlace false if an operator wants to be asked after a reboot
+   * @param lastLock as the roster on this disk has it. Earlier releases kept no other evidence
+   */
+  void weighDisk(boolean trustsPlace, LongSupplier lastLock) {
+    BootMemory memory = ports.disk().bootMemory();
+    if (!stored.hasPlace()) {
+      boolean sameBoot =
+          memory.finding(disk()) != BootMemory.Finding.PUT_BACK
+              && lastLock.getAsLong() == ports.disk().lock();
+      if (sameBoot) {
+        memory.confirm(disk());
+      }
+      // The roster is about to get this process's lock, so it must never be asked again.
+      joined = save(stored.toBuilder().setPlace(sameBoot ? ports.disk().place() : 0));
+    }
+    boolean inPlace = stored.getPlace() != 0 && stored.getPlace() == ports.disk().place();
+    evidence =
+        switch (memory.finding(disk())) {
+          case LATEST -> DiskEvidence.SAME_BOOT;
+          case PUT_BACK -> DiskEvidence.PUT_BACK;
+          case NONE -> inPlace && trustsPlace ? DiskEvidence.SAME_PLACE : DiskEvidence.NO_EVIDENCE;
+        };
+    if (evidence == DiskEvidence.PUT_BACK) {
+      storePlace(0);
+    }
+  }
+
+  /** The folder is known to be this host's latest, and may show so after a restart or a reboot. */
+  void confirmDisk() {
+    evidence = DiskEvidence.RAN_ON;
+    ports.disk().bootMemory().confirm(disk());
+    storePlace(ports.disk().place());
+  }
+
+  private void storePlace(long place) {
+    if (stored.getPlace() != place) {
+      save(stored.toBuilder().setPlace(place));
+    }
   }
 
   /** The word covers no term from before the folder was last found copied or damaged. */

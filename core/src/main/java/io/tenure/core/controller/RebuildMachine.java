@@ -53,8 +53,13 @@ public final class RebuildMachine
         .build();
   }
 
-  static ControlCommand putBack(long era) {
-    var command = PendingRebuild.newBuilder().setEra(era).setRolledBack(true).setUnnoticed(true);
+  static ControlCommand putBack(long era, int aboveEra) {
+    var command =
+        PendingRebuild.newBuilder()
+            .setEra(era)
+            .setRolledBack(true)
+            .setUnnoticed(true)
+            .setAboveEra(aboveEra);
     return ControlCommand.newBuilder()
         .setMachine(NAME)
         .setBody(command.build().toByteString())
@@ -96,7 +101,11 @@ public final class RebuildMachine
       boolean unnoticed = state.getRolledBack() ? state.getUnnoticed() : command.getUnnoticed();
       state =
           command.getEra() == state.getEra()
-              ? state.toBuilder().setRolledBack(true).setUnnoticed(unnoticed).build()
+              ? state.toBuilder()
+                  .setRolledBack(true)
+                  .setUnnoticed(unnoticed)
+                  .setAboveEra(Math.max(state.getAboveEra(), command.getAboveEra()))
+                  .build()
               : state;
     } else if (command.getSinceSwitchedOff()) {
       state =

@@ -13,13 +13,15 @@ import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link BootMemory} in a mapped file, so that noting a sync takes no system call. */
+/** A {@link BootMemory} in mapped files, so that noting a sync takes no system call. */
 final class BootFile {
   private static final Logger LOG = LoggerFactory.getLogger(BootFile.class);
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final int BYTES = BootMemory.WORDS * Long.BYTES;
   private static final long USER = new UnixSystem().getUid();
 
   private BootFile() {}
@@ -37,12 +39,14 @@ final class BootFile {
     return memory.resolve("tenure-" + USER);
   }
 
-  /**
-   * A host can do without, so a folder that cannot be used does not keep it from starting.
-   *
-   * @param lock differs in each boot, so a folder that survives one does no harm
-   */
+  /** The lock differs in each boot, so a folder that survives one does no harm. */
   static BootMemory open(Path folder, long lock) {
+    var mapped = new ConcurrentHashMap<Long, LongBuffer>();
+    return new BootMemory(lock, key -> mapped.computeIfAbsent(key, _ -> map(folder, key)));
+  }
+
+  /** A host can do without, so a folder that cannot be used does not keep it from starting. */
+  private static LongBuffer map(Path folder, long key) {
     try {
       Files.createDirectories(folder);
       // Anybody may have made it, in a folder that all share.
@@ -50,13 +54,12 @@ final class BootFile {
           && (Integer) Files.getAttribute(folder, "unix:uid") != (int) USER) {
         throw new IOException("it is another user's");
       }
-      Path file = folder.resolve("%016x".formatted(lock));
+      Path file = folder.resolve("%016x".formatted(key));
       try (var channel = OwnerOnly.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS)) {
         // A page that a full file system cannot back would crash the process at its first use.
-        int missing = (int) Math.max(0, BootMemory.BYTES - channel.size());
+        int missing = (int) Math.max(0, BYTES - channel.size());
         channel.write(ByteBuffer.allocate(missing), channel.size());
-        return new BootMemory(
-            channel.map(FileChannel.MapMode.READ_WRITE, 0, BootMemory.BYTES).asLongBuffer());
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES).asLongBuffer();
       }
     } catch (IOException refused) {
       LOG.warn(
@@ -64,7 +67,7 @@ final class BootFile {
               + " Set RUNTIME_DIRECTORY to a folder in memory that this user may write to",
           folder,
           refused.toString());
-      return new BootMemory(LongBuffer.allocate(BootMemory.BYTES / Long.BYTES));
+      return LongBuffer.allocate(BootMemory.WORDS);
     }
   }
 }

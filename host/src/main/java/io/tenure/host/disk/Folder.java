@@ -40,7 +40,6 @@ final class Folder implements AutoCloseable {
   private static final String DRAFT_SUFFIX = "~";
   private static final String CANARY = "CANARY";
   private static final int SYNCING_THREADS = 16;
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   /** From a small file's write to its rename, by times that may be whole seconds. */
   private static final long RENAME_MILLIS = 2_000;
@@ -86,11 +85,8 @@ final class Folder implements AutoCloseable {
     return root.resolve("UNREADABLE-" + name);
   }
 
-  /** Of the lock's file, in this boot of this machine. Only Linux names its boots. */
   long lockId() throws IOException {
-    String boot = Files.exists(BOOT_ID) ? Files.readString(BOOT_ID) : "";
-    Object file = attributes(root.resolve("LOCK")).fileKey();
-    return Place.fingerprint(boot + file);
+    return Place.fingerprint(Boot.nameOf(root.resolve("LOCK")));
   }
 
   /**

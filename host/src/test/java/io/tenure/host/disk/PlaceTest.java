@@ -74,9 +74,20 @@ class PlaceTest {
   @Test
   void aRuntimeFolderThatCannotBeMadeRemembersNothing() throws IOException {
     Path blocked = Files.createFile(folder.resolve("file")).resolve("run");
-    BootFile.open(blocked, 1).note(BootMemory.Finding.LATEST);
+    BootFile.open(blocked, 1).confirm(7);
 
-    assertThat(BootFile.open(blocked, 1).finding()).isEqualTo(BootMemory.Finding.NONE);
+    assertThat(BootFile.open(blocked, 1).finding(7)).isEqualTo(BootMemory.Finding.NONE);
+  }
+
+  @Test
+  void aFolderIsNoLongerTheLatestOnceACopyHasBeenConfirmedOnItsMachine() {
+    BootFile.open(folder, 1).confirm(7);
+    assertThat(BootFile.open(folder, 2).finding(7)).isEqualTo(BootMemory.Finding.NONE);
+    assertThat(BootFile.open(folder, 1).finding(7)).isEqualTo(BootMemory.Finding.LATEST);
+
+    BootFile.open(folder, 2).confirm(7);
+
+    assertThat(BootFile.open(folder, 1).finding(7)).isEqualTo(BootMemory.Finding.PUT_BACK);
   }
 
   private long place() throws IOException {

@@ -30,6 +30,7 @@ public final class Machine<T> {
   private Release release = Release.CURRENT;
   private long heapBytes = 2L << 30;
   private boolean powered = true;
+  private int boots;
   private long wallErrorMillis;
   private long lateNanos;
   private long spacingNanos;
@@ -98,6 +99,11 @@ public final class Machine<T> {
     return powered;
   }
 
+  /** How often it has lost power. */
+  public int boots() {
+    return boots;
+  }
+
   /** The true time at which the running process's clock showed this reading. */
   public long trueNanos(long reading) {
     return Objects.requireNonNull(process).trueNanos(reading);
@@ -142,6 +148,7 @@ public final class Machine<T> {
   public void powerOff() {
     stop("power off ");
     powered = false;
+    boots++;
     disk.bootIn(id);
   }
 

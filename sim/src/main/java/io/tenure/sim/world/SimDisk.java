@@ -340,8 +340,10 @@ public final class SimDisk {
     bootMemory = blankMemory();
   }
 
-  private static BootMemory blankMemory() {
-    return new BootMemory(LongBuffer.allocate(BootMemory.BYTES / Long.BYTES));
+  private BootMemory blankMemory() {
+    var memory = new HashMap<Long, LongBuffer>();
+    return new BootMemory(
+        lock, key -> memory.computeIfAbsent(key, _ -> LongBuffer.allocate(BootMemory.WORDS)));
   }
 
   /** Each machine's is its own, unless this is called. Zero is a machine that cannot tell. */
@@ -351,6 +353,16 @@ public final class SimDisk {
 
   public long place() {
     return place;
+  }
+
+  /** As if only a release that keeps none had run in this boot. */
+  public void forgetBootMemory() {
+    bootMemory = blankMemory();
+  }
+
+  /** Gives a small file other contents. The machine must be down. */
+  public void rewrite(String name, ByteString contents) {
+    files.small.put(name, contents);
   }
 
   /** How often it was rolled back, or made a copy of another. */

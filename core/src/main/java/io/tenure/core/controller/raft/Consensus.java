@@ -14,6 +14,7 @@ import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlEntry;
 import io.tenure.core.wire.ControlImage;
 import io.tenure.core.wire.ControlMark;
+import io.tenure.core.wire.DiskEvidence;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.VoterAnswer;
 import io.tenure.core.wire.VoterAppointed;
@@ -26,7 +27,9 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ public final class Consensus {
   private static final long APPOINT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_BACK_OFF_ROUNDS = 10;
 
+  private record Stated(int term, DiskEvidence evidence) {}
+
   private final Ports ports;
   private final Messenger messenger;
   private final Machine machine;
@@ -51,6 +56,7 @@ public final class Consensus {
   private final VoterLog log;
   private final Runs runs;
   private final List<Runnable> listeners = new ArrayList<>();
+  private final Map<Voter, Stated> stated = new HashMap<>();
   private Runnable messageListener = () -> {};
   private @Nullable Rejoining rejoining;
   private @Nullable RaftMember member;
@@ -178,6 +184,21 @@ public final class Consensus {
   /** Whether the voters in this host's log are not yet known to be committed. */
   public boolean changingVoters() {
     return member == null || member.changingVoters();
+  }
+
+  /** On a leader: what each voter has said of its disk in this term, and so in its present run. */
+  public List<DiskEvidence> evidence() {
+    return Voter.of(log.voters()).stream().map(this::evidenceOf).toList();
+  }
+
+  private DiskEvidence evidenceOf(Voter voter) {
+    if (voter.equals(log.self())) {
+      return neighbours.evidence();
+    }
+    Stated last = stated.get(voter);
+    return last != null && last.term() == log.ballot().getTerm()
+        ? last.evidence()
+        : DiskEvidence.NO_EVIDENCE;
   }
 
   public List<VoterRun> runs() {
@@ -354,6 +375,7 @@ public final class Consensus {
     RaftMember running = member;
     rejoining = null;
     member = null;
+    stated.clear();
     if (running != null) {
       running.stop();
     }
@@ -361,7 +383,12 @@ public final class Consensus {
 
   private void send(Voter to, RaftEnvelope.Builder envelope) {
     Address address = runs.addressOf(to).of(ports.self().cluster(), to.name());
-    RaftEnvelope message = envelope.setEra(log.era()).addAllRuns(runs.all()).build();
+    RaftEnvelope message =
+        envelope
+            .setEra(log.era())
+            .addAllRuns(runs.all())
+            .setEvidence(neighbours.evidence())
+            .build();
     if (log.voters().getVotersCount() > 2) {
       messenger.send(address, message);
       return;
@@ -388,6 +415,8 @@ public final class Consensus {
       // If that process still runs, a clone has taken its place, and it must ask for it back.
       tell(from, fence);
     } else if (member != null) {
+      stated.put(
+          Voter.of(envelope.getFrom()), new Stated(envelope.getTerm(), envelope.getEvidence()));
       member.receive(envelope);
       messageListener.run();
     }

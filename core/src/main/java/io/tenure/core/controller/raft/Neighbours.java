@@ -3,6 +3,7 @@ package io.tenure.core.controller.raft;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ControlImage;
+import io.tenure.core.wire.DiskEvidence;
 import java.util.List;
 
 /** What a voter needs to know of the other hosts, beyond its own log. */
@@ -18,4 +19,7 @@ public interface Neighbours {
 
   /** How much longer than usual they may take to answer, being short of CPU. */
   long graceNanos();
+
+  /** What this voter tells them of its own disk. */
+  DiskEvidence evidence();
 }
