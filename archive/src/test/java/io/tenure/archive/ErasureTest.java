@@ -127,12 +127,13 @@ class ErasureTest {
       restore(0, "with-cy", here + both + " --revive-erased");
       run(0, "object show inventory/cy" + here);
 
-      // A closed group cannot tell which names it has erased since the backup.
+      // A closed group is judged as an open one is.
       var unfinished = Map.of("backup", "another", "era", 0);
       first.host("use/h1").client().post("/v1/restore", unfinished, Map.class);
-      assertThat(restore(1, "with-cy", here + both + " --revive-erased"))
-          .contains("since the backup", "--force");
-      restore(0, "with-cy", here + both + " --force");
+      assertThat(restore(1, "with-cy", here + both + " --force"))
+          .contains("inventory/cy", "--revive-erased");
+      assertThat(restore(0, "with-cy", here + archive + " --revive-erased --force"))
+          .contains("inventory/cy", "--ids");
       run(1, "object show inventory/cy" + here);
     }
   }

@@ -36,6 +36,7 @@ final class Census {
   private final boolean states;
   private final Consumer<ObjectInfo> found;
   private Consumer<ObjectInfo> tombstones = _ -> {};
+  private boolean onlyErasures;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
   private final AtomicLong latestVersion = new AtomicLong();
@@ -54,6 +55,12 @@ final class Census {
   /** Also hands out the deleted ids that still have a record. */
   Census withTombstones(Consumer<ObjectInfo> each) {
     tombstones = each;
+    return this;
+  }
+
+  /** May leave out all that lacks a mark of erasure, and so can read a group that is closed. */
+  Census forErasures() {
+    onlyErasures = true;
     return this;
   }
 
@@ -144,7 +151,9 @@ final class Census {
     long shown = latestVersion.get();
     return Backoff.retrying(
         () -> {
-          var sources = host.get("/v1/catalog/" + className, Pages.Sources.class);
+          var sources =
+              host.get(
+                  "/v1/catalog/" + className + "?erasures=" + onlyErasures, Pages.Sources.class);
           if (sources.needed() == null) {
             throw OldHost.refusal();
           }
@@ -164,7 +173,7 @@ final class Census {
         object -> {
           if (object.home() == null) {
             named.add(object.id());
-          } else if (seen.add(object.id())) {
+          } else if (seen.add(object.id()) || onlyErasures) {
             handOut(object);
           }
         };
@@ -198,8 +207,8 @@ final class Census {
   private void read(
       Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/catalog/%s/page?seat=%d&rereads&envelopes&end=%d%s"
-            .formatted(className, source.seat(), to, options);
+        "/v1/catalog/%s/page?seat=%d&rereads&envelopes&erasures=%b&end=%d%s"
+            .formatted(className, source.seat(), onlyErasures, to, options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source); ) {
         String shard = path + "&hash=" + hash;

@@ -121,27 +121,27 @@ final class ErasureOptions {
    * they are restored. Gives those that would be left out.
    */
   Harms judge(Supplier<Namesakes.Found> namesakes, boolean revived, Consumer<String> progress) {
-
     var harms = new Harms();
-    String doubt;
+    Namesakes.Found found;
     try {
-      Namesakes.Found found = namesakes.get();
-      harms.add(
-          "These objects would be left out, as this group has erased their names since the backup. If they only share those names, restore a later backup",
-          found.since());
-      if (found.before().isEmpty()) {
-        return harms;
-      }
-      doubt =
-          "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
-              + Output.oneLine(String.join(", ", found.before()));
+      found = namesakes.get();
     } catch (CommandFailure unread) {
-      doubt = unread.getMessage();
+      requireRevival(unread.getMessage());
+      harms.add(
+          "Objects whose names this group has erased may be left out, as it "
+              + unread.getMessage());
+      return harms;
     }
-
-    if (!revive) {
-      throw CommandFailure.refused(doubt + WAY_OUT);
+    harms.add(
+        "These objects would be left out, as this group has erased their names since the backup. If they only share those names, restore a later backup",
+        found.since());
+    if (found.before().isEmpty()) {
+      return harms;
     }
+    String doubt =
+        "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
+            + Output.oneLine(String.join(", ", found.before()));
+    requireRevival(doubt);
     if (revived) {
       progress.accept(
           "Warning: "
@@ -154,6 +154,12 @@ final class ErasureOptions {
               + ". Such objects would be left out. To have some, restore them afterwards with --ids");
     }
     return harms;
+  }
+
+  private void requireRevival(@Nullable String doubt) {
+    if (!revive) {
+      throw CommandFailure.refused(doubt + WAY_OUT);
+    }
   }
 
   private static boolean isOf(@Nullable Origin group, Erased list) {

@@ -29,17 +29,6 @@ record Namesakes(
   /** Those that were erased before the backup was taken, and since. */
   record Found(SortedSet<String> before, SortedSet<String> since) {}
 
-  /** A group that is half restored cannot be read, so there may be any. */
-  static Harms inAClosedGroup(boolean revived) {
-    var harms = new Harms();
-    harms.add(
-        "While a restore is unfinished, this group cannot tell which names it has erased. "
-            + (revived
-                ? "Objects whose names it has erased since the backup would be left out. The others are restored, so erase again any that should stay erased"
-                : "Objects of those names would be left out"));
-    return harms;
-  }
-
   Found find(List<ClassSize> parts, Set<String> liveClasses) {
     var found = new Found(new TreeSet<>(), new TreeSet<>());
     parts.stream()
@@ -82,11 +71,11 @@ record Namesakes(
           raise.accept(object.id(), mark);
         };
     try {
-      new Census(host, className, true, note).withTombstones(note).run(_ -> {});
+      new Census(host, className, true, note).withTombstones(note).forErasures().run(_ -> {});
       lostMarks.of(className, parts).forEach(raise);
     } catch (CommandFailure unread) {
       throw unread.reworded(
-          "cannot read which names of class %s this group has erased: %s"
+          "cannot read which names of class %s are erased: %s"
               .formatted(className, unread.getMessage()));
     }
     return marks;

@@ -404,12 +404,9 @@ public final class RestoreCommand implements Subcommand, Runnable {
     }
     var namesakes = new Namesakes(named, folder, manifest, selection, lostMarks(standing));
     boolean revived = revivesThroughMs(standing) > 0;
-    String unfinished = standing.backup();
-    Harms harms =
-        unfinished == null || unfinished.endsWith(ConfigView.ONLY_LOOKS)
-            ? erasures.judge(() -> namesakes.find(parts(), live), revived, out::progress)
-            : Namesakes.inAClosedGroup(revived);
-    harms.requireAccepted(force || dryRun, out::progress);
+    erasures
+        .judge(() -> namesakes.find(parts(), live), revived, out::progress)
+        .requireAccepted(force || dryRun, out::progress);
   }
 
   /** Another group counts eras of its own. */

@@ -29,7 +29,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A game erases Ann in this group, and another group has an Ann of its own. */
 class NamesakesTest {
@@ -105,51 +106,41 @@ class NamesakesTest {
     assertThat(at(ours).run(command + " --force")).contains("0 objects restored");
   }
 
-  @Test
-  void anUnfinishedRestoreIsNotReplacedAsIfThereWereNone() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClosedGroupNamesThoseThatARestoreWouldLeaveOut(boolean madeAgain) throws IOException {
     Lab ours = start("ours", ONE);
     erase(ours, "use");
+    if (madeAgain) {
+      new Players(ours, "use").save("inventory", "ann", "ours");
+    }
     backUpAnotherAnn();
     close(ours);
 
     assertThat(at(ours).refused(restore("backup") + " --revive-erased"))
-        .contains("left out", "--force");
+        .contains("inventory/ann", "left out", "--force");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unread-marks-misjudge: a closed group cannot tell which names it has erased",
-      withExceptions = AssertionError.class)
-  void andThoseThatItWouldLeaveOutAreNamed() throws IOException {
-    Lab ours = start("ours", ONE);
-    erase(ours, "use");
-    backUpAnotherAnn();
-    close(ours);
-
-    assertThat(at(ours).refused(restore("backup") + " --revive-erased")).contains("inventory/ann");
-  }
-
-  @Test
-  void hostsThatCannotReviveAreAskedForNoRestore() throws IOException {
-    Lab ours = start("ours", ONE);
-    erase(ours, "use");
-    backUpAnotherAnn();
-    String command = restore("backup") + " --revive-erased --force --ids " + listOfAnn();
-
-    assertThat(runThrough(Proxy.AS_IF_MIXED, ours, command, 1))
-        .contains("inventory/ann", "upgrade")
-        .doesNotContain("closed");
-  }
-
-  @Test
-  void butTheirUnfinishedRestoreCanBeReplaced() throws IOException {
+  void anUnfinishedRestoreIsReplacedWithoutForceIfNoneWouldBeLeftOut() throws IOException {
     Lab ours = start("ours", ONE);
     backUpAnotherAnn();
     close(ours);
-    String command = restore("backup") + " --revive-erased --force";
 
-    assertThat(runThrough(Proxy.AS_IF_MIXED, ours, command, 0))
-        .contains("would be left out", "1 objects restored");
+    assertThat(at(ours).run(restore("backup") + " --revive-erased")).contains("1 objects restored");
+  }
+
+  @Test
+  void aRestoreNeedsForceIfTheErasuresCannotBeRead() throws IOException {
+    Lab ours = start("ours", ONE);
+    backUpAnotherAnn();
+    close(ours);
+    String command = restore("backup") + " --revive-erased";
+
+    assertThat(runThrough(Proxy.HIDES_ERASURES, ours, command, 1))
+        .contains("may be left out", "--force");
+    assertThat(runThrough(Proxy.HIDES_ERASURES, ours, command + " --force", 0))
+        .contains("may be left out", "1 objects restored");
   }
 
   @Test
@@ -165,8 +156,7 @@ class NamesakesTest {
   }
 
   private enum Proxy {
-    /** Leaves out what no host says while any runs 0.4.0. */
-    AS_IF_MIXED,
+    HIDES_ERASURES,
     NEVER_OPENS
   }
 
@@ -187,7 +177,9 @@ class NamesakesTest {
   private static void passOn(Proxy proxy, HttpExchange call, String host) throws IOException {
     try (call;
         var client = HttpClient.newHttpClient()) {
-      if (proxy == Proxy.NEVER_OPENS && call.getRequestURI().getPath().endsWith("/finish")) {
+      if (call.getRequestURI()
+          .toString()
+          .contains(proxy == Proxy.NEVER_OPENS ? "/finish" : "erasures=true")) {
         call.sendResponseHeaders(403, -1);
         return;
       }
@@ -199,8 +191,7 @@ class NamesakesTest {
               .method(call.getRequestMethod(), body)
               .build();
       var answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-      String unsaid = proxy == Proxy.AS_IF_MIXED ? ",\"withLostMarks\":[]" : "";
-      byte[] told = answer.body().replace(unsaid, "").getBytes(UTF_8);
+      byte[] told = answer.body().getBytes(UTF_8);
       call.sendResponseHeaders(answer.statusCode(), told.length);
       call.getResponseBody().write(told);
     }

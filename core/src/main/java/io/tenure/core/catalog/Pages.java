@@ -13,6 +13,7 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.ServedShards;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
@@ -120,6 +121,11 @@ public final class Pages {
 
   public Sources sources(String className) {
     configView.requireNoRewriting();
+    return sourcesOfErasures(className);
+  }
+
+  /** A restore leaves marks of erasure as they are, so those can be read meanwhile. */
+  public Sources sourcesOfErasures(String className) {
     int table = configView.objectClass(className).getTable();
     List<ListChain> chains = configView.chains(table);
     var objects = new LinkedHashMap<Integer, Source>();
@@ -302,8 +308,10 @@ public final class Pages {
   }
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote, Permit permit) {
-    configView.requireNoRewriting();
     PageRequest request = remote.getPage();
+    if (!request.getErasures()) {
+      configView.requireNoRewriting();
+    }
     Cursor cursor = cursors.remove(request.getCursor());
     if (cursor == null || cursor.served() != served) {
       // A backup repeats its last call, and does not mind being given a name twice.
@@ -364,6 +372,9 @@ public final class Pages {
     if (request.getLostOfTable() != 0) {
       return listIfMaybeLost(listed, served, key, request.getLostOfTable());
     }
+    if (request.getErasures() && configView.group().configuration().hasRestore()) {
+      return listIfMarked(listed, served, key);
+    }
     return request.getTravellers()
         ? listTraveller(listed, served, key)
         : list(listed, served, key, request.getStates() ? permit : null);
@@ -377,6 +388,17 @@ public final class Pages {
     int first = served.read(key.bytes(), DirectoryEntry.getDefaultInstance()).getFirstHome();
     listed.setTable(table).setId(Directory.idOf(key.id())).setHead(Head.getDefaultInstance());
     return first != 0 && configView.losses().mayHaveTaken(table, first, listed.getId());
+  }
+
+  /** Nothing moves during a restore, so no pointer needs to be followed. */
+  private static boolean listIfMarked(
+      PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
+    if (key.kind() != Key.Kind.HOME) {
+      return false;
+    }
+    Head head = served.read(key.bytes(), Head.getDefaultInstance());
+    listed.setHead(head);
+    return head.getKind() != Head.Kind.MOVED && Stamps.of(head).getErasedMs() > 0;
   }
 
   /** An object that is still at its first generation was created where it is. */

@@ -130,7 +130,11 @@ public final class CatalogRoutes implements RouteSet {
     router.get(
         "/v1/catalog/{class}",
         Role.READER,
-        call -> Async.of(node.objects().pages().sources(call.path("class"))));
+        call ->
+            Async.of(
+                call.flag("erasures")
+                    ? node.objects().pages().sourcesOfErasures(call.path("class"))
+                    : node.objects().pages().sources(call.path("class"))));
     router.get(
         "/v1/catalog/{class}/page",
         Role.READER,
@@ -199,7 +203,8 @@ public final class CatalogRoutes implements RouteSet {
             .setHash(number(call, "hash"))
             .setEndHash(number(call, "end"))
             .setCursor(number(call, "cursor"))
-            .setStates(call.flag("states"));
+            .setStates(call.flag("states"))
+            .setErasures(call.flag("erasures"));
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
     return node.objects()
         .pages()
