@@ -50,6 +50,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 | [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
 | [history](history.md) | A record is its own entry in the feed, until an archiver has stored it |
+| [history-by-position](history-by-position.md) | The feed is ordered by positions and barriers, and a moment says how far the clocks differed |
 | [standby-costs](standby-costs.md) | A protected save is one entry at home, and its copies skip the contact |
 
 ## Inside a cluster

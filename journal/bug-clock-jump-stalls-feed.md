@@ -1,6 +1,6 @@
 # After a clock jumps ahead and back, the feed withholds moved objects' changes
 
-**Open. Nothing was built. Found by** a model tester, who tried to break [the fix for clocks that are set back](bug-clock-step-misorders-feed.md). c684bcc3, from before that fix, has it too. 0.4.0 was not tried.
+**Fixed in 0.5.0,** by the first and last designs below: [history goes by position](history-by-position.md). **Found by** a model tester, who tried to break [the fix for clocks that are set back](bug-clock-step-misorders-feed.md). c684bcc3, from before that fix, has it too. 0.4.0 was not tried.
 
 **How it shows.** Six players saved objects in three one-host clusters at random, while the wall clocks took steps of seconds. One clock also ran an hour ahead for 5 s. `history tail` then left saves out, live and with `--once`. It told of open gaps in the two other clusters, whose archiver was well. Nothing is lost: the saves come once the clock has reached the time that it had jumped to.
 
@@ -17,10 +17,10 @@ In the first run the live tail also gave 43 saves out of order. A gap allows tha
 
 The tail stops waiting for a cluster that is 30 s behind the foremost. But the one that jumped is the foremost. The others count as behind for that hour, so their gaps are told and nothing waits for them.
 
-| Design, none of them built | What it needs |
+| Design | What it needs |
 |---|---|
 | A change names the feed and serial of the one before it | The exact fix, for both bugs. A new field in stamps, a new column, and a rule for feeds that have ended |
 | A change goes on once the tail has given the one whose stamp it names | The tail would have to remember the changes that are stamped past their cluster's `throughMs`, across restarts too. The false gaps would stay |
 | `throughMs` falls with the clock | Moments, gaps and the order in which files are read rely on its never falling |
 
-**Test.** `SoundnessTest.aMovedObjectsChangesGoOnAfterAClockJumpsAheadAndBack` is expected to fail. It passes if the clock does not jump, or once it has caught up.
+**Test.** `FeedOrderTest.aMovedObjectsChangesGoOnAfterAClockJumpsAheadAndBack`.

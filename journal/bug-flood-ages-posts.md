@@ -1,6 +1,6 @@
 # A flood can make another poster's delayed post `TOO_OLD`
 
-**Open. Found by** a review of [the fix for steady posts](bug-steady-posts-end-unsettled.md).
+**A limit,** since no bounded memory avoids it, and `TOO_OLD` is then the truth. **Found by** a review of [the fix for steady posts](bug-steady-posts-end-unsettled.md).
 
 **How it shows.** A post is `TOO_OLD` if 4,096 later ones reach its receiver first, or 2,048 if as many more are dated ahead. So is a new one, if [a deletion](bug-tombstone-fences-ahead.md) has had to forget a key that is dated ahead.
 
@@ -40,4 +40,4 @@ A list of the forgotten keys' times was not built: 1,000 posts a second cover ev
 **The same goes for keys that are dated ahead.** Release 0.4.0 took any number, and so had to forget some, which [refused every honest post for minutes](bug-poster-makes-posts-too-old.md). Now the poster whose clock is wrong waits instead, once the receiver has 2,048.
 On real hosts, a shop that was 10 s ahead posted 350 a second for 45 s, and every call succeeded. One that is further ahead than its calls last gets `UNKNOWN`, and repeats.
 
-**Tests.** In `PostFloodTest`, `aPostThatMoreThanThatHaveOvertakenIsTakenToo` and `evenIfThatTookAFloodOfThem` are expected to fail.
+**Tests.** In `PostFloodTest`, `aPostThatOver4096HaveOvertaken…` shows the limit, and `evenIfThatTookAFloodOfThem` is expected to fail.

@@ -1,6 +1,6 @@
 # Wall clocks decide what a moment holds, and whether a post is dated ahead
 
-**Open. Neither half has a fix that keeps the other promises. Found by** a model that read the docs against the promises.
+**Narrowed in 0.5.0, and the rest is a limit.** The promises had said that wall clocks decide nothing. **Found by** a model that read the docs against the promises.
 
 ## Moments
 
@@ -23,12 +23,16 @@ So wherever saves come faster than that, every exact moment needs saves to wait 
 | Hosts follow the latest clock that they hear of | A step between two messages is missed, and one clock that is far ahead misdates every host's changes |
 | The archiver corrects each host's time | An error of half a round trip, which is more than NTP leaves. And each cluster's archiver has a clock of its own |
 
+**What was done.** A moment [says how far the clocks differed](history-by-position.md#moments), and is refused past 100 ms. What is left is two saves that are closer than that. In one run a game sends the second because the first was acknowledged, and in another two games send them unaware of each other. Every host gets the same calls at the same times.
+
 ## Posts
 
-A host's clock makes no post `TOO_OLD`, and [refuses no repeat](bug-repeated-post-refused.md). But a receiver that is over five minutes behind refuses a new post as `INVALID`, and writes nothing.
+A host's clock makes no post `TOO_OLD`, and [refuses no repeat](bug-repeated-post-refused.md). But a receiver that was over five minutes behind refused a new post as `INVALID`, which tells a shop to give up.
 
 **Tried.** The receiver took a post of any date. It forgets no key that is dated ahead, so that seemed safe, and the test passed. Then one post was dated a year ahead, and its receiver deleted. Ten minutes later, the next object of that name refused an honest post as `TOO_OLD`.
 
-**Why no other fix exists.** With clocks an hour behind, hosts see an honest post just as hosts with true clocks see one that is dated an hour ahead. The limits promise to refuse that one, by the host's clock.
+**Why it must be refused.** With clocks an hour behind, hosts see an honest post just as hosts with true clocks see one that is dated an hour ahead. The limits promise to refuse that one, by the host's clock.
 
-**Tests,** both expected to fail: `SoundnessTest.aMomentHasNoSaveWithoutOne…` and `RepeatedPostTest.norIsANewOne`.
+**Fix.** The refusal is one that passes, so the shop repeats. On real hosts, with the receiver ten minutes behind, the post was `UNKNOWN`, and its repeat was taken once the clock was right. A time in microseconds is still `INVALID`, by a bound that needs no clock.
+
+**Tests.** `SoundnessTest.aMomentIsRefusedIfTheClocksDiffered…` and `aMomentCanSplitSaves…`, and `RepeatedPostTest.aNewPostIsTakenOnce…`.

@@ -18,7 +18,7 @@ The store keeps only a record's last change, so there is no log to tail. [The ma
 The list of unarchived changes is only a cache of the heads. When memory is short it is cut off, and a scan finds the rest, so only the copies have a bound that makes a gap.
 
 Moves and handovers are not in the feed: a retirement would have sent every object to the archive again. The stamp travels instead, and names the cluster and time of the change before it.
-That gives order across clusters with no state for each object. A reader holds a change back until it has read its former cluster past that time.
+That gives order across clusters with no state for each object. A reader held a change back until it had read its former cluster past that time, and [now goes by position](history-by-position.md).
 
 ## What it costs
 

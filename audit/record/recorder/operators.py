@@ -199,5 +199,7 @@ class Operators:
         folder = lab.out / f"moment{lab.fresh()}"
         text = time.strftime("%FT%T", time.gmtime(at)) + f".{int(at % 1 * 1000):03}Z"
         words = ["history", "build", "--at", text, folder, "--archive", self.archive]
+        if "skew" in lab.faults:
+            words.append("--by-clock")
         status, said = await lab.cli(*words)
         lab.note(op="moment", t0=at, t1=at, dir=folder.name, rc=status, out=said[-300:])

@@ -8,6 +8,7 @@ import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
+import io.tenure.core.wire.FeedPull;
 import io.tenure.host.api.HistoryRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
  */
 final class Archiver {
   private static final Duration LOOK_AROUND = Duration.ofSeconds(3);
+  private static final Duration READ_CLOCKS = Duration.ofSeconds(2);
   private static final Duration TEND = Duration.ofSeconds(10);
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(10);
   private static final int VERSIONS_SHOWN = 100;
@@ -64,6 +66,7 @@ final class Archiver {
   private final Map<String, List<HostClient>> hosts = new ConcurrentHashMap<>();
   private final Map<String, Chore> chores = new HashMap<>();
   private final BlockingQueue<Throwable> fatal = new LinkedBlockingQueue<>();
+  private final Clocks clocks = new Clocks();
   private final Chore lookout;
   private volatile HostClient contact;
 
@@ -101,6 +104,12 @@ final class Archiver {
           .map(Status.Cluster::name)
           .filter(job::covers)
           .forEach(cluster -> follow(cluster, classes));
+      for (Status.Cluster other : status.clusters()) {
+        if (!job.covers(other.name()) && other.state().equals("joined") && !classes.isEmpty()) {
+          String className = classes.iterator().next();
+          keepGoing("the clocks of " + other.name(), () -> readClock(other.name(), className));
+        }
+      }
       keepContactJoined(status);
     } catch (CommandFailure failure) {
       contactOneOf(
@@ -166,6 +175,7 @@ final class Archiver {
               job.takeOver(),
               job.interval(),
               () -> requireNonNull(hosts.get(cluster)),
+              clocks,
               log));
       keepGoing(
           "tending " + name,
@@ -177,6 +187,29 @@ final class Archiver {
     if (job.part() == 1) {
       found.forEach(host -> keepGoing("answering " + host.url(), () -> answerQuestions(host)));
     }
+  }
+
+  /** Another archiver has that cluster, but only one process can compare two clocks. */
+  private Duration readClock(String cluster, String className) throws IOException {
+    var ofNoShard =
+        FeedPull.newBuilder()
+            .setClassName(className)
+            .setArchive(archive.id())
+            .setPart(Integer.MAX_VALUE - 1)
+            .setParts(Integer.MAX_VALUE)
+            .build();
+    try {
+      List<HostClient> found = hostsOf(contact, cluster);
+      if (!found.isEmpty()) {
+        HostClient host = found.get(ThreadLocalRandom.current().nextInt(found.size()));
+        // The first waits for a connection, which blurs its reading.
+        Puller.pages(host, archive.group(), cluster, ofNoShard, clocks);
+        Puller.pages(host, archive.group(), cluster, ofNoShard, clocks);
+      }
+    } catch (CommandFailure unheard) {
+      // The files say that some clocks were not compared.
+    }
+    return READ_CLOCKS;
   }
 
   private void keepGoing(String name, Chore.Step step) {

@@ -2,6 +2,8 @@ package io.tenure.archive;
 
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Change;
+import io.tenure.archive.files.Skew;
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.cli.data.Backup;
@@ -113,11 +115,16 @@ public final class HistoryCommand implements Subcommand {
         description = "A time, or an age such as 90m.")
     Instant at;
 
+    @Option(
+        names = "--by-clock",
+        description = "Build it even if the hosts' clocks differed by over 100 ms then.")
+    boolean byClock;
+
     @Override
     public Integer call() throws IOException {
       Archive opened = archive.open();
       Backup.makeFolder(dir);
-      Moment.Built built = Archive.steadily(() -> new Moment(opened, at).build(dir));
+      Moment.Built built = Archive.steadily(() -> judged(new Moment(opened, at)).build(dir));
       BackupFolder.Manifest manifest = built.manifest();
       if (built.setBack() > 0) {
         out.progress(
@@ -133,6 +140,21 @@ public final class HistoryCommand implements Subcommand {
               "%s%d objects, as of %s, saved to %s"
                   .formatted(ClassSize.table(manifest.parts()), manifest.objects(), at, dir));
       return 0;
+    }
+
+    private Moment judged(Moment moment) {
+      if (moment.skewMs() > Skew.TOLERATED_MS && !byClock) {
+        throw CommandFailure.refused(
+            ("the hosts' clocks differed by %d ms around then, so the moment may have a save and"
+                    + " lack one that came before it. Name another time, or accept that with"
+                    + " --by-clock")
+                .formatted(moment.skewMs()));
+      }
+      out.progress(
+          moment.wereAllClocksCompared() || moment.skewMs() > Skew.TOLERATED_MS
+              ? "The hosts' clocks differed by %d ms around then".formatted(moment.skewMs())
+              : "How far the hosts' clocks differed around then is not known: no archiver of 0.5.0 or later was reaching every cluster");
+      return moment;
     }
   }
 }

@@ -12,6 +12,7 @@ import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
+import io.tenure.archive.files.Skew;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.data.BackupFolder;
@@ -57,6 +58,7 @@ final class Moment {
   /** Names that were erased before the base, which has their next objects. */
   private final Set<ObjectRef> madeAnew = new HashSet<>();
 
+  private final List<Skew> skews = new ArrayList<>();
   private final Set<String> outdated = new TreeSet<>();
   private int classCount;
 
@@ -86,8 +88,46 @@ final class Moment {
     causes = new Causes(object -> !base.runs().containsKey(object.getClassName()));
     classCount = base.classCount();
     for (String className : base.runs().keySet()) {
-      series.put(className, requireWhole(className));
+      List<Series> whole = requireWhole(className);
+      series.put(className, whole);
+      for (Series each : whole) {
+        noteSkews(each);
+      }
     }
+  }
+
+  private void noteSkews(Series each) throws IOException {
+    for (Series.Piece piece : piecesOf(each, false)) {
+      archive.coverage(piece.item()).skews().stream()
+          .filter(skew -> skew.batch() > base.batchOf(each) && skew.bearsOn(at.toEpochMilli()))
+          .forEach(skews::add);
+    }
+  }
+
+  /** The most by which the clocks that decide this moment were seen to differ. */
+  long skewMs() {
+    return skews.stream().mapToLong(Skew::ms).max().orElse(0);
+  }
+
+  /** False for files from before 0.5.0, or if an archiver could not reach another's cluster. */
+  boolean wereAllClocksCompared() {
+    return !skews.isEmpty() && skews.stream().allMatch(Skew::complete);
+  }
+
+  /**
+   * From the base to the first that reaches past the moment.
+   *
+   * @param byClock also up to the last that does not, as after a clock has jumped ahead and back
+   */
+  private List<Series.Piece> piecesOf(Series each, boolean byClock) throws IOException {
+    List<Series.Piece> pieces = each.after(base.batchOf(each));
+    int before = 0;
+    for (int next = 0; next < pieces.size() && (byClock || next == before); next++) {
+      if (archive.coverage(pieces.get(next).item()).coveredMs() <= at.toEpochMilli()) {
+        before = next + 1;
+      }
+    }
+    return pieces.subList(0, Math.min(before + 1, pieces.size()));
   }
 
   private static String whyNoBase(List<Base> all, Instant at) {
@@ -305,11 +345,8 @@ final class Moment {
       sources.add(archive.read(run, null, true));
     }
     for (Series each : requireNonNull(series.get(className))) {
-      for (Series.Piece piece : each.after(base.batchOf(each))) {
+      for (Series.Piece piece : piecesOf(each, skewMs() > Skew.TOLERATED_MS)) {
         sources.add(archive.read(piece.item(), null, true).where(base::precedes));
-        if (archive.coverage(piece.item()).throughMs() > at.toEpochMilli()) {
-          break;
-        }
       }
     }
     return Changes.merged(sources).where(change -> !erasures.hide(className, change));

@@ -1,15 +1,18 @@
 package io.tenure.archive;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.archive.files.Archive;
+import io.tenure.archive.files.Barrier;
 import io.tenure.archive.files.Change;
 import io.tenure.archive.files.Coverage;
 import io.tenure.archive.files.Departures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
+import io.tenure.archive.files.Skew;
 import io.tenure.archive.files.Timeline;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -34,14 +38,15 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one series: pulls from every host of its cluster, stores a batch, and says that it has. */
 final class Puller implements Chore.Step {
   private static final long BATCH_BYTES = 64 << 20;
 
-  /** A batch with no change still says that there was none. */
-  private static final long QUIET_MS = 10_000;
+  /** How often the other series are listed for a barrier, which is stored even with no change. */
+  private static final long LISTING_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Longer than a live archiver is quiet. */
   private static final Duration STAND_BY = Duration.ofSeconds(15);
@@ -53,10 +58,13 @@ final class Puller implements Chore.Step {
   private final FeedPull blank;
   private final Duration interval;
   private final Supplier<List<HostClient>> hosts;
+  private final Clocks clocks;
   private final Consumer<String> log;
 
   /** By host. One that is slow or frozen holds no batch up, and is not asked again meanwhile. */
-  private final Map<String, Future<byte[]>> asked = new HashMap<>();
+  private final Map<String, Question> asked = new HashMap<>();
+
+  private record Question(long askedNanos, Future<FeedPages> answer) {}
 
   private @Nullable FeedCursors cursors;
   private @Nullable RuntimeException lastingRefusal;
@@ -67,6 +75,11 @@ final class Puller implements Chore.Step {
   private boolean hasRival;
   private final List<Change> batch = new ArrayList<>();
   private long batchBytes;
+  private long storedNanos = System.nanoTime();
+  private long nextListingNanos;
+  private Map<String, Long> listed = Map.of();
+  private @Nullable Drain drain;
+  private Barrier barrier = new Barrier(0, -1, Map.of());
 
   Puller(
       Archive archive,
@@ -74,7 +87,9 @@ final class Puller implements Chore.Step {
       boolean takeOver,
       Duration interval,
       Supplier<List<HostClient>> hosts,
+      Clocks clocks,
       Consumer<String> log) {
+    this.clocks = clocks;
     this.archive = archive;
     this.name = name;
     this.interval = interval;
@@ -98,6 +113,9 @@ final class Puller implements Chore.Step {
     }
     FeedCursors at = requireNonNull(cursors);
     lastingRefusal = null;
+    if (drain == null) {
+      drain = beginDrain(at);
+    }
     List<HostClient> due = hosts.get();
     while (!due.isEmpty()
         && batchBytes < BATCH_BYTES
@@ -106,6 +124,10 @@ final class Puller implements Chore.Step {
     }
     // A busy host gives only a share of its time, which must not go unused while this stores.
     due.forEach(host -> ask(host, at.pull(host.url(), false)));
+    if (drain.isDone(at)) {
+      barrier = drain.barrier;
+      drain = null;
+    }
     if (hasNews(at) && store(at)) {
       hosts.get().forEach(host -> ask(host, at.pull(host.url(), true)));
     }
@@ -113,6 +135,14 @@ final class Puller implements Chore.Step {
       throw lastingRefusal;
     }
     return !due.isEmpty() ? Duration.ZERO : interval.minusNanos(System.nanoTime() - began);
+  }
+
+  private Drain beginDrain(FeedCursors at) throws IOException {
+    if (System.nanoTime() - nextListingNanos >= 0 && !at.ended()) {
+      listed = archive.lastBatches(name.className());
+      nextListingNanos = System.nanoTime() + LISTING_NANOS;
+    }
+    return new Drain(new Barrier(System.currentTimeMillis(), at.era(), listed), System.nanoTime());
   }
 
   /** False while another archiver fills the series. */
@@ -128,8 +158,14 @@ final class Puller implements Chore.Step {
       }
       last = ends.startOf(name);
       run = Coverage.newRun(lastBatch + 1);
-      latestChangeMs = last.throughMs();
-      var resumed = new FeedCursors(blank, last.throughMs(), last.era());
+      latestChangeMs = last.coveredMs();
+      // What another run had drained, but not stored, is no part of this one's batches.
+      drain = null;
+      barrier =
+          requireNonNullElse(ends.of(name).barrier(), new Barrier(last.coveredMs(), -1, Map.of()));
+      nextListingNanos = System.nanoTime();
+      clocks.noteStamp(last.coveredMs(), System.nanoTime());
+      var resumed = new FeedCursors(blank, last.coveredMs(), last.era());
       learnPositions(resumed);
       cursors = resumed;
     }
@@ -150,8 +186,7 @@ final class Puller implements Chore.Step {
   }
 
   /** Gives the hosts that have more, or have yet to answer. */
-  private List<HostClient> pull(FeedCursors at, List<HostClient> due)
-      throws IOException, InterruptedException {
+  private List<HostClient> pull(FeedCursors at, List<HostClient> due) throws InterruptedException {
     for (HostClient host : due) {
       collect(at, host, 0);
       ask(host, at.pull(host.url(), false));
@@ -167,37 +202,47 @@ final class Puller implements Chore.Step {
   }
 
   private void ask(HostClient host, FeedPull pull) {
-    var call =
-        new FutureTask<>(
-            () ->
-                host.post(
-                    "/v1/archive/pages?group="
-                        + archive.group()
-                        + "&cluster="
-                        + HostClient.encode(name.cluster()),
-                    new HistoryRoutes.Pull(pull.toByteArray()),
-                    byte[].class));
-    if (asked.putIfAbsent(host.url(), call) == null) {
+    var call = new FutureTask<>(() -> pages(host, archive.group(), name.cluster(), pull, clocks));
+    if (asked.putIfAbsent(host.url(), new Question(System.nanoTime(), call)) == null) {
       Thread.startVirtualThread(call);
     }
   }
 
+  /** Makes one pull, and notes the host's clock. */
+  static FeedPages pages(
+      HostClient host, String group, String cluster, FeedPull pull, Clocks clocks)
+      throws IOException {
+    long askedNanos = System.nanoTime();
+    byte[] answer =
+        host.post(
+            "/v1/archive/pages?group=" + group + "&cluster=" + HostClient.encode(cluster),
+            new HistoryRoutes.Pull(pull.toByteArray()),
+            byte[].class);
+    long answeredNanos = System.nanoTime();
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(answer).newCodedInput();
+    in.enableAliasing(true);
+    FeedPages pages = FeedPages.parseFrom(in);
+    clocks.noteAnswer(cluster, pages, askedNanos, answeredNanos);
+    return pages;
+  }
+
   private boolean collect(FeedCursors at, HostClient host, long waitNanos)
-      throws IOException, InterruptedException {
-    Future<byte[]> call = asked.remove(host.url());
+      throws InterruptedException {
+    Question call = asked.remove(host.url());
     if (call == null) {
       return false;
     }
     try {
-      CodedInputStream in =
-          UnsafeByteOperations.unsafeWrap(call.get(waitNanos, TimeUnit.NANOSECONDS))
-              .newCodedInput();
-      in.enableAliasing(true);
-      FeedPages pages = FeedPages.parseFrom(in);
+      FeedPages pages = call.answer().get(waitNanos, TimeUnit.NANOSECONDS);
+      long latestMs = 0;
       for (FeedChange change : at.accept(host.url(), pages)) {
-        batch.add(Change.of(change, name.cluster(), pages.getSeatsList(), lastBatch + 1));
-        batchBytes += batch.getLast().bytes();
+        Change row = Change.of(change, name.cluster(), pages.getSeatsList(), lastBatch + 1);
+        batch.add(row);
+        batchBytes += row.bytes();
+        latestMs = Math.max(latestMs, Math.max(row.timeMs(), row.previousMs()));
       }
+      clocks.noteStamp(latestMs, System.nanoTime());
+      requireNonNull(drain).note(pages, call.askedNanos());
       return pages.getPagesList().stream().anyMatch(FeedPage::getMore);
     } catch (TimeoutException late) {
       asked.put(host.url(), call);
@@ -214,15 +259,19 @@ final class Puller implements Chore.Step {
   }
 
   private boolean hasNews(FeedCursors at) {
-    boolean advanced = at.throughMs() > last.throughMs();
+    boolean advanced = at.throughMs() != last.coveredMs();
     return !batch.isEmpty()
         || at.gap() != null
         || at.hasUnconfirmed()
         || (advanced && at.ended() != last.ended())
-        || (advanced
-            && !at.ended()
-            && (last.throughMs() <= latestChangeMs
-                || at.throughMs() - last.throughMs() >= QUIET_MS));
+        || (advanced && !at.ended() && (last.coveredMs() <= latestChangeMs || hasNewBarrier()));
+  }
+
+  private boolean hasNewBarrier() {
+    Barrier stored = last.barrier();
+    return stored == null
+        || stored.era() != barrier.era()
+        || !stored.batches().equals(barrier.batches());
   }
 
   private boolean store(FeedCursors at) throws IOException {
@@ -235,6 +284,7 @@ final class Puller implements Chore.Step {
               .absentThroughMs(name.cluster(), last, at.group().getJoinedList()));
     }
     long number = lastBatch + 1;
+    long nowNanos = System.nanoTime();
     Coverage coverage = coverage(at, number);
     hasRival = !archive.append(name, number, batch, coverage);
     latestChangeMs = batch.stream().mapToLong(Change::timeMs).max().orElse(latestChangeMs);
@@ -249,6 +299,10 @@ final class Puller implements Chore.Step {
     coverage.gaps().stream()
         .filter(gap -> gap.fromMs() > 0)
         .forEach(gap -> log.accept(name + ": " + gap.describe()));
+    if (!coverage.gaps().isEmpty()) {
+      nextListingNanos = nowNanos; // Readers hold changes back until the next barrier.
+    }
+    storedNanos = nowNanos;
     last = coverage;
     lastBatch = number;
     at.stored();
@@ -258,11 +312,12 @@ final class Puller implements Chore.Step {
   private Coverage coverage(FeedCursors at, long number) {
     FeedCursors.Gap gap = at.gap();
     List<String> joined = at.group().getJoinedList();
-    long sinceMs = last.throughMs() == 0 ? at.group().getConfiguredMs() : last.throughMs();
+    long sinceMs = last.coveredMs() == 0 ? at.group().getConfiguredMs() : last.coveredMs();
+    long highestMs = Math.max(last.throughMs(), at.throughMs());
     Map<String, Coverage.Seat> seats = seats(at.group(), number);
     return new Coverage(
         System.currentTimeMillis(),
-        at.throughMs(),
+        highestMs,
         at.ended(),
         at.era(),
         List.copyOf(joined),
@@ -275,7 +330,27 @@ final class Puller implements Chore.Step {
         Map.of(at.group().getClassCount(), sinceMs),
         seats,
         run,
-        at.positions());
+        at.positions(),
+        highestMs - at.throughMs(),
+        barrier,
+        List.of(skew(at, sinceMs, number)));
+  }
+
+  private Skew skew(FeedCursors at, long sinceMs, long number) {
+    LongSummaryStatistics times =
+        LongStream.concat(
+                LongStream.of(sinceMs, at.throughMs()), batch.stream().mapToLong(Change::timeMs))
+            .summaryStatistics();
+    // After an outage, the changes are older than the last batch.
+    long now = System.nanoTime();
+    long age = TimeUnit.MILLISECONDS.toNanos(at.group().getNowMs() - sinceMs);
+    long fromNanos = now - Math.max(now - storedNanos, age);
+    return new Skew(
+        times.getMin(),
+        times.getMax(),
+        clocks.skewMsSince(fromNanos),
+        clocks.hasWatchedSince(fromNanos, at.group().getJoinedList()),
+        number);
   }
 
   /** A cluster may have joined and left since the last batch. */

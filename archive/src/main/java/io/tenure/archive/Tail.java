@@ -3,12 +3,13 @@ package io.tenure.archive;
 import io.tenure.archive.bucket.Bucket;
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Change;
+import io.tenure.archive.files.Coverage;
+import io.tenure.archive.files.DamagedFile;
 import io.tenure.archive.files.Erasures;
 import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
-import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,14 +21,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Follows one class. A series has each object's changes in order, so a change can be early only if
- * the one before it is in another: after a move, a restore or a change of parts. It then waits
- * until the others have been read far enough.
+ * Follows one class. It holds a change back while {@link Precedence} calls it early, and the
+ * object's later changes behind it.
  */
 final class Tail {
   private final Archive archive;
@@ -49,19 +49,16 @@ final class Tail {
   private final Set<Gap> toldOpen = new HashSet<>();
   private long nowMs;
 
+  /** By the last file of each series, the positions that it has reached. */
+  private Map<Bucket.Item, Map<Long, Long>> positions = Map.of();
+
   /**
    * A file that has yet to be read.
    *
-   * @param earliestMs of its changes; the greatest number unless other parts have files due too
-   * @param backdated by id, its first change that is dated before {@code fromMs}, as after a clock
-   *     was set back. No time tells that these are still to come
+   * @param fromMs about when it begins. Reading by that only keeps few changes waiting
+   * @param earliestMs the least stamp in it
    */
-  private record Due(
-      Series series,
-      Series.Piece piece,
-      long fromMs,
-      long earliestMs,
-      Map<String, Change> backdated) {}
+  private record Due(Series series, Series.Piece piece, long fromMs, long earliestMs) {}
 
   /** How far a reader has come. One of 0.4.0 has only batches. */
   record Position(Map<String, Long> batches, Map<String, Long> runs, Set<String> lastStates) {
@@ -99,7 +96,12 @@ final class Tail {
                 line.forEach(
                     (change, series) ->
                         cursor.merge(series.toString(), change.batch() - 1, Math::min)));
-    return new Position(cursor, runsAt(cursor), new TreeSet<>(lastStatesRead));
+    boolean lastStateWaits =
+        waiting.values().stream()
+            .flatMap(line -> line.keySet().stream())
+            .anyMatch(change -> change.batch() == LastStates.BATCH);
+    return new Position(
+        cursor, runsAt(cursor), lastStateWaits ? Set.of() : new TreeSet<>(lastStatesRead));
   }
 
   private Map<String, Long> runsAt(Map<String, Long> batches) {
@@ -132,21 +134,21 @@ final class Tail {
     Timeline seen = archive.timeline(all.stream().map(each -> each.through(readOf(each))).toList());
     var due = new ArrayList<Due>();
     for (Series series : all) {
-      long fromMs = seen.of(series.name()).throughMs();
-      boolean overlapped =
-          all.stream()
-              .anyMatch(
-                  other ->
-                      overlap(series.name(), other.name()) && other.lastBatch() > readOf(other));
+      long fromMs = seen.of(series.name()).coveredMs();
       for (Series.Piece piece : series.after(readOf(series))) {
-        long earliestMs = overlapped ? archive.earliestMs(piece.item()) : Long.MAX_VALUE;
-        due.add(new Due(series, piece, fromMs, earliestMs, backdated(series, piece, fromMs)));
-        fromMs = archive.coverage(piece.item()).throughMs();
+        long earliestMs = all.size() > 1 ? archive.earliestMs(piece.item()) : 0;
+        due.add(new Due(series, piece, fromMs, earliestMs));
+        fromMs = Math.max(fromMs, archive.coverage(piece.item()).coveredMs());
       }
     }
     due.sort(Comparator.comparingLong(Due::fromMs));
     toldOpen.retainAll(whole.openGaps(nowMs));
     whole.openGaps(nowMs).stream().filter(toldOpen::add).forEach(gaps);
+    Set<String> awaited = awaitedClusters();
+    Map<Long, Long> stored = storedPositions();
+    Supplier<Precedence> precedence =
+        () -> new Precedence(whole, awaited, stored, unread(seen, due));
+    release(precedence.get());
     while (!due.isEmpty()) {
       Due next = due.removeFirst();
       Series.Name name = next.series().name();
@@ -154,49 +156,70 @@ final class Tail {
       whole.of(name).gaps().stream()
           .filter(gap -> gap.batch() > after && gap.batch() <= next.piece().last())
           .forEach(gaps);
-      BiPredicate<Change, Series.Name> isEarly = isEarly(seen, due);
+      Precedence order = precedence.get();
       archive
           .read(next.piece().item(), null, true)
           .where(change -> change.batch() > after && !erasures.hide(className, change))
-          .forEach(change -> offer(name, change, isEarly));
+          .forEach(change -> offer(name, change, order));
       read.put(name.toString(), next.piece().last());
       seen.add(name, next.piece(), archive.coverage(next.piece().item()));
-      release(isEarly(seen, due));
+      release(precedence.get());
       afterFile.run();
     }
-    giveLastStates(erasures, afterFile);
+    giveLastStates(erasures, awaited, afterFile);
   }
 
-  private Map<String, Change> backdated(Series series, Series.Piece piece, long fromMs)
-      throws IOException {
-    if (all.stream().allMatch(other -> other.name().cluster().equals(series.name().cluster()))
-        || archive.earliestMs(piece.item()) >= fromMs) {
-      return Map.of();
+  /**
+   * Those that have not ended. One that is behind is named as a gap, and is given up only if this
+   * reader's clock agrees, since another archiver's may just be ahead.
+   */
+  private Set<String> awaitedClusters() {
+    var awaited = new HashSet<>(whole.clustersSince().keySet());
+    awaited.removeIf(
+        cluster ->
+            whole.throughMs(cluster) == Long.MAX_VALUE
+                || (whole.isBehind(cluster)
+                    && (nowMs == 0 || whole.freshMs(cluster) < nowMs - Timeline.BEHIND_MS)));
+    return awaited;
+  }
+
+  /** By feed, the last serial that some series has. */
+  private Map<Long, Long> storedPositions() throws IOException {
+    var latest = new HashMap<Bucket.Item, Map<Long, Long>>();
+    var stored = new HashMap<Long, Long>();
+    for (Series series : all) {
+      Bucket.Item last = series.pieces().getLast().item();
+      try {
+        Map<Long, Long> known = positions.get(last);
+        Map<Long, Long> reached = known != null ? known : archive.positions(series);
+        latest.put(last, reached);
+        reached.forEach((feed, serial) -> stored.merge(feed, serial, Math::max));
+      } catch (DamagedFile skipped) {
+        // The series' next file has them too.
+      }
     }
-    long after = readOf(series);
-    var firsts = new HashMap<String, Change>();
-    archive
-        .read(piece.item(), null, false)
-        .where(change -> change.batch() > after && change.timeMs() < fromMs)
-        .forEach(change -> firsts.putIfAbsent(change.id(), change));
-    return firsts;
+    positions = latest;
+    return stored;
   }
 
-  /** Each file waits until the changes from before its gaps' ends have been given. */
-  private void giveLastStates(Erasures erasures, Runnable afterFile) throws IOException {
+  private static List<Precedence.Unread> unread(Timeline seen, List<Due> due) {
+    var earliestMs = new HashMap<Series.Name, Long>();
+    due.forEach(file -> earliestMs.merge(file.series().name(), file.earliestMs(), Math::min));
+    return earliestMs.entrySet().stream()
+        .map(each -> new Precedence.Unread(each.getKey(), seen.of(each.getKey()), each.getValue()))
+        .toList();
+  }
+
+  /** Each file waits until the changes from before it have been read. */
+  private void giveLastStates(Erasures erasures, Set<String> awaited, Runnable afterFile)
+      throws IOException {
     var lastStates = new LastStates(archive, className);
     List<Bucket.Item> files = lastStates.files();
     lastStatesRead.retainAll(files.stream().map(lastStates::idOf).toList());
-    long reachedMs =
-        whole.clustersSince().keySet().stream()
-            .filter(cluster -> !whole.isBehind(cluster))
-            .mapToLong(whole::throughMs)
-            .min()
-            .orElse(0);
     var due = new ArrayList<Bucket.Item>();
     for (Bucket.Item file : files) {
       if (!lastStatesRead.contains(lastStates.idOf(file))
-          && archive.coverage(file).gaps().stream().allMatch(gap -> gap.throughMs() <= reachedMs)) {
+          && areCaughtUp(awaited, archive.coverage(file))) {
         due.add(file);
       }
     }
@@ -206,7 +229,7 @@ final class Tail {
           due,
           change -> {
             if (!erasures.hide(className, change)) {
-              changes.accept(change);
+              giveInTurn(change);
             }
           });
       due.forEach(file -> lastStatesRead.add(lastStates.idOf(file)));
@@ -214,100 +237,28 @@ final class Tail {
     }
   }
 
+  private boolean areCaughtUp(Set<String> clusters, Coverage lastStates) {
+    Predicate<Coverage> isCaughtUp = series -> LastStates.isCaughtUp(series, lastStates);
+    return clusters.stream()
+        .map(whole::wholeSets)
+        .allMatch(sets -> sets.stream().anyMatch(parts -> parts.stream().allMatch(isCaughtUp)));
+  }
+
+  private void giveInTurn(Change lastState) {
+    NavigableMap<Change, Series.Name> line = waiting.get(lastState.id());
+    if (line == null) {
+      changes.accept(lastState);
+    } else {
+      line.putIfAbsent(lastState, line.firstEntry().getValue());
+    }
+  }
+
   private long readOf(Series series) {
     return read.getOrDefault(series.name().toString(), 0L);
   }
 
-  private BiPredicate<Change, Series.Name> isEarly(Timeline seen, List<Due> unread) {
-    return awaitsCluster(seen, unread).or(awaitsParts(unread)).or(awaitsBackdated(unread));
-  }
-
-  /**
-   * One that has ended, or is behind and so named as a gap, is waited for only as far as it goes.
-   */
-  private BiPredicate<Change, Series.Name> awaitsCluster(Timeline seen, List<Due> unread) {
-    // New parts may have been read further than the old ones that they went on from.
-    var unreadFromMs = new HashMap<String, Long>();
-    unread.forEach(
-        file -> unreadFromMs.merge(file.series().name().cluster(), file.fromMs(), Math::min));
-    var passed = new HashMap<String, Long>();
-    Function<String, Long> passedIn =
-        cluster ->
-            (whole.isBehind(cluster) || whole.throughMs(cluster) == Long.MAX_VALUE)
-                    && seen.storedThroughMs(cluster) == whole.storedThroughMs(cluster)
-                ? Long.MAX_VALUE
-                : seen.storedThroughMs(cluster);
-    var eras = new HashMap<String, Integer>();
-    whole.clustersSince().keySet().forEach(cluster -> eras.put(cluster, seen.era(cluster)));
-    List<Gap> closedGaps = whole.closedGaps();
-    return (change, _) -> {
-      BiPredicate<String, Long> awaits =
-          (cluster, timeMs) ->
-              !cluster.isEmpty()
-                  && !cluster.equals(change.cluster())
-                  && timeMs
-                      >= Math.min(
-                          passed.computeIfAbsent(cluster, passedIn),
-                          unreadFromMs.getOrDefault(cluster, Long.MAX_VALUE));
-      return awaits.test(change.previousCluster(), change.previousMs())
-          || (followsGap(change, closedGaps)
-              && eras.keySet().stream()
-                  .anyMatch(cluster -> awaits.test(cluster, change.previousMs())))
-          || eras.entrySet().stream()
-              .anyMatch(
-                  era ->
-                      mayFollowAny(change, era.getValue())
-                          && awaits.test(era.getKey(), change.timeMs()));
-    };
-  }
-
-  /** The change that told of a move may be among those that are missing. */
-  private static boolean followsGap(Change change, List<Gap> gaps) {
-    return gaps.stream()
-        .anyMatch(
-            gap ->
-                gap.cluster().equals(change.previousCluster())
-                    && gap.contains(change.previousMs()));
-  }
-
-  /**
-   * A restore does not know where the changes that it undoes were made. Nor does a change after a
-   * loss, which begins an era: the one before it may have had others after it.
-   */
-  private static boolean mayFollowAny(Change change, int eraRead) {
-    return change.kind().equals(Change.RESTORE)
-        || change.generation() >= Epochs.generationOfEra(Math.max(0, eraRead) + 1);
-  }
-
-  private static BiPredicate<Change, Series.Name> awaitsParts(List<Due> unread) {
-    var earliestMs = new HashMap<Series.Name, Long>();
-    unread.stream()
-        .filter(file -> file.earliestMs() < Long.MAX_VALUE)
-        .forEach(file -> earliestMs.merge(file.series().name(), file.earliestMs(), Math::min));
-    return (change, series) ->
-        earliestMs.entrySet().stream()
-            .anyMatch(
-                other ->
-                    overlap(series, other.getKey())
-                        && other.getValue() <= Math.max(change.previousMs(), change.timeMs()));
-  }
-
-  private static BiPredicate<Change, Series.Name> awaitsBackdated(List<Due> unread) {
-    List<Due> files = unread.stream().filter(file -> !file.backdated().isEmpty()).toList();
-    return (change, series) ->
-        files.stream()
-            .filter(file -> !file.series().name().equals(series))
-            .map(file -> file.backdated().get(change.id()))
-            .anyMatch(other -> other != null && Change.ORDER.compare(other, change) < 0);
-  }
-
-  /** Whether two series may have had the same shard. */
-  private static boolean overlap(Series.Name one, Series.Name other) {
-    return one.cluster().equals(other.cluster()) && one.parts() != other.parts();
-  }
-
-  private void offer(Series.Name series, Change change, BiPredicate<Change, Series.Name> isEarly) {
-    if (waiting.containsKey(change.id()) || isEarly.test(change, series)) {
+  private void offer(Series.Name series, Change change, Precedence order) {
+    if (waiting.containsKey(change.id()) || order.isEarly(change, series)) {
       waiting
           .computeIfAbsent(change.id(), _ -> new TreeMap<>(Change.ORDER))
           .putIfAbsent(change, series);
@@ -316,9 +267,9 @@ final class Tail {
     }
   }
 
-  private void release(BiPredicate<Change, Series.Name> isEarly) {
+  private void release(Precedence order) {
     for (NavigableMap<Change, Series.Name> line : waiting.values()) {
-      while (!line.isEmpty() && !isEarly.test(line.firstKey(), line.firstEntry().getValue())) {
+      while (!line.isEmpty() && !order.isEarly(line.firstKey(), line.firstEntry().getValue())) {
         changes.accept(line.pollFirstEntry().getKey());
       }
     }

@@ -40,7 +40,7 @@ final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--cursor",
       paramLabel = "FILE",
-      description = "Notes what has been printed, or read from the pipe, and goes on from there.")
+      description = "Notes what has been printed, and goes on from there. Not for a pipe.")
   @Nullable Path cursor;
 
   @Option(
@@ -68,7 +68,16 @@ final class TailCommand implements Callable<Integer> {
             Json.write(
                 new Cursor(archive.id(), className, at.batches(), at.runs(), at.lastStates()));
     Tail.Position start = load(archive);
-    var out = new TailOutput(command.commandLine().getOut(), cursor, json.apply(start));
+    if (cursor != null && TailOutput.hasReader()) {
+      throw CommandFailure.badInput(
+          "--cursor cannot tell which lines a pipe's reader has handled. Have the reader store the"
+              + " `cursor` of the last line that it has handled, and give that with --after"
+              + (Files.exists(cursor)
+                  ? ". To go on from this file, give --after "
+                      + TailOutput.encode(json.apply(start))
+                  : ""));
+    }
+    var out = new TailOutput(command.commandLine().getOut(), cursor);
     var tail =
         new Tail(
             archive,
@@ -86,9 +95,8 @@ final class TailCommand implements Callable<Integer> {
       if (out.holdsLine()) {
         checkpoint.run();
       }
-      if (!once || out.watchesReader()) {
+      if (!once) {
         Thread.sleep(POLL);
-        out.requireReader();
       }
     } while (!once);
     return 0;

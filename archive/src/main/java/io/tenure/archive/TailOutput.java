@@ -2,9 +2,9 @@ package io.tenure.archive;
 
 import io.tenure.cli.CommandFailure;
 import io.tenure.host.json.Json;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,28 +13,32 @@ import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Prints a tail's lines, and keeps its cursor's file. A consumer reads from a pipe again once it
- * has handled what it had. So the last line's end is sent only when the pipe is empty, and once
- * that is read too, all lines but the last have been handled.
- */
+/** Prints a tail's lines, and keeps its cursor's file. */
 final class TailOutput {
+  private static final Path STDOUT = Path.of("/dev/stdout");
+  private static final int S_IFMT = 0xf000;
+  private static final int S_IFIFO = 0x1000;
+  private static final int S_IFSOCK = 0xc000;
+
   private final PrintWriter out;
   private final @Nullable Path file;
-  private final @Nullable Pipe pipe;
 
   /** Waits until it is known whether a cursor goes with it. */
   private @Nullable Object held;
 
-  private byte[] reached;
-  private byte[] beforeLastLine;
-
-  TailOutput(PrintWriter out, @Nullable Path file, byte[] start) throws IOException {
+  TailOutput(PrintWriter out, @Nullable Path file) {
     this.out = out;
     this.file = file;
-    pipe = file != null && Pipe.exists() ? new Pipe() : null;
-    reached = start;
-    beforeLastLine = start;
+  }
+
+  /** Whether standard output goes to another program, which may die with lines unhandled. */
+  static boolean hasReader() throws IOException {
+    int type = Files.exists(STDOUT) ? (int) Files.getAttribute(STDOUT, "unix:mode") & S_IFMT : 0;
+    return type == S_IFIFO || type == S_IFSOCK;
+  }
+
+  static String encode(byte[] cursor) {
+    return Base64.getUrlEncoder().encodeToString(cursor);
   }
 
   void print(Object line) {
@@ -48,13 +52,14 @@ final class TailOutput {
   void checkpoint(byte[] cursor) {
     if (held != null) {
       ObjectNode line = Json.TOLERANT.valueToTree(held);
-      line.put("cursor", Base64.getUrlEncoder().encodeToString(cursor));
+      line.put("cursor", encode(cursor));
       held = null;
-      handOver(Json.printable(line));
-      handOver("\n");
-      beforeLastLine = reached;
+      out.print(Json.printable(line) + "\n");
+      if (out.checkError()) {
+        throw CommandFailure.refused(
+            "cannot write the changes: the disk is full, or their reader gone");
+      }
     }
-    reached = cursor;
     save(cursor);
   }
 
@@ -62,38 +67,14 @@ final class TailOutput {
     return held != null;
   }
 
-  boolean watchesReader() {
-    return pipe != null;
-  }
-
-  void requireReader() {
-    require(pipe == null || pipe.hasReader());
-  }
-
-  private void handOver(String text) {
-    out.print(text);
-    try {
-      require(!out.checkError() && (pipe == null || pipe.awaitEmpty()));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  private void require(boolean delivered) {
-    if (!delivered) {
-      if (pipe != null) {
-        save(beforeLastLine); // The consumer may have died of that line.
-      }
-      throw CommandFailure.refused(
-          "cannot write the changes: the disk is full, or their reader gone");
-    }
-  }
-
   private void save(byte[] cursor) {
     if (file == null) {
       return;
     }
     try {
+      if (Files.isRegularFile(STDOUT)) {
+        FileDescriptor.out.sync(); // Or a power cut could keep the cursor and lose its lines.
+      }
       Path next =
           Files.write(
               Path.of(file + ".new"),

@@ -178,7 +178,10 @@ class ArchiveTest {
         Map.of(1, 0L),
         Map.of(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        null,
+        null,
+        List.of());
   }
 
   private static Series.Name name(String cluster) {

@@ -29,9 +29,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The manual's commands, on real hosts and a real S3 server. */
 class HistoryTest {
@@ -110,13 +112,17 @@ class HistoryTest {
         .containsPattern("changed .* write by operator");
     run(0, "object delete inventory/bob" + host);
 
-    String tail = "history tail inventory --once --cursor " + folder.resolve("cursor") + archive;
+    String tail = "history tail inventory --once" + archive + " --after ";
+    var cursor = new AtomicReference<>("");
     var told = new LinkedHashSet<String>();
     Await.until(
         () -> {
-          run(0, tail)
-              .lines()
-              .map(Json.TOLERANT::readTree)
+          List<JsonNode> lines =
+              run(0, tail + cursor.get()).lines().map(Json.TOLERANT::readTree).toList();
+          lines.stream()
+              .filter(line -> line.has("cursor"))
+              .forEach(line -> cursor.set(line.get("cursor").asString()));
+          lines.stream()
               .filter(line -> line.has("id"))
               .forEach(
                   line ->
@@ -131,7 +137,7 @@ class HistoryTest {
     assertThat(told)
         .filteredOn(line -> line.startsWith("ann"))
         .containsExactly("ann create ", "ann write sword", "ann write shield", "ann write nothing");
-    assertThat(run(0, tail)).isEmpty();
+    assertThat(run(0, tail + cursor.get())).isEmpty();
     assertThat(run(0, "history show inventory/ann --state" + archive))
         .containsPattern("write +2 +deu .* c2hpZWxk");
     assertThat(

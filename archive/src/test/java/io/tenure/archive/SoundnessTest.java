@@ -13,6 +13,7 @@ import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.LostDeletions;
 import io.tenure.archive.files.Series;
+import io.tenure.archive.files.Skew;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.Main;
 import io.tenure.cli.data.BackupFolder;
@@ -27,10 +28,10 @@ import io.tenure.core.wire.Stamp;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.Requests;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Made-up files that are damaged, stalled, split or erased from. */
+/**
+ * Made-up files that are damaged, stalled, split or erased from. Like those of 0.4.1, they have no
+ * barriers.
+ */
 class SoundnessTest {
   private static final String CLASS = "inventory";
   private static final Series.Name A = new Series.Name(CLASS, "a", 1, 1);
@@ -57,6 +61,7 @@ class SoundnessTest {
   private List<String> joined = SEATS;
   private List<Gap> gaps = List.of();
   private Map<String, Coverage.Seat> seats = Map.of();
+  private List<Skew> skews = List.of();
   private Map<Long, Long> run = Map.of(1L, 11L);
 
   SoundnessTest(@TempDir Path folder) throws IOException {
@@ -167,36 +172,6 @@ class SoundnessTest {
     store(B, 20_000, ann(2, 12_000, 19_000));
     store(B, 20_000, ann(4, 14_000, 13_000));
     assertThat(tail(0)).containsExactly("1", "2", "3", "4", "5");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "clock-step-misorders-feed: only its time tells whether a change is still to come",
-      withExceptions = AssertionError.class)
-  void evenIfTheEarlierOneHasYetToBeStored() throws IOException {
-    var lines = new ArrayList<String>();
-    Tail live = tailInto(lines);
-    store(A, 20_000);
-    store(B, 20_000, ann(2, 12_000, 11_000));
-    live.catchUp(() -> {});
-    store(A, 21_000, ann(1, 11_000, 0));
-    live.catchUp(() -> {});
-    assertThat(lines).containsExactly("1", "2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "clock-jump-stalls-feed: a move waits for a time that its old cluster has taken back",
-      withExceptions = AssertionError.class)
-  void aMovedObjectsChangesGoOnAfterAClockJumpsAheadAndBack() throws IOException {
-    // A is pulled while its clock is an hour ahead. Ann is saved there, and the clock is put right.
-    store(A, HOUR_MS + 1000);
-    store(A, HOUR_MS + 1000, ann(1, HOUR_MS + 1500, 0));
-    store(B, 3000, ann(2, 2000, HOUR_MS + 1500));
-    // Ten minutes on, both archivers have everything.
-    store(A, HOUR_MS + 1000);
-    store(B, 600_000);
-    assertThat(tail(600_000)).containsSubsequence("1", "2");
   }
 
   @Test
@@ -467,39 +442,59 @@ class SoundnessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "wall-clocks-decide: only the hosts' clocks order the plain saves of two objects",
-      withExceptions = AssertionError.class)
-  void aMomentHasNoSaveWithoutOneThatWasAcknowledgedBeforeIt() throws IOException {
+  void aMomentIsRefusedIfTheClocksDifferedByOverATenthOfASecond() throws IOException {
     base(2000, Set.of(), ann(1, 1000, 0), bob(1, 1000, 0));
     // Ann is saved at 3000 by a host whose clock is 2 s ahead, and then Bob.
+    skews = List.of(new Skew(2000, 6000, 2000, true, 1), new Skew(6000, FAR_MS, 100, true, 1));
     store(A, FAR_MS, ann(2, 5000, 1000));
     store(B, FAR_MS, bob(2, 3500, 1000));
 
-    assertThat(Set.copyOf(moment(4000, 0))).isNotEqualTo(Set.of("ann 1", "bob 2"));
+    assertThat(build(1, 4000, "")).contains("differed by 2000 ms", "--by-clock");
+    assertThat(build(0, 4000, " --by-clock")).contains("differed by 2000 ms", "2 objects");
+    assertThat(build(0, 9000, "")).contains("differed by 100 ms", "2 objects");
+  }
+
+  /** The limit: in another run, with the same calls, Bob's save would not follow from Ann's. */
+  @Test
+  void aMomentCanSplitSavesThatAreCloserThanTheClocks() throws IOException {
+    base(2000, Set.of(), ann(1, 1000, 0), bob(1, 1000, 0));
+    // Ann is saved at 3950 by a host whose clock is 80 ms ahead, and then Bob.
+    skews = List.of(new Skew(2000, FAR_MS, 80, true, 1));
+    store(A, FAR_MS, ann(2, 4030, 1000));
+    store(B, FAR_MS, bob(2, 3990, 1000));
+
+    assertThat(build(0, 4000, "")).contains("differed by 80 ms");
+    assertThat(moment(4000, 0)).containsExactlyInAnyOrder("ann 1", "bob 2");
   }
 
   @Test
-  void linesThatNobodyHandledComeAgainWithACursorFile() throws Exception {
-    store(A, FAR_MS, ann(1, 1000, 0), ann(2, 2000, 1000), ann(3, 3000, 2000));
+  void aMomentSaysSoIfNobodyComparedTheClocks() throws IOException {
+    base(2000, Set.of(), ann(1, 1000, 0));
+    store(A, FAR_MS);
     store(B, FAR_MS);
-    for (int lines = 1; lines <= 3; lines++) {
-      consume(lines, Duration.ofSeconds(lines < 3 ? 1 : 0));
-    }
-    assertThat(consume(9, Duration.ZERO)).hasSize(3);
-    assertThat(consume(9, Duration.ZERO)).isEmpty();
+
+    assertThat(build(0, 4000, "")).contains("is not known");
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "tail-skips-changes: nothing shows a tail that ends whether its last line was handled",
-      withExceptions = AssertionError.class)
-  void soDoesTheLastOneIfItsConsumerOutlivesTheTail() throws Exception {
+  void aCursorFileIsRefusedOnAPipeWithTheCursorThatItHas() throws Exception {
     store(A, FAR_MS, ann(1, 1000, 0));
     store(B, FAR_MS);
-    consume(1, Duration.ofMinutes(1));
-    assertThat(consume(9, Duration.ZERO)).hasSize(1);
+    Path lines = folder.resolve("lines");
+    assertThat(tailWithCursorFile(Redirect.to(lines.toFile())).waitFor()).isZero();
+    assertThat(lines).content().hasLineCount(1);
+    store(A, FAR_MS, ann(2, 2000, 1000));
+
+    Process piped = tailWithCursorFile(Redirect.PIPE);
+    assertThat(piped.getInputStream()).isEmpty();
+    String refusal = piped.errorReader().readAllAsString().strip();
+    assertThat(piped.waitFor()).isEqualTo(2);
+
+    assertThat(printed(refusal.replaceFirst("(?s).*--after ", "")))
+        .extracting(line -> line.get("version").asInt())
+        .containsExactly(2);
+    assertThat(tailWithCursorFile(Redirect.to(lines.toFile())).waitFor()).isZero();
+    assertThat(lines).content().hasLineCount(1).contains("\"version\":2");
   }
 
   @Test
@@ -536,8 +531,18 @@ class SoundnessTest {
         .hasMessageContaining("delete it");
   }
 
-  /** Reads up to so many lines from a tail's pipe, and dies then or when the tail has ended. */
-  private List<String> consume(int lines, Duration diesAfter) throws Exception {
+  private String build(int status, long atMs, String options) throws IOException {
+    return HistoryTest.run(
+        status,
+        "history build --archive %s --at %s %s%s"
+            .formatted(
+                folder.resolve("archive"),
+                Instant.ofEpochMilli(atMs),
+                Files.createTempDirectory(folder, "built"),
+                options));
+  }
+
+  private Process tailWithCursorFile(Redirect output) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -548,19 +553,7 @@ class SoundnessTest {
                 Main.class.getName()));
     command.addAll(
         List.of((tailAfter("") + " --cursor " + folder.resolve("cursor")).split(" ", -1)));
-    Process tail =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
-    try (var pipe = tail.getInputStream()) {
-      var read = new StringBuilder();
-      for (int left = lines, next; left > 0 && (next = pipe.read()) >= 0; ) {
-        read.append((char) next);
-        left -= next == '\n' ? 1 : 0;
-      }
-      tail.waitFor(diesAfter);
-      return read.toString().lines().toList();
-    } finally {
-      tail.waitFor();
-    }
+    return new ProcessBuilder(command).redirectOutput(output).start();
   }
 
   private BaseWriter afterAGap(Map<String, Long> batches) {
@@ -709,6 +702,9 @@ class SoundnessTest {
             Map.of(),
             seats,
             run,
-            Map.of(7L, batch)));
+            Map.of(7L, batch),
+            null,
+            null,
+            skews));
   }
 }

@@ -127,6 +127,12 @@ public final class Archive {
     }
   }
 
+  /** By series of the class. */
+  public Map<String, Long> lastBatches(String className) throws IOException {
+    return series(className).stream()
+        .collect(Collectors.toMap(each -> each.name().toString(), Series::lastBatch));
+  }
+
   public Series series(Series.Name name) throws IOException {
     return Series.among(bucket.list("changes/" + name + "/")).stream()
         .findAny()

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param batch the number of the file that it first came in
  * @param serial its place in the feed; in a base, the object's generation, or zero from 0.4.0
  * @param previousCluster where the change before it was made; empty if that is in no feed
+ * @param previousFeed and its place, if that is in another feed; otherwise, or before 0.5.0, zero
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 public record Change(
@@ -41,8 +42,11 @@ public record Change(
     long serial,
     String previousCluster,
     long previousMs,
+    long previousFeed,
+    long previousSerial,
     byte[] envelope,
     byte[] state) {
+  public static final String CREATE = "create";
   public static final String TRANSFER = "transfer";
   public static final String UNCONFIRMED = "unconfirmed";
   public static final String ERASE = "erase";
@@ -78,6 +82,8 @@ public record Change(
         entry.getPosition().getSerial(),
         previous == 0 || previous > seats.size() ? "" : seats.get(previous - 1),
         entry.getPreviousMs(),
+        entry.getPrevious().getFeed(),
+        entry.getPrevious().getSerial(),
         change.getEnvelope().toByteArray(),
         change.getState().toByteArray());
   }
@@ -99,6 +105,8 @@ public record Change(
         0,
         record.getGeneration(),
         "",
+        0,
+        0,
         0,
         object.getEnvelope().toByteArray(),
         object.getState().toByteArray());
@@ -122,6 +130,8 @@ public record Change(
         0,
         0,
         "",
+        0,
+        0,
         0,
         envelope,
         new byte[0]);

@@ -29,7 +29,7 @@ public record Departures(Archive archive, String className) {
         Coverage coverage = archive.coverage(piece.item());
         Coverage.Seat seat = coverage.seats().get(cluster);
         if (seat != null && seat.number() == left.number()) {
-          byWitness.merge(witness, coverage.throughMs(), Math::max);
+          byWitness.merge(witness, coverage.coveredMs(), Math::max);
           break;
         }
       }
@@ -73,11 +73,14 @@ public record Departures(Archive archive, String className) {
             true,
             timeline.era(cluster),
             group.joined(),
-            List.of(new Gap(cluster, fromMs, Math.max(leftByMs, group.throughMs()), batch)),
+            List.of(new Gap(cluster, fromMs, Math.max(leftByMs, group.coveredMs()), batch)),
             Map.of(),
             Map.of(),
             seats,
             Coverage.newRun(batch),
-            positions));
+            positions,
+            null,
+            null,
+            List.of()));
   }
 }

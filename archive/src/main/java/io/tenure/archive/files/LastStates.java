@@ -31,7 +31,15 @@ public record LastStates(Archive archive, String className) {
             revision -> name + "." + revision + ".parquet",
             0,
             () -> Changes.sorted(changes),
-            Coverage.ofGaps(gaps));
+            Coverage.ofGaps(gaps, new Barrier(0, -1, archive.lastBatches(className))));
+  }
+
+  /** Whether a series has every change that came before those in the file. */
+  public static boolean isCaughtUp(Coverage series, Coverage file) {
+    if (series.barrier() == null || file.barrier() == null) {
+      return file.gaps().stream().allMatch(gap -> gap.throughMs() <= series.coveredMs());
+    }
+    return series.barrier().isLaterThan(file.barrier());
   }
 
   public List<Bucket.Item> files() throws IOException {

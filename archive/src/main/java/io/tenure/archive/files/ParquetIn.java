@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file of changes, a row group at a time. */
 final class ParquetIn implements Changes {
+  /** The columns that files from before 0.5.0 lack. */
+  private static final List<String> ADDED = List.of("previous_feed", "previous_serial");
+
   private final String name;
   private final ParquetFileReader file;
   private final MessageType columns;
@@ -49,7 +52,17 @@ final class ParquetIn implements Changes {
     Checksums.checkFooter(source, in);
     file = orDamaged(name, () -> ParquetFileReader.open(source, options, in));
     var all = ParquetOut.SCHEMA.getFields();
-    columns = new MessageType("change", bodies ? all : all.subList(0, all.size() - 2));
+    MessageType written = file.getFileMetaData().getSchema();
+    columns =
+        new MessageType(
+            "change",
+            (bodies ? all : all.subList(0, all.size() - 2))
+                .stream()
+                    .filter(
+                        each ->
+                            !ADDED.contains(each.getName())
+                                || written.containsField(each.getName()))
+                    .toList());
     file.setRequestedSchema(columns);
   }
 
@@ -123,6 +136,8 @@ final class ParquetIn implements Changes {
   }
 
   private Change row() {
+    boolean hasAdded = columns.containsField(ADDED.getFirst());
+    int body = hasAdded ? 17 : 15;
     return new Change(
         text(0),
         number(1),
@@ -139,8 +154,10 @@ final class ParquetIn implements Changes {
         number(12),
         text(13),
         number(14),
-        bytes(15),
-        bytes(16));
+        hasAdded ? number(15) : 0,
+        hasAdded ? number(16) : 0,
+        bytes(body),
+        bytes(body + 1));
   }
 
   private long number(int column) {

@@ -41,6 +41,8 @@ final class ParquetOut extends WriteSupport<Change> {
             required int64 serial;
             required binary previous_cluster (STRING);
             required int64 previous_time (TIMESTAMP(MILLIS, true));
+            required int64 previous_feed;
+            required int64 previous_serial;
             required binary envelope;
             required binary state;
           }
@@ -163,6 +165,8 @@ final class ParquetOut extends WriteSupport<Change> {
       row.serial(),
       row.previousCluster(),
       row.previousMs(),
+      row.previousFeed(),
+      row.previousSerial(),
       row.envelope(),
       row.state()
     };

@@ -28,8 +28,8 @@ public final class Timeline {
     Coverage before = of(name);
     if (piece.first() > lastBatches.getOrDefault(name, 0L) + 1) {
       var gap =
-          new Gap(name.cluster(), before.throughMs(), coverage.throughMs(), piece.first() - 1);
-      before = before.then(Coverage.ofGaps(List.of(gap)));
+          new Gap(name.cluster(), before.coveredMs(), coverage.coveredMs(), piece.first() - 1);
+      before = before.then(Coverage.ofGaps(List.of(gap), null));
     }
     bySeries.put(name, before.then(coverage));
     lastBatches.put(name, piece.last());
@@ -75,21 +75,31 @@ public final class Timeline {
 
   /** Every change that the cluster made before this is there, but for gaps. */
   public long throughMs(String cluster) {
-    boolean retired = !latest().joined().contains(cluster);
-    ToLongFunction<Coverage> throughMs =
-        coverage ->
-            retired && endsLastSeat(cluster, coverage) ? Long.MAX_VALUE : coverage.throughMs();
-    return throughMs.applyAsLong(reached(cluster, throughMs));
+    return unlessEnded(cluster, Coverage::coveredMs);
   }
 
-  /** The same, whether or not the cluster has ended. */
+  /** When its archivers last caught up. */
+  public long freshMs(String cluster) {
+    return unlessEnded(cluster, Coverage::freshMs);
+  }
+
+  private long unlessEnded(String cluster, ToLongFunction<Coverage> timeMs) {
+    boolean retired = !latest().joined().contains(cluster);
+    boolean ended =
+        retired
+            && wholeSets(cluster).stream()
+                .anyMatch(parts -> parts.stream().allMatch(each -> endsLastSeat(cluster, each)));
+    return ended ? Long.MAX_VALUE : timeMs.applyAsLong(reached(cluster, timeMs));
+  }
+
+  /** As {@link #throughMs}, whether or not the cluster has ended. */
   public long storedThroughMs(String cluster) {
-    return reached(cluster, Coverage::throughMs).throughMs();
+    return reached(cluster, Coverage::coveredMs).coveredMs();
   }
 
   /** Negative if it has nothing of the cluster. */
   public int era(String cluster) {
-    return reached(cluster, Coverage::throughMs).era();
+    return reached(cluster, Coverage::coveredMs).era();
   }
 
   private boolean endsLastSeat(String cluster, Coverage coverage) {
@@ -109,13 +119,21 @@ public final class Timeline {
 
   /** What a series goes on from: its own files, or those of other parts if they reach further. */
   public Coverage startOf(Series.Name name) {
-    Coverage others = reached(name.cluster(), Coverage::throughMs);
-    return others.throughMs() > of(name).throughMs() ? others : of(name);
+    Coverage others = reached(name.cluster(), Coverage::coveredMs);
+    return others.coveredMs() > of(name).coveredMs() ? others : of(name);
   }
 
   /** The hindmost series in the foremost whole set of parts. */
-  private Coverage reached(String cluster, ToLongFunction<Coverage> throughMs) {
-    Comparator<Coverage> order = Comparator.comparingLong(throughMs);
+  private Coverage reached(String cluster, ToLongFunction<Coverage> timeMs) {
+    Comparator<Coverage> order = Comparator.comparingLong(timeMs);
+    return wholeSets(cluster).stream()
+        .map(parts -> Collections.min(parts, order))
+        .max(order)
+        .orElse(Coverage.NOTHING);
+  }
+
+  /** For each number of parts into which the cluster has been split, unless a part has no file. */
+  public List<List<Coverage>> wholeSets(String cluster) {
     var byParts = new HashMap<Integer, List<Coverage>>();
     bySeries.forEach(
         (name, coverage) -> {
@@ -123,21 +141,18 @@ public final class Timeline {
             byParts.computeIfAbsent(name.parts(), _ -> new ArrayList<>()).add(coverage);
           }
         });
-    return byParts.entrySet().stream()
-        .filter(each -> each.getValue().size() == each.getKey())
-        .map(each -> Collections.min(each.getValue(), order))
-        .max(order)
-        .orElse(Coverage.NOTHING);
+    byParts.entrySet().removeIf(each -> each.getValue().size() != each.getKey());
+    return List.copyOf(byParts.values());
   }
 
   public boolean isBehind(String cluster) {
-    return throughMs(cluster) < latest().throughMs() - BEHIND_MS;
+    return freshMs(cluster) < latest().freshMs() - BEHIND_MS;
   }
 
   /** For the clusters that are behind the others, or the present. */
   public List<Gap> openGaps(long nowMs) {
     return clustersSince().keySet().stream()
-        .filter(cluster -> isBehind(cluster) || throughMs(cluster) < nowMs - BEHIND_MS)
+        .filter(cluster -> isBehind(cluster) || freshMs(cluster) < nowMs - BEHIND_MS)
         .sorted()
         .map(cluster -> new Gap(cluster, throughMs(cluster), Gap.OPEN, 0))
         .toList();
@@ -159,7 +174,7 @@ public final class Timeline {
 
   Coverage latest() {
     return bySeries.values().stream()
-        .max(Comparator.comparingLong(Coverage::throughMs))
+        .max(Comparator.comparingLong(Coverage::freshMs))
         .orElse(Coverage.NOTHING);
   }
 }

@@ -8,6 +8,7 @@ import io.tenure.core.wire.FeedPull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,10 @@ public final class FeedCursors {
     @Nullable FeedPosition skipped;
 
     long skippedMs;
+
+    Shard(long throughMs) {
+      this.throughMs = throughMs;
+    }
   }
 
   /**
@@ -70,7 +75,7 @@ public final class FeedCursors {
   public List<FeedChange> accept(String host, FeedPages pages) {
     var fresh = new ArrayList<FeedChange>();
     for (FeedPage page : pages.getPagesList()) {
-      Shard shard = shards.computeIfAbsent(page.getShard(), _ -> new Shard());
+      Shard shard = shards.computeIfAbsent(page.getShard(), _ -> new Shard(storedThroughMs));
       FeedPull.Cursor.Builder cursor = shard.cursor;
       if (cursor.getFeed() != page.getRead().getFeed()) {
         cursor.clear().setFeed(page.getRead().getFeed());
@@ -87,8 +92,10 @@ public final class FeedCursors {
         shard.skippedMs = pages.getNowMs();
       }
       shard.host = host;
-      shard.throughMs = Math.max(shard.throughMs, page.getThroughMs());
-      shard.endedIn = page.getThroughMs() >= pages.getNowMs() ? pages.getEndedIn() : 0;
+      boolean isWhole = page.getRead().getSerial() >= endOf(page, pages);
+      // It falls if the host's clock has been set back.
+      shard.throughMs = Math.min(Math.max(shard.throughMs, page.getThroughMs()), pages.getNowMs());
+      shard.endedIn = isWhole ? pages.getEndedIn() : 0;
       shard.gapThroughMs = page.getGapThroughMs();
       if (shard.gapThroughMs != cursor.getGapStoredMs()) {
         gapThroughMs = Math.max(gapThroughMs, shard.gapThroughMs);
@@ -105,6 +112,14 @@ public final class FeedCursors {
       shards.keySet().removeIf(index -> index >= pages.getShardCount());
     }
     return fresh;
+  }
+
+  /** No change from before the pull is past this serial. A host of 0.4.1 shows it only by time. */
+  public static long endOf(FeedPage page, FeedPages pages) {
+    if (page.hasEnd()) {
+      return page.getEnd();
+    }
+    return page.getThroughMs() >= pages.getNowMs() ? page.getRead().getSerial() : Long.MAX_VALUE;
   }
 
   /** Takes in the {@link #positions} that a file names, which another archiver may have stored. */
@@ -151,7 +166,7 @@ public final class FeedCursors {
   /** Every change from before this time has been given, but for gaps. */
   public long throughMs() {
     long least = shards.values().stream().mapToLong(shard -> shard.throughMs).min().orElse(0);
-    return Math.max(storedThroughMs, hasEveryShard() ? least : 0);
+    return hasEveryShard() ? least : storedThroughMs;
   }
 
   /** Whether the cluster is retired, and has given all that it ever will. */
@@ -168,6 +183,7 @@ public final class FeedCursors {
   /** The cluster was out of the group from what is stored until then, so no gap begins sooner. */
   public void skipTo(long timeMs) {
     storedThroughMs = Math.max(storedThroughMs, timeMs);
+    shards.values().forEach(shard -> shard.throughMs = Math.max(shard.throughMs, timeMs));
   }
 
   /** One that has yet to be stored. */
@@ -202,7 +218,12 @@ public final class FeedCursors {
   }
 
   private boolean hasEveryShard() {
-    return !shards.isEmpty()
-        && shards.size() >= Math.ceilDiv(group.getShardCount() - blank.getPart(), blank.getParts());
+    return areAllShards(shards.keySet());
+  }
+
+  public boolean areAllShards(Set<Integer> indexes) {
+    return !indexes.isEmpty()
+        && indexes.size()
+            >= Math.ceilDiv(group.getShardCount() - blank.getPart(), blank.getParts());
   }
 }

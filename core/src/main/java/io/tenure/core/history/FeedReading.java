@@ -83,6 +83,7 @@ final class FeedReading {
     boolean isOurs = cursor.getFeed() == last.getFeed() && cursor.getRead() <= last.getSerial();
     long after = Math.max(feed.stored(), isOurs ? cursor.getRead() : 0);
     var page = FeedPage.newBuilder().setShard(served.index()).setRead(feed.at(after));
+    page.setEnd(last.getSerial());
     if (feed.mark().hasNoted()) {
       page.setNoted(feed.mark().getNoted());
     }
@@ -159,7 +160,7 @@ final class FeedReading {
     }
     long limit = feed.unarchived.limit();
     if (limit >= last) {
-      page.setThroughMs(lastMs);
+      page.setThroughMs(lastMs).setEnd(page.getRead().getSerial());
       caughtUpNanos = scheduler.nowNanos();
     } else if (limit > page.getRead().getSerial()) {
       page.getReadBuilder().setSerial(limit); // Once that is stored, a scan lists the next.

@@ -1,7 +1,9 @@
 package io.tenure.core.record;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.FeedEntry;
+import io.tenure.core.wire.FeedPosition;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.HeadOrBuilder;
 import io.tenure.core.wire.Preparer;
@@ -93,8 +95,14 @@ public final class Stamps {
 
   private static FeedEntry.Builder entry(
       SeatRecord record, Feed feed, Head.Builder draft, Stamp before) {
-    return FeedEntry.newBuilder()
-        .setPosition(feed.next())
+    FeedEntry.Builder entry = FeedEntry.newBuilder().setPosition(feed.next());
+    FeedPosition previous = before.getEntry().getPosition();
+    if (before.hasEntry()
+        && previous.getFeed() != entry.getPosition().getFeed()
+        && record.configView().groupRuns(Release.V0_5)) {
+      entry.setPrevious(previous);
+    }
+    return entry
         .setGeneration(draft.getGeneration())
         .setSequence(record.head().getSequence() + 1)
         .setDeleted(draft.getKind() != Head.Kind.HELD)

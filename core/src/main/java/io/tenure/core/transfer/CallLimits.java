@@ -19,7 +19,6 @@ import java.util.List;
 
 /** Refuses a call that is malformed or past a limit, before it touches anything. */
 final class CallLimits {
-  private static final long CLOCK_SLACK_MS = Duration.ofMinutes(5).toMillis();
   private static final long LONGEST_RETURN_MS = Duration.ofDays(365).toMillis();
 
   private CallLimits() {}
@@ -74,17 +73,10 @@ final class CallLimits {
         post.getKeyBytes().size() <= Limits.ID_BYTES,
         ErrorCode.TOO_LARGE,
         "a key is at most 256 bytes of UTF-8");
-    // The receiver asks its own clock, once it knows that the post is no repeat.
-    checkTime(post, PostFence.LAST_MS);
-  }
-
-  /** A time far ahead would, once its key is forgotten, make every honest post too old. */
-  static void checkTime(Post post, long nowMs) {
     require(
-        post.getIssuedAtMs() > 0
-            && post.getIssuedAtMs() <= Math.min(nowMs + CLOCK_SLACK_MS, PostFence.LAST_MS),
+        post.getIssuedAtMs() > 0 && post.getIssuedAtMs() <= PostFence.LAST_MS,
         ErrorCode.INVALID,
-        "issuedAt is in milliseconds since 1970, and at most five minutes ahead of this host's clock");
+        "issuedAt is in milliseconds since 1970");
   }
 
   static void check(ObjectRef name, ConfigView configView) {

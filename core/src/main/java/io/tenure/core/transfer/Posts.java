@@ -29,6 +29,8 @@ final class Posts {
   /** As long as a client repeats a call. */
   private static final long FRESH_MS = Duration.ofSeconds(15).toMillis();
 
+  private static final long MOST_AHEAD_MS = Duration.ofMinutes(5).toMillis();
+
   private static final int RETRY_MS = 1_000;
 
   private Posts() {}
@@ -56,7 +58,7 @@ final class Posts {
               + " if you know that it was not, post it with an issuedAt after "
               + fence.throughMs());
     }
-    CallLimits.checkTime(post, nowMs);
+    requireNotFarAhead(post, nowMs);
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
     requireRoomForKey(envelope, post, nowMs);
     envelope.addInbox(Letter.newBuilder().setId(id).setBody(post.getBody()));
@@ -85,6 +87,20 @@ final class Posts {
             .addAllKeys(keys.subList(forgotten, keys.size()))
             .build()
             .toByteString();
+  }
+
+  /**
+   * Once its key is forgotten, such a post would make every honest one too old. But the wrong clock
+   * may be this host's, so the refusal is one that passes.
+   */
+  private static void requireNotFarAhead(Post post, long nowMs) {
+    if (post.getIssuedAtMs() > nowMs + MOST_AHEAD_MS) {
+      throw new Refusal(
+          ErrorCode.OVERLOADED,
+          "issuedAt is %d s ahead of the receiver's clock, which allows five minutes; put the wrong clock right, and repeat the post"
+              .formatted((post.getIssuedAtMs() - nowMs) / 1000),
+          RETRY_MS);
+    }
   }
 
   /** Keys that are dated ahead stay fresh for minutes, so they get only half of the room. */

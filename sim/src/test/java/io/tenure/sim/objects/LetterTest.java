@@ -315,7 +315,8 @@ class LetterTest {
     IntStream.range(0, 64).forEach(i -> story.post("b", RACK, "bob", "k" + i, now));
     assertThat(story.post("a", RACK, "bob", "old", yesterday)).isEqualTo("TOO_OLD");
     assertThat(story.post("a", RACK, "bob", "late", yesterday + 1)).isEqualTo("new");
-    assertThat(story.post("a", RACK, "bob", "early", now + 3_600_000)).isEqualTo("INVALID");
+    assertThat(story.post("a", RACK, "bob", "early", now + 3_600_000)).isEqualTo("UNKNOWN");
+    assertThat(story.post("a", RACK, "bob", "in microseconds", now * 1000)).isEqualTo("INVALID");
     assertThat(story.post("a", RACK, "nobody", "k", now)).isEqualTo("NOT_FOUND");
     assertThat(story.inbox("b", bob)).hasSize(66);
   }

@@ -64,15 +64,16 @@ class PostFloodTest {
     assertThat(post("k0", began)).isEqualTo("TOO_OLD");
   }
 
+  /** The limit: the receiver cannot tell these two apart, so it takes neither. */
   @Test
-  @ExpectedToFail(
-      value = "flood-ages-posts: an envelope has room for only 4,096 keys",
-      withExceptions = AssertionError.class)
-  void aPostThatMoreThanThatHaveOvertakenIsTakenToo() {
+  void aPostThatOver4096HaveOvertakenIsTooOldWhetherOrNotItWasDelivered() {
     long ordered = stage.world.wallMillis() - 100;
+    assertThat(post("delivered", ordered)).isEqualTo("new");
     flood(4352, ordered + 1);
 
-    assertThat(post("honest", ordered)).isEqualTo("new");
+    assertThat(post("delivered", ordered)).isEqualTo("TOO_OLD");
+    assertThat(post("delayed", ordered)).isEqualTo("TOO_OLD");
+    assertThat(post("delayed", stage.world.wallMillis())).isEqualTo("new");
   }
 
   @Test

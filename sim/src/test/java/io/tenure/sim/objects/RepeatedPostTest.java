@@ -6,7 +6,6 @@ import io.tenure.client.Holding;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedPostTest {
   private final Stage stage = Stage.of("a", "b");
@@ -49,20 +48,25 @@ class RepeatedPostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "wall-clocks-decide: to a host whose clock is behind, a new post is dated ahead",
-      withExceptions = AssertionError.class)
-  void norIsANewOne() {
+  void aNewPostIsTakenOnceAClockThatWasBehindIsPutRight() {
     long issued = stage.world.wallMillis();
-    stage.put("b", "inventory", "bob", "");
+    Holding bob = story.holding("b", "inventory", "bob", "");
     setClocksBack();
+    assertThat(story.post("a", "inventory", "bob", "gems", issued)).isEqualTo("UNKNOWN");
+    stepClocks(Duration.ofHours(1));
 
     assertThat(story.post("a", "inventory", "bob", "gems", issued)).isEqualTo("new");
+    assertThat(story.post("a", "inventory", "bob", "gems", issued)).isEqualTo("repeat");
+    assertThat(stage.await(stage.client("b").inbox(bob)).getLettersList()).hasSize(1);
   }
 
   private void setClocksBack() {
+    stepClocks(Duration.ofHours(-1));
+  }
+
+  private void stepClocks(Duration step) {
     Stream.of("a", "b")
         .flatMap(cluster -> stage.group.hosts(cluster).stream())
-        .forEach(host -> host.stepWallClock(Duration.ofHours(-1)));
+        .forEach(host -> host.stepWallClock(step));
   }
 }
