@@ -33,13 +33,24 @@ import picocli.CommandLine.Parameters;
 
 /** {@code tenure certs}. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-@Command(name = "certs", description = "Make the authority and certificates for TLS.")
+@Command(
+    name = "certs",
+    description = "Make the authority and certificates for TLS.",
+    subcommands = ReissueCommand.class)
 public final class CertsCommand implements Subcommand {
+  static final Duration USUAL_LIFE = Duration.ofDays(365);
   private static final Duration LONGEST = Duration.ofDays(7300);
 
   static final class Folder {
     @Option(names = "--dir", paramLabel = "D", description = "The authority's folder: certs.")
     Path path = Path.of("certs");
+
+    Pem issue(Identity holder, List<String> addresses, Duration life) {
+      Authority authority = Authority.open(path);
+      return authority
+          .issue(holder, addresses, Instant.now().plus(checked(life)))
+          .plus(new Revoked(path).neededBy(holder.kind(), authority.trusted()));
+    }
   }
 
   static final class Order {
@@ -52,7 +63,7 @@ public final class CertsCommand implements Subcommand {
     @Nullable Path out;
 
     @Option(names = "--valid", paramLabel = "TIME", description = "How long. Default: 365d.")
-    Duration life = Duration.ofDays(365);
+    Duration life = USUAL_LIFE;
 
     Path file(Kind kind) {
       return out != null ? out : folder.path.resolve(Authority.fileName(holder(kind)));
@@ -63,23 +74,24 @@ public final class CertsCommand implements Subcommand {
     }
 
     Pem issue(Identity holder, List<String> addresses) {
-      Authority authority = Authority.open(folder.path);
-      return authority
-          .issue(holder, addresses, Instant.now().plus(checked(life)))
-          .plus(new Revoked(folder.path).neededBy(holder.kind(), authority.trusted()));
+      return folder.issue(holder, addresses, life);
     }
 
     private Identity holder(Kind kind) {
-      try {
-        Stream.of(name.split("/", 2)).forEach(part -> HostSpec.checkName("certificate", part));
-        if (name.length() > 64) {
-          throw new IllegalArgumentException("a certificate's name has at most 64 characters");
-        }
-      } catch (IllegalArgumentException bad) {
-        throw CommandFailure.badInput(String.valueOf(bad.getMessage()));
-      }
-      return new Identity(kind, name);
+      return CertsCommand.holder(kind, name);
     }
+  }
+
+  static Identity holder(Kind kind, String name) {
+    try {
+      Stream.of(name.split("/", 2)).forEach(part -> HostSpec.checkName("certificate", part));
+      if (name.length() > 64) {
+        throw new IllegalArgumentException("a certificate's name has at most 64 characters");
+      }
+    } catch (IllegalArgumentException bad) {
+      throw CommandFailure.badInput(String.valueOf(bad.getMessage()));
+    }
+    return new Identity(kind, name);
   }
 
   record Made(String certificate, String key) {}
@@ -148,11 +160,11 @@ public final class CertsCommand implements Subcommand {
       @Mixin Output output) {
     Stream<String> given = addresses == null ? Stream.empty() : addresses.stream();
     var all = Stream.concat(given, Stream.of("localhost", "127.0.0.1")).distinct().toList();
-    make(Kind.HOST, all, order, output);
     if (!order.name.contains("/")) {
-      output.progress(
-          "Name it CLUSTER/HOST, such as eu/h1, and its key can speak as no other host");
+      throw CommandFailure.badInput(
+          "name it CLUSTER/HOST, such as eu/h1: each host needs a certificate of its own");
     }
+    make(Kind.HOST, all, order, output);
   }
 
   @Command(description = "Make a certificate for an operator, and a copy for their browser.")

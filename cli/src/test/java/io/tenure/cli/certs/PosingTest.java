@@ -2,6 +2,7 @@ package io.tenure.cli.certs;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
@@ -47,7 +48,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Links with TLS on loopback. The key of eu/h3 is in the wrong hands. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -87,19 +87,56 @@ class PosingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "host-poses-as-another: a certificate that is bound to no name speaks as any host",
-      withExceptions = AssertionError.class)
-  void norCanOneWhoseCertificateIsUnbound() throws Exception {
+  void anUnboundCertificateCannotSpeakAsAnotherHost() throws Exception {
+    h1.guard.refuseUnbound(true);
+
     assertIsCutOff(new End("eu-h3", "eu", "h2", null));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "host-poses-as-another: a certificate names a machine, but not a port",
-      withExceptions = AssertionError.class)
-  void norCanOneClaimAnothersPortOnItsOwnMachine() throws Exception {
-    assertIsCutOff(new End("eu/h3", "eu", "h3", h2.self.address()));
+  void anUnboundCertificateCannotSpeakThroughARelay() throws Exception {
+    h1.guard.refuseUnbound(true);
+    var thief = new End("eu-h3", "eu", "h2", null);
+    var call = thief.call(h1.self.address(), h3.self.address(), PROBE, 1);
+
+    assertThatThrownBy(call::join).hasMessageContaining("did not answer");
+    assertThat(h2.call(h1.self.address(), h3.self.address(), PROBE).join()).isEqualTo(PROBE);
+  }
+
+  @Test
+  void aHostThatClaimsAnothersPortOnItsOwnMachineNeitherGetsNorAnswersItsCalls() throws Exception {
+    var thief = new End("eu/h3", "eu", "h3", h2.self.address());
+    thief.send(h1, 0, says("hello"));
+    assertThat(events.take()).isEqualTo("eu/h3: hello");
+
+    long call = Side.CONTROL.callId(new SplittableRandom(SEED).nextLong(1L << 61) + 1);
+    var answer = h1.call(h2.self.address(), null, says("hold"));
+    assertThat(events.take()).isEqualTo("eu/h1: hold");
+    thief.send(h1, -call, says("from h3"));
+    thief.send(h1, 0, says("that has arrived"));
+    assertThat(events.take()).isEqualTo("eu/h3: that has arrived");
+    h2.send(h1, -call, says("from h2"));
+
+    assertThat(answer.handle((said, _) -> said).join()).isNotEqualTo(says("from h3"));
+    assertThat(h1.call(h2.self.address(), null, says("again")).join()).isEqualTo(says("again"));
+    assertThat(h2.heard).containsExactly("hold", "again");
+    assertThat(thief.heard).isEmpty();
+  }
+
+  @Test
+  void aHostThatHasTakenOverAnothersPortGetsOnlyItsOwnPackets() throws Exception {
+    Address formerHost = h3.self.address().of("eu", "h2");
+    Address otherCluster = h3.self.address().of("us", "");
+    var early = h1.call(formerHost, null, says("before the handshake"), 1);
+    assertThatThrownBy(early::join).hasMessageContaining("did not answer");
+    var _ = h1.call(formerHost, null, says("after it"));
+    var _ = h1.call(otherCluster, null, says("for any host of another cluster"));
+    var relayed = h2.call(formerHost, h1.self.address(), PROBE, 1);
+    h1.call(h3.self.address().of("eu", ""), null, says("for any of its own")).join();
+    h1.call(h3.self.address(), null, says("for itself")).join();
+
+    assertThatThrownBy(relayed::join).hasMessageContaining("did not answer");
+    assertThat(h3.heard).containsExactly("for any of its own", "for itself");
   }
 
   private void assertIsCutOff(End thief) throws InterruptedException {
@@ -111,7 +148,7 @@ class PosingTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"all", "eu-h1", "eu-1.example.com"})
-  void aCertificateThatIsBoundToNoHostStillServesAny(String holder) throws Exception {
+  void anUnboundCertificateServesAnyHostUntilItsGroupRefusesThem(String holder) throws Exception {
     var any = new End(holder, "eu", "h4", null);
     any.send(h1, 0, says("hello"));
     any.send(h1, 0, passedOn(envelope(h2, h1, "as 0.4.0 relays it")));
@@ -189,6 +226,7 @@ class PosingTest {
     final TlsGuard guard;
     final TcpNetwork network;
     final Messenger messenger;
+    final List<String> heard = new CopyOnWriteArrayList<>();
 
     End(String holder, String cluster, String name, Address advertised) throws IOException {
       var identity = new Identity(Identity.Kind.HOST, holder);
@@ -212,6 +250,7 @@ class PosingTest {
           LinkHello.class,
           Messenger.Scope.GROUP,
           (from, said) -> {
+            heard.add(said.getName());
             events.add(from + ": " + said.getName());
             return said.equals(says("hold")) ? new Async<>() : Async.of(said);
           });
@@ -226,11 +265,15 @@ class PosingTest {
     }
 
     CompletableFuture<Object> call(Address to, Address via, Message request) {
+      return call(to, via, request, 20);
+    }
+
+    CompletableFuture<Object> call(Address to, Address via, Message request, int seconds) {
       var answer = new CompletableFuture<Object>();
       loop.execute(
           () ->
               messenger
-                  .call(to, via, request, request.getClass(), SECONDS.toNanos(20))
+                  .call(to, via, request, request.getClass(), SECONDS.toNanos(seconds))
                   .whenDone(answer::complete, answer::completeExceptionally));
       return answer;
     }

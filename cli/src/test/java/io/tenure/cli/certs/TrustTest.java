@@ -130,6 +130,19 @@ class TrustTest {
     assertThat(file.current().certificate()).isEqualTo(own.certificates().getFirst());
   }
 
+  @Test
+  void anUnboundRenewalNeverReplacesABoundCertificate() throws Exception {
+    var bound = new Identity(Identity.Kind.HOST, "eu/h1");
+    Files.writeString(
+        path,
+        Authority.open(folder).issue(bound, List.of("127.0.0.1"), Instant.now().plus(LIFE)).text());
+    CertificateFile file = CertificateWatch.open(path, "eu/h1", ADVERTISED);
+    Files.writeString(path, own.text());
+
+    assertThatThrownBy(file::reload).hasMessageContaining("bound to no host");
+    assertThat(file.current().identity()).isEqualTo(bound);
+  }
+
   private static Pem authorityIn(Path folder) throws IOException {
     return Pem.read(folder.resolve(Authority.CERTIFICATE));
   }

@@ -35,14 +35,18 @@ final class LocalGroup implements AutoCloseable {
     operator = null;
   }
 
-  /** Both certificates are null for a group without TLS. */
-  LocalGroup(Path folder, Path hostCertificate, Path operator) throws IOException {
+  /** The authority's folder and the operator's file are null for a group without TLS. */
+  LocalGroup(Path folder, Path certs, Path operator) throws IOException {
     this.operator = operator;
     for (String cluster : List.of("use", "use", "use", "deu")) {
       String name = "h" + (hosts.size() + 1);
       hosts.add(
           start(
-              folder, cluster, name, hosts.stream().map(Host::address).toList(), hostCertificate));
+              folder,
+              cluster,
+              name,
+              hosts.stream().map(Host::address).toList(),
+              certs == null ? null : certs.resolve("host-" + cluster + "-" + name + ".pem")));
     }
     var classes =
         Map.of("inventory", Map.of("survive", "rack"), "escrow", Map.of("survive", "cluster"));

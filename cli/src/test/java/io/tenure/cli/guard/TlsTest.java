@@ -62,7 +62,11 @@ class TlsTest {
     for (String order :
         List.of(
             "authority",
-            "host all",
+            "host use/h1",
+            "host use/h2",
+            "host use/h3",
+            "host deu/h4",
+            "host x/x",
             "operator ann",
             "game-server one",
             "game-server two",
@@ -73,7 +77,7 @@ class TlsTest {
       assertThat(tenure((Object[]) ("certs " + order + " --dir " + folder).split(" ", -1)).status())
           .isZero();
     }
-    group = new LocalGroup(folder, file("host-all"), file("operator-ann"));
+    group = new LocalGroup(folder, folder, file("operator-ann"));
   }
 
   @AfterAll
@@ -127,8 +131,8 @@ class TlsTest {
     "limited-shop, GET /v1/catalog/inventory, 403",
     "limited-shop, GET /v1/status, 403",
     "limited-guilds, GET /v1/objects/inventory/nobody/look, 403",
-    "host-all, POST /v1/sessions, 403",
-    "host-all, POST /v1/config, 403",
+    "host-use-h1, POST /v1/sessions, 403",
+    "host-use-h1, POST /v1/config, 403",
     "anonymous, GET /v1/status, 403",
     "anonymous, POST /v1/sessions, 403",
     "anonymous, GET /health, 200",
@@ -182,7 +186,7 @@ class TlsTest {
       assertThat(tenure("certs", "revoke", file("leaked"), "--dir", folder).output())
           .contains("BEGIN X509 CRL");
       Files.writeString(
-          file("host-all"),
+          file("host-use-h1"),
           Files.readString(folder.resolve("revoked.pem")),
           StandardOpenOption.APPEND);
       open.setSoTimeout(20_000);
@@ -191,7 +195,7 @@ class TlsTest {
     assertThatThrownBy(() -> http("leaked", "POST /v1/sessions", ""))
         .isInstanceOf(IOException.class);
     assertThat(http("fresh", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
-    assertThat(tenure("certs", "host", "later", "--dir", folder).output())
+    assertThat(tenure("certs", "host", "use/later", "--dir", folder).output())
         .contains("less 1 revoked");
     assertThat(tenure("certs", "revoke", file("authority"), "--dir", folder).status()).isEqualTo(2);
   }
@@ -203,7 +207,9 @@ class TlsTest {
     for (String name : List.of("authority.pem", "authority.key")) {
       Files.copy(folder.resolve(name), apart.resolve(name));
     }
-    tenure("certs", "revoke", file("host-all"), "--dir", apart);
+    for (String host : List.of("h1", "h2", "h3")) {
+      tenure("certs", "revoke", file("host-use-" + host), "--dir", apart);
+    }
     String revocation = Files.readString(apart.resolve("revoked.pem"));
 
     // One client alone could be refused because it happened to reconnect.
@@ -386,13 +392,13 @@ class TlsTest {
 
   @Test
   void aHostTakesUpAReplacedFileAndOutlivesABadOne() throws Exception {
-    tenure("certs", "host", "all", "--dir", folder, "--out", file("renewed"));
+    tenure("certs", "host", "use/h1", "--dir", folder, "--out", file("renewed"));
     X509Certificate renewed = CertificateFile.open(file("renewed")).current().certificate();
     assertThat(served(group.hosts.getFirst())).isNotEqualTo(renewed);
-    Files.move(file("renewed"), file("host-all"), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(file("renewed"), file("host-use-h1"), StandardCopyOption.ATOMIC_MOVE);
     LocalGroup.until(() -> assertThat(served(group.hosts.getFirst())).isEqualTo(renewed));
 
-    Path copy = Files.copy(file("host-all"), file("copy"));
+    Path copy = Files.copy(file("host-use-h1"), file("copy"));
     CertificateFile held = CertificateFile.open(copy);
     for (String unfit : List.of("", Files.readString(file("operator-ann")))) {
       Files.writeString(copy, unfit);
@@ -403,7 +409,7 @@ class TlsTest {
 
   @Test
   void aRenewalBindsARunningHostsCertificateAndThatIsRenewedInTurn() throws Exception {
-    Path own = Files.copy(file("host-all"), file("own"));
+    Path own = unbound("own");
     try (Host host = group.start(folder, "jpn", "h9", List.of(), own)) {
       for (int renewal = 0; renewal < 2; renewal++) {
         tenure("certs", "host", "jpn/h9", "--dir", folder, "--out", file("bound"));
@@ -413,6 +419,13 @@ class TlsTest {
         LocalGroup.until(() -> assertThat(served(host)).isEqualTo(bound));
       }
     }
+  }
+
+  private static Path unbound(String name) throws IOException {
+    var holder = new Identity(Identity.Kind.HOST, name);
+    Pem pem =
+        Authority.open(folder).issue(holder, List.of("127.0.0.1"), Instant.now().plusSeconds(3600));
+    return Files.writeString(file(name), pem.text());
   }
 
   @Test
@@ -449,7 +462,7 @@ class TlsTest {
   @ParameterizedTest
   @CsvSource({
     "operator-ann, 127.0.0.1:1, a host needs one from",
-    "host-all, h1.invalid:1, tenure certs host --address h1.invalid",
+    "host-x-x, h1.invalid:1, tenure certs host --address h1.invalid",
     "authority, 127.0.0.1:1, it must hold a key"
   })
   void aHostDoesNotStartWithAnUnfitFile(String holder, String advertise, String message) {

@@ -9,6 +9,7 @@ import io.tenure.host.http.Router;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.status.Reporter;
 import io.tenure.host.status.Status;
+import io.tenure.host.tls.Binding;
 
 /** Readiness, and the state of the whole group. */
 public final class StatusRoutes implements RouteSet {
@@ -19,8 +20,9 @@ public final class StatusRoutes implements RouteSet {
     var reporter = new Reporter(node);
     var ready = new Health(true, node.ports().self().toString());
     router
-        .get("/v1/status", Role.ANYONE, _ -> reporter.status())
+        .get("/v1/status", Role.ANYONE, call -> reporter.status(!call.principal().isEmpty()))
         .describe("status", Status.class, "Shows the whole group");
+    Binding.addRoute(router, node, reporter);
     router
         .get(
             "/v1/http-addresses",

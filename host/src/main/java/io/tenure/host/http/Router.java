@@ -79,6 +79,23 @@ public final class Router {
         });
   }
 
+  /** Has a route that was added already pass a check first, which may throw a refusal. */
+  public void precede(String path, Runnable check) {
+    routes.replaceAll(
+        route ->
+            route.pattern().equals(segments(path))
+                ? new Route(
+                    route.method(),
+                    route.pattern(),
+                    route.role(),
+                    route.side(),
+                    (call, body) -> {
+                      check.run();
+                      return route.reader().read(call, body);
+                    })
+                : route);
+  }
+
   List<Operation<?>> operations() {
     return operations;
   }

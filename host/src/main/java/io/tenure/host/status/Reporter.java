@@ -50,12 +50,16 @@ public final class Reporter {
   }
 
   public Async<Status> status() {
+    return status(false);
+  }
+
+  public Async<Status> status(boolean withTls) {
     return node.group()
         .operator()
         .status()
         .then(
             group ->
-                Async.all(withOwn(group.clusters()).map(this::describe).toList())
+                Async.all(withOwn(group.clusters()).map(each -> describe(each, withTls)).toList())
                     .map(clusters -> compose(group, clusters)));
   }
 
@@ -101,7 +105,16 @@ public final class Reporter {
         : null;
   }
 
-  private Async<Status.Cluster> describe(GroupStatus.Cluster cluster) {
+  private Async<Status.Cluster> describe(GroupStatus.Cluster cluster, boolean withTls) {
+    var configuration = node.group().configuration();
+    List<String> unbound =
+        withTls
+                && cluster.name().equals(node.ports().self().cluster())
+                && configuration.getVersion() > 0
+                && !configuration.getBoundCertificates()
+            ? List.of(
+                "the group still accepts certificates that can speak as any host; run `tenure certs reissue`")
+            : List.of();
     return inside(cluster)
         .map(
             inside ->
@@ -113,7 +126,9 @@ public final class Reporter {
                     cluster.hosts(),
                     cluster.hostsUpToDate(),
                     cluster.roundTripMs(),
-                    Stream.concat(cluster.notes().stream(), inside.notes().stream()).toList(),
+                    Stream.of(cluster.notes(), inside.notes(), unbound)
+                        .flatMap(List::stream)
+                        .toList(),
                     inside.controller().leader(),
                     inside.controller().votersWanted(),
                     inside.controller().hosts(),

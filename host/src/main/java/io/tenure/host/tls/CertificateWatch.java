@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,17 @@ public final class CertificateWatch {
    */
   public static CertificateFile open(Path path, String host, Address advertised)
       throws IOException {
-    return CertificateFile.open(path, reading -> requireFit(path, reading, host, advertised));
+    var wasBound = new AtomicBoolean();
+    return CertificateFile.open(
+        path,
+        reading -> {
+          requireFit(path, reading, host, advertised);
+          if (HostNames.of(reading.certificate()).host().isPresent()) {
+            wasBound.set(true);
+          } else if (wasBound.get()) {
+            throw new IOException(path + " " + HostNames.UNBOUND);
+          }
+        });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the thread.
@@ -54,6 +65,8 @@ public final class CertificateWatch {
       Duration left = Duration.between(Instant.now(), expiry());
       if (left.isNegative()) {
         warn(file.path() + " expired at " + expiry() + "; nobody can connect until it is replaced");
+      } else if (guard.isUnbound() && guard.refusesUnbound()) {
+        warn("Other hosts refuse this one, since " + file.path() + " " + HostNames.UNBOUND);
       } else if (left.compareTo(NOTICE) < 0) {
         warn(file.path() + " expires in under " + (left.toDays() + 1) + " days; replace it");
       } else {

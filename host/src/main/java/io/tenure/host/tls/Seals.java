@@ -25,6 +25,7 @@ import java.security.spec.X509EncodedKeySpec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import javax.crypto.KeyAgreement;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
@@ -47,12 +48,14 @@ final class Seals {
   private record Known(Peer peer, Introduction introduction, Holder holder, SecretKey key) {}
 
   private final CertificateFile file;
+  private final Predicate<Holder> isShutOut;
   private final KeyPair pair;
   private final Map<Address, Known> known = new ConcurrentHashMap<>();
   private volatile @Nullable Own own;
 
-  Seals(CertificateFile file) {
+  Seals(CertificateFile file, Predicate<Holder> isShutOut) {
     this.file = file;
+    this.isShutOut = isShutOut;
     try {
       pair = KeyPairGenerator.getInstance(AGREEMENT).generateKeyPair();
     } catch (GeneralSecurityException inEveryJdk) {
@@ -76,9 +79,11 @@ final class Seals {
   /** A probe needs no MAC: its sender may not have the key yet, and it is only echoed. */
   boolean verify(RelayedPacket envelope) {
     try {
-      SecretKey key = senderOf(envelope).key();
-      return (envelope.getTypeId() == PROBE && envelope.getCall() > 0)
-          || MessageDigest.isEqual(mac(key, envelope), envelope.getMac().toByteArray());
+      Known sender = senderOf(envelope);
+      return !isShutOut.test(sender.holder())
+          && ((envelope.getTypeId() == PROBE && envelope.getCall() > 0)
+              || MessageDigest.isEqual(
+                  mac(sender.key(), envelope), envelope.getMac().toByteArray()));
     } catch (GeneralSecurityException unproved) {
       return false;
     }

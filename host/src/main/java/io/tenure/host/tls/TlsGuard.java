@@ -68,10 +68,13 @@ public final class TlsGuard implements Guard {
   private final ChannelGroup secured = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Handshakes handshakes;
 
+  /** A host with no configuration has yet to hear whether its group still has unbound ones. */
+  private volatile boolean refusesUnbound;
+
   public TlsGuard(CertificateFile file, Probe probe, int processors) {
     this.file = file;
     this.probe = probe;
-    seals = new Seals(file);
+    seals = new Seals(file, this::isShutOut);
     handshakes = new Handshakes(probe, processors);
   }
 
@@ -87,7 +90,30 @@ public final class TlsGuard implements Guard {
 
   @Override
   public boolean isAcceptedAt(Address address) {
-    return HostNames.of(file.current().certificate()).covers(address);
+    return names().covers(address);
+  }
+
+  boolean isUnbound() {
+    return names().host().isEmpty();
+  }
+
+  HostNames names() {
+    return HostNames.of(file.current().certificate());
+  }
+
+  /** Open connections are closed at their next review. */
+  public void refuseUnbound(boolean refuses) {
+    refusesUnbound = refuses;
+  }
+
+  boolean refusesUnbound() {
+    return refusesUnbound;
+  }
+
+  private boolean isShutOut(Holder holder) {
+    return refusesUnbound
+        && holder.identity().kind() == Identity.Kind.HOST
+        && holder.names().host().isEmpty();
   }
 
   @Override
@@ -165,10 +191,14 @@ public final class TlsGuard implements Guard {
   @Override
   public String admit(Channel connection, Set<Identity.Kind> allowed) {
     Holder holder = connection.attr(HOLDER).get();
-    if (holder != null && allowed.contains(holder.identity().kind())) {
+    if (holder != null && allowed.contains(holder.identity().kind()) && !isShutOut(holder)) {
       return holder.identity().principal();
     }
     probe.count("tls_caller_refused");
+    if (holder != null && isShutOut(holder)) {
+      throw new Refusal(
+          ErrorCode.FORBIDDEN, "the certificate of " + holder.identity() + " " + HostNames.UNBOUND);
+    }
     if (connection.pipeline().get(SslHandler.class) == null) {
       throw new Refusal(
           ErrorCode.FORBIDDEN,
@@ -192,7 +222,12 @@ public final class TlsGuard implements Guard {
    * may call this.
    */
   void closeUnvouched() {
-    secured.forEach(connection -> review(connection, connection.attr(HOLDER).get()));
+    for (Channel connection : secured) {
+      Holder holder = connection.attr(HOLDER).get();
+      if (review(connection, holder) && isShutOut(holder)) {
+        connection.close();
+      }
+    }
   }
 
   /** Whether the file in use vouches for the holder. If it does not, the connection is closed. */
