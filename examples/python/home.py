@@ -1,18 +1,27 @@
 """Which cluster of which group is this client's. Any address may pass to a host of another."""
 
 import asyncio
+import os
 import re
 from collections import Counter
 
 import client_pb2 as wire
 
 Origin = tuple[str, str]  # A host's group and cluster.
+LOOPBACK = r"(?i)(localhost|127(\.[0-9]+){3}|\[?::1]?):[0-9]+"
 
 
 class Home:
     """The cluster that most seeds lead to, and from the first lease on, that one for good."""
 
     def __init__(self, seeds: list[str], group: str | None = None, tls: bool = False) -> None:
+        if group is None and not tls and not all(re.fullmatch(LOOPBACK, seed) for seed in seeds):
+            group = os.environ.get("TENURE_GROUP")
+            if not group:
+                raise ValueError(
+                    "a client without TLS must name its group, as an address may pass to another's"
+                    " host. Give the id that `tenure status` shows as group=, or set TENURE_GROUP"
+                )
         if group is not None and not re.fullmatch("[0-9a-z]{1,7}", group):
             raise ValueError(f"{group!r} is not a group's id; `tenure status` shows it")
         self.known = asyncio.Event()
@@ -32,8 +41,6 @@ class Home:
 
     def objection_to(self, host: Origin) -> str | None:
         """Why such a host is not to be used."""
-        if not host[1]:
-            return "it runs a release before 0.3.1; upgrade the hosts before their game servers"
         if not self._is_eligible(host):
             why = f"this client names group {self._group}, which `tenure status` must show"
         elif self._pinned:
@@ -65,7 +72,7 @@ class Home:
         return "{}: {}".format(*objections.popitem())
 
     def _is_eligible(self, host: Origin) -> bool:
-        return bool(host[1]) and self._group in (None, host[0])
+        return self._group in (None, host[0])
 
     def _has_majority(self) -> bool:
         return any(2 * count > len(self._seeds) for count in self._tally().values())

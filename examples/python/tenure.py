@@ -149,7 +149,7 @@ class Owned:
 class Tenure:
     """Use it with `async with`. Name a few hosts of one cluster, by their listen addresses.
 
-    Most of them must answer at first, unless there is `tls`, or the id of the `group`.
+    Beyond loopback it needs `tls`, or the id of the `group`, which may come from TENURE_GROUP.
     """
 
     def __init__(

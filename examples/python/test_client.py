@@ -161,11 +161,6 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         async with Tenure(*self.seeds, group="prod"):
             self.assertEqual(self.hosts[1].calls + self.hosts[2].calls, [])
 
-    async def test_a_host_that_gives_no_origin_is_too_old(self) -> None:
-        self.hosts[0].origin.Clear()
-        with self.assertRaisesRegex(TenureError, "upgrade the hosts"):
-            await Tenure(self.seeds[0], timeout=2).__aenter__()
-
     async def test_no_renewal_goes_to_a_host_that_owes_an_answer(self) -> None:
         async with Tenure(*self.seeds) as tenure:
             silent = next(host for host in self.hosts if host.count("open_session"))
@@ -227,7 +222,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             return resolve("127.0.0.1", port, *rest)
 
         with mock.patch("socket.getaddrinfo", slowly):
-            async with Tenure(self.seeds[0].replace("127.0.0.1", "eu.example")):
+            async with Tenure(self.seeds[0].replace("127.0.0.1", "eu.example"), group="prod"):
                 self.assertEqual(self.hosts[0].count("open_session"), 1)
 
     async def test_one_sick_address_of_a_name_keeps_no_client_out(self) -> None:
@@ -236,7 +231,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
         for sick.silent, sick.blank in (True, False), (False, True):
             with mock.patch("socket.getaddrinfo", return_value=found):
-                async with Tenure("eu.example:7400", timeout=60) as tenure:
+                async with Tenure("eu.example:7400", group="prod", timeout=60) as tenure:
                     await tenure.activate("c", "p")
             self.assertEqual(sound.count("activate"), 1)
             sound.calls.clear()

@@ -6,6 +6,7 @@
  *
  *   tenure_options options = {sizeof options};
  *   options.hosts = "eu-1:7400,eu-2:7400,eu-3:7400";
+ *   options.group = "1x9k2ab";
  *   tenure_client client;
  *   tenure_connect(&options, 1, &client);
  *   tenure_activate(client, tenure_text("inventory"), tenure_text("ada"), NULL, 2);
@@ -120,13 +121,13 @@ typedef struct tenure_options {
   uint32_t timeout_ms;
   /** Required: three or more hosts of one cluster, as "host:port,host:port,[::1]:port". */
   const char* hosts;
-  /** The group's id, as `tenure status` shows it. With neither this nor TLS, more than half of
-   * the hosts must answer before the first session is opened. */
+  /** The group's id, as `tenure status` shows it. Without TLS it is required beyond loopback, here
+   * or in the environment's TENURE_GROUP. */
   const char* group;
   /** Shown to claimants that find this client's objects owned. "game server"; 256 bytes at most. */
   const char* label;
-  /** Turns mutual TLS on: the file from `tenure certs game-server`. If the file is replaced, the
-   * next connection uses the new one. */
+  /** Turns mutual TLS on: the file from `tenure certs game-server`, or a folder of tls.key, tls.crt
+   * and ca.crt. If it is replaced, the next connection uses the new one. */
   const char* tls_file;
 } tenure_options;
 

@@ -1,5 +1,7 @@
 #include "api/arguments.h"
 
+#include <algorithm>
+#include <cstdlib>
 #include <sstream>
 
 #include "api/utf8.h"
@@ -61,6 +63,12 @@ void require_list(const void* first, size_t count, size_t limit, const char* ver
   }
 }
 
+bool is_loopback(const std::string& seed) {
+  const std::string host = net::Address::parse(seed).value_or(net::Address()).host;
+  return host == "localhost" || host == "::1" ||
+         (host.rfind("127.", 0) == 0 && host.find_first_not_of("0123456789.") == std::string::npos);
+}
+
 std::vector<std::string> seeds_from(const char* hosts) {
   std::string list = hosts == nullptr ? "" : hosts;
   std::replace(list.begin(), list.end(), ',', ' ');
@@ -88,8 +96,16 @@ core::Options options_from(const tenure_options* given) {
   require_understood(given);
   core::Options options;
   options.seeds = seeds_from(given->hosts);
-  if (given->group != nullptr) {
-    options.group = given->group;
+  const char* group = given->group;
+  if (group == nullptr && given->tls_file == nullptr &&
+      !std::all_of(options.seeds.begin(), options.seeds.end(), is_loopback)) {
+    group = std::getenv("TENURE_GROUP");  // NOLINT(concurrency-mt-unsafe)
+    require(group != nullptr && *group != '\0',
+            "a client without TLS must name its group, as an address may pass to another's host. "
+            "Give the id that `tenure status` shows as the option `group`, or set TENURE_GROUP");
+  }
+  if (group != nullptr) {
+    options.group = group;
     require(!options.group.empty() && options.group.size() <= 7 &&
                 options.group.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz") ==
                     std::string::npos,

@@ -47,9 +47,6 @@ void Home::when_known(Task task) {
 }
 
 Home::Objection Home::objection_to(const ClusterId& host) const {
-  if (host.name.empty()) {
-    return "it runs a release before 0.3.1; upgrade the hosts before their game servers";
-  }
   if (!is_eligible(host)) {
     return "it is a host of " + describe(host) + ", and this client names group " + group_ +
            ", which `tenure status` must show";
@@ -89,7 +86,7 @@ Home::Objection Home::doubt() const {
 }
 
 bool Home::is_eligible(const ClusterId& host) const {
-  return !host.name.empty() && (group_.empty() || group_ == host.group);
+  return group_.empty() || group_ == host.group;
 }
 
 bool Home::is_known() const { return pinned_ || votes_.size() == seeds_.size() || has_majority(); }

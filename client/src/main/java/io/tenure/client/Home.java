@@ -76,10 +76,8 @@ final class Home {
   /** Why such a host is not to be used, or null if it may be. */
   @Nullable String objectionTo(Origin host) {
     if (!isEligible(host)) {
-      return host.getCluster().isEmpty()
-          ? "it runs a release before 0.3.1; upgrade the hosts before their game servers"
-          : "it is a host of %s, and this client names group %s, which `tenure status` must show"
-              .formatted(describe(host), group);
+      return "it is a host of %s, and this client names group %s, which `tenure status` must show"
+          .formatted(describe(host), group);
     }
     if (pinned != null) {
       return host.equals(pinned) ? null : stranger(host, pinned);
@@ -122,7 +120,7 @@ final class Home {
   }
 
   private boolean isEligible(Origin host) {
-    return !host.getCluster().isEmpty() && (group == null || group.equals(host.getGroup()));
+    return group == null || group.equals(host.getGroup());
   }
 
   private boolean isKnown() {

@@ -6,19 +6,23 @@ import io.tenure.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a client reaches its cluster.
  *
  * @param hosts a few hosts of one cluster, as {@code host:port}; the rest are found through them
- * @param group the id of the group that is meant, as {@code tenure status} shows it. With neither
- *     this nor TLS, the first session needs an answer from most of the hosts
+ * @param group the id of the group that is meant, as {@code tenure status} shows it. Without TLS it
+ *     is required beyond loopback, here or in the environment's {@code TENURE_GROUP}
  * @param label shown to claimants that find this client's objects owned
  * @param timeout how long a call is retried, besides any wait for an owner
  */
 public record Options(
     List<String> hosts, @Nullable String group, String label, Duration timeout, Observer observer) {
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?i)(localhost|127(\\.[0-9]+){3}|\\[?::1]?):[0-9]+");
+
   public Options {
     hosts = List.copyOf(hosts);
     if (hosts.isEmpty()) {
@@ -54,6 +58,25 @@ public record Options(
 
   public Options withObserver(Observer observer) {
     return new Options(hosts, group, label, timeout, observer);
+  }
+
+  /**
+   * For a client without TLS, which could not otherwise tell that an address has passed to another
+   * group.
+   *
+   * @throws IllegalArgumentException if the group's id is needed, and not given
+   */
+  public Options withRequiredGroup() {
+    if (group != null || hosts.stream().allMatch(LOOPBACK.asMatchPredicate())) {
+      return this;
+    }
+    String named = System.getenv("TENURE_GROUP");
+    if (named == null || named.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a client without TLS must name its group, as an address may pass to another's host. Give"
+              + " the id that `tenure status` shows to Options.withGroup, or set TENURE_GROUP");
+    }
+    return withGroup(named);
   }
 
   private static void requireAddress(String address) {

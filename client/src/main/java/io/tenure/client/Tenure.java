@@ -42,15 +42,15 @@ public final class Tenure implements AutoCloseable {
   }
 
   /**
-   * Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster, and
-   * most of them must answer; see {@link Options#group}.
+   * Returns once a session is open. The hosts, as {@code host:port}, are any of one cluster. Beyond
+   * loopback, {@code TENURE_GROUP} must hold the id of their {@linkplain Options#group group}.
    */
   public static Tenure connect(String... hosts) {
     return connect(Options.of(List.of(hosts)));
   }
 
   public static Tenure connect(Options options) {
-    return new Tenure(options, new EventLoop(null)).awaitSession();
+    return new Tenure(options.withRequiredGroup(), new EventLoop(null)).awaitSession();
   }
 
   /**

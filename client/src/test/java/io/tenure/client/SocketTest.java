@@ -93,7 +93,9 @@ class SocketTest {
       Files.writeString(hosts, "127.0.0.3 moving.test");
       var moved = InetAddress.getByName("127.0.0.3");
       try (var second = serving(factory.createServerSocket(0, 50, moved));
-          var tenure = Tenure.connect("moving.test:" + second.getLocalPort())) {
+          var tenure =
+              Tenure.connect(
+                  Options.of(List.of("moving.test:" + second.getLocalPort())).withGroup("prod"))) {
         assertThat(tenure.activate("c", "p").state()).asString().isEqualTo("p");
       }
     } finally {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Addresses that lead to a host of another group or cluster. */
 class StrangerTest {
@@ -121,20 +120,19 @@ class StrangerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stranger-believed-at-first: a client that names no group believes its only seed",
-      withExceptions = AssertionError.class)
-  void evenIfNoGroupIsNamed() {
-    var rig = new Rig(Options.of(List.of("a:1")), onlyAnswer(OTHER_GROUP));
-    rig.pass(2_000);
-    assertThat(rig.client.hasSession()).isFalse();
+  void aClientWithNeitherTlsNorAGroupDialsNothingBeyondLoopback() {
+    for (String seed : List.of("a:1", "10.0.0.1:1", "127.0.0.1.example:1", "[::12]:1")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Options.of(List.of("127.0.0.1:1", seed)).withRequiredGroup())
+          .withMessageContainingAll("`tenure status`", "TENURE_GROUP");
+    }
+    assertThatIllegalArgumentException().isThrownBy(() -> Tenure.connect("eu.invalid:1"));
   }
 
   @Test
-  void aHostThatGivesNoOriginIsTooOld() {
-    Rig rig = start(Origin.getDefaultInstance());
-    assertThat(whyNoSession(rig)).contains("upgrade the hosts");
-    assertThat(rig.called).isEmpty();
+  void aClientOnLoopbackNeedsNoGroup() {
+    var local = Options.of(List.of("localhost:1", "127.0.0.2:1", "[::1]:1"));
+    assertThat(local.withRequiredGroup()).isEqualTo(local);
   }
 
   @Test

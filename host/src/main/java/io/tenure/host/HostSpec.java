@@ -65,6 +65,13 @@ public record HostSpec(
     }
   }
 
+  /** Whether it must name a group in order to join one. A lab's hosts are all started together. */
+  boolean needsGroup() {
+    return tls == null
+        && lab == null
+        && !Endpoints.resolve(listen).getAddress().isLoopbackAddress();
+  }
+
   public static void checkName(String kind, String name) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,15 @@ final class Driver implements AutoCloseable {
     List<String> driven = regions.stream().filter(Region::driven).map(Region::name).toList();
     random = new SplittableRandom(workload.seed << 32 ^ Objects.hash(driven, stripe.number()));
     var draws = new Draws(workload, random.split());
+    Map<Region, List<Options>> choices =
+        regions.stream()
+            .filter(Region::driven)
+            .collect(Collectors.toMap(own -> own, own -> choices(regions, own, observers)));
     CompletableFuture.runAsync(
             () -> {
               for (Region region : regions) {
                 if (region.driven()) {
-                  var servers = new Servers(loop, choices(regions, region, observers));
+                  var servers = new Servers(loop, Objects.requireNonNull(choices.get(region)));
                   var site = new Site(loop, region, stripe, draws, servers);
                   traffic.put(regions.indexOf(region), new Traffic(site, regions, traffic::get));
                 }
@@ -213,7 +218,7 @@ final class Driver implements AutoCloseable {
         .map(
             region ->
                 region
-                    .options()
+                    .options(loop.usesTls())
                     .withLabel("load " + stripe.number())
                     .withObserver(observers.apply(region.name())))
         .toList();

@@ -1,5 +1,6 @@
 package io.tenure.cli.load;
 
+import io.tenure.cli.CommandFailure;
 import io.tenure.client.Options;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,9 +34,13 @@ record Region(
     }
   }
 
-  Options options() {
-    Options options = Options.of(hosts);
-    return group == null ? options : options.withGroup(group);
+  Options options(boolean tls) {
+    Options options = group == null ? Options.of(hosts) : Options.of(hosts).withGroup(group);
+    try {
+      return tls ? options : options.withRequiredGroup();
+    } catch (IllegalArgumentException unnamed) {
+      throw CommandFailure.badInput(String.valueOf(unnamed.getMessage()));
+    }
   }
 
   /** This region, and then those that follow it in the list. */

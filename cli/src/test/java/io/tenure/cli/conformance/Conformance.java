@@ -201,6 +201,16 @@ abstract class Conformance {
   }
 
   @Test
+  void needsItsGroupBeyondLoopbackWithoutTls() throws IOException {
+    String group = Ids.groupTagOf(client.ask("mint inventory").substring("ok ".length()));
+    var seeds =
+        List.of(hosts().getFirst(), hosts().getLast().replace("127.0.0.1", "[::ffff:127.0.0.1]"));
+    assertThat(Candidate.complaint(command, seeds, Map.of()))
+        .contains("`tenure status`", "TENURE_GROUP");
+    assertThat(new Candidate(command, seeds, Map.of("TENURE_GROUP", group)).quit()).isZero();
+  }
+
+  @Test
   void saysSoIfEveryHostForbidsItsConnection() throws IOException {
     tap.filter(call -> refuse(call, ErrorCode.FORBIDDEN).toBuilder().clearId().build());
     assertThat(Candidate.complaint(command, tap.addresses(), Map.of())).contains("FORBIDDEN: ");
@@ -319,7 +329,7 @@ abstract class Conformance {
     certs(folder, "game-server", "own", "--out", own);
     List<String> names = List.of("kept", "first", "second", "third");
     for (String name : names) {
-      certs(folder, "host", name, "--address", "127.0.0.1", "--out", folder.resolve(name));
+      certs(folder, "host", "eu/" + name, "--address", "127.0.0.1", "--out", folder.resolve(name));
     }
     for (String name : names.subList(1, names.size())) {
       certs(folder, "revoke", folder.resolve(name));

@@ -119,7 +119,8 @@ final class AllowedContacts {
     var hosts = new ArrayList<>(allowed.of(table));
     Collections.shuffle(hosts, ports.random());
     hosts.sort(
-        Comparator.comparingInt(host -> !host.up() ? 2 : sick.contains(host.peer().name()) ? 1 : 0));
+        Comparator.comparingInt(
+            host -> !host.up() ? 2 : sick.contains(host.peer().name()) ? 1 : 0));
     var contacts = hosts.stream().limit(OFFERED).map(host -> host.peer().address().text());
     return ClusterAnswer.newBuilder().addAllContacts(contacts.toList()).build();
   }

@@ -91,6 +91,11 @@ record Access(Guard guard, Channel channel) {
     }
   }
 
+  boolean isExposed() {
+    return !guard.encrypts()
+        && !((InetSocketAddress) channel.localAddress()).getAddress().isLoopbackAddress();
+  }
+
   private boolean onLoopback() {
     return ((InetSocketAddress) channel.parent().localAddress()).getAddress().isLoopbackAddress();
   }

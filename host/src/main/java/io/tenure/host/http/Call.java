@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * One HTTP request, apart from its body. All its text is already percent-decoded.
  *
  * @param principal who the caller's certificate says it is; empty without TLS
+ * @param exposed whether it came with no TLS, and not by loopback
  */
-public record Call(Map<String, String> parts, Map<String, String> parameters, String principal) {
+public record Call(
+    Map<String, String> parts, Map<String, String> parameters, String principal, boolean exposed) {
   /** The part of the path that matched {@code {name}}. */
   public String path(String name) {
     return Objects.requireNonNull(parts.get(name), name);

@@ -177,7 +177,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
           listener.requireRoom();
         }
         String principal = access.admit(request, route.role());
-        var call = new Call(match.parts(), target.parameters(), principal);
+        var call = new Call(match.parts(), target.parameters(), principal, access.isExposed());
         byte[] body = ByteBufUtil.getBytes(request.content());
         handlers
             .apply(route.side())

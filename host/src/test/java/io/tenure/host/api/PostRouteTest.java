@@ -27,7 +27,7 @@ class PostRouteTest {
     Response refused = Response.newBuilder().setFailure(failure).build();
     var calls = new GameCalls((_, _, reply) -> reply.respond(refused));
     var post = Request.newBuilder().setPost(Post.getDefaultInstance());
-    Failure answer = calls.send(new Call(Map.of(), Map.of(), ""), post).refusal().failure();
+    Failure answer = calls.send(new Call(Map.of(), Map.of(), "", false), post).refusal().failure();
     assertThat(answer.getCode()).isEqualTo(told);
     assertThat(answer.getRetryAfterMs()).isEqualTo(200);
   }
