@@ -40,7 +40,8 @@ Link::Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task 
       address_(std::move(address)),
       on_notice_(std::move(on_notice)),
       on_quiet_(std::move(on_quiet)),
-      uploads_(ports, *this) {}
+      uploads_(ports, *this),
+      redial_(ports, home, address_, [this](auto fresh) { take_over(std::move(fresh)); }) {}
 
 bool Link::healthy() {
   if (health_.is_good()) return true;
@@ -124,6 +125,7 @@ void Link::transmit(Outgoing call) {
       Attempt{Expectation(request), now, now + call.timeout, request.activate().wait_ms() * 1ms,
               bytes, bulky, std::move(call.recipient)});
   if (bulky) bulky_unanswered_++;
+  unanswered_bytes_ += bytes;
   keep_ticking();
 }
 
@@ -139,12 +141,17 @@ void Link::received(Response response) {
     close("its answer does not fit the request");
     return;
   }
+  redial_.cancel();
   health_.answered(ports_.now());
   if (response.id() == 0) {
     on_notice_(std::move(response));
     return;
   }
   if (bulky_unanswered_ > 0 && (found == open.end() || found->second.bulky)) bulky_unanswered_--;
+  const size_t bytes = found == open.end() ? 0 : found->second.state_bytes;
+  unanswered_bytes_ =
+      bulky_unanswered_ == 0 ? 0 : unanswered_bytes_ - std::min(bytes, unanswered_bytes_);
+  if (bytes > 0) health_.uploaded();
   if (found == open.end()) return;
 
   const Attempt attempt = std::move(found->second);
@@ -159,12 +166,22 @@ void Link::received(Response response) {
   }
 }
 
+void Link::receiving() {
+  redial_.cancel();
+  health_.silence_ended(ports_.now());
+}
+
 void Link::try_next_address() {
   if (connection_ && connection_->is_one_of_several() && idle())
     close("its name has other addresses");
 }
 
 void Link::close(const std::string& reason) {
+  redial_.cancel();
+  hang_up(reason);
+}
+
+void Link::hang_up(const std::string& reason) {
   if (connection_) connection_->hang_up(reason);
   if (bypass_) bypass_->close(reason);
 }
@@ -176,10 +193,25 @@ void Link::rest() {
 }
 
 void Link::closed(const std::string& reason, bool reached) {
-  connection_.reset();
+  health_.disconnected(ports_.now());
+  go_on_with(nullptr, reason, reached);
+}
+
+void Link::take_over(std::shared_ptr<VettedConnection> fresh) {
+  const auto alive = shared_from_this();
+  const bool reached = connection_ && connection_->is_admitted();
+  if (connection_) connection_->close();
+  fresh->hand_to(*this);
+  health_.redialled(ports_.now(), unanswered_bytes_);
+  go_on_with(std::move(fresh), "its connection fell silent", reached);
+}
+
+void Link::go_on_with(std::shared_ptr<VettedConnection> next, const std::string& reason,
+                      bool reached) {
+  connection_ = std::move(next);
   watching_ = false;
   bulky_unanswered_ = 0;
-  health_.disconnected(ports_.now());
+  unanswered_bytes_ = 0;
   overdue_.clear();
   Recipients sent;
   for (const auto& [id, attempt] : std::exchange(attempts_, {})) sent.push_back(attempt.recipient);
@@ -237,7 +269,14 @@ void Link::tick() {
       overdue_.insert(attempts_.extract(each));
     }
   }
-  switch (health_.tick(now, largest_upload)) {
+  const HostHealth::Step step = health_.tick(now, largest_upload);
+  if (connection_ && connection_->is_connected()
+          ? connection_->is_admitted() &&
+                health_.is_due_a_redial(now, unanswered_bytes_, largest_upload)
+          : health_.is_due_another_dial()) {
+    redial_.dial();
+  }
+  switch (step) {
     case HostHealth::Step::kWait:
       break;
     case HostHealth::Step::kPing:
@@ -264,7 +303,7 @@ void Link::give_up() {
     drop(&Recipient::is_routed, "it fell silent");
   } else {
     health_.silence_ended(ports_.now());
-    close("it fell silent");
+    hang_up("it fell silent");
   }
 }
 

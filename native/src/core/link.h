@@ -7,13 +7,14 @@
 
 #include "core/expectation.h"
 #include "core/host_health.h"
+#include "core/redial.h"
 #include "core/uploads.h"
 #include "core/vetted_connection.h"
 
 namespace tenure::core {
 
-/// One host: pairs requests with responses, and gives the host up when it falls silent. A call may
-/// rightly take a minute, so silence is judged by pings.
+/// One host: pairs requests with responses, and when it falls silent dials again, and then gives it
+/// up. A call may rightly take a minute, so silence is judged by pings.
 class Link final : public Connection::Listener, public std::enable_shared_from_this<Link> {
  public:
   Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task on_quiet);
@@ -57,9 +58,12 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   using Recipients = std::vector<std::shared_ptr<Recipient>>;
 
   void received(Response response) override;
-  void receiving() override { health_.silence_ended(ports_.now()); }
+  void receiving() override;
   void closed(const std::string& reason, bool reached) override;
 
+  void hang_up(const std::string& reason);
+  void take_over(std::shared_ptr<VettedConnection> fresh);
+  void go_on_with(std::shared_ptr<VettedConnection> next, const std::string& reason, bool reached);
   void transmit(Outgoing call);
   Response too_much_waits() const;
   /// Runs the task later, unless the link is gone by then.
@@ -78,6 +82,7 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   const Task on_quiet_;
   HostHealth health_;
   Uploads uploads_;
+  Redial redial_;
   std::shared_ptr<VettedConnection> connection_;
   std::shared_ptr<Link> bypass_;
   std::map<uint64_t, Attempt> attempts_;
@@ -85,6 +90,8 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   std::map<uint64_t, Attempt> overdue_;
   /// On this connection, counting those that have been given up.
   size_t bulky_unanswered_ = 0;
+  /// The bytes of their states.
+  size_t unanswered_bytes_ = 0;
   uint64_t last_id_ = 0;
   bool ticking_ = false;
   bool watching_ = false;

@@ -51,6 +51,8 @@ class Connection {
   virtual bool send(const Request& request) = 0;
   /// The listener hears nothing more.
   virtual void close() = 0;
+  /// Whether the other machine has accepted it, though its host may have yet to say anything.
+  virtual bool is_connected() const = 0;
   /// Whether its host's name has several addresses, so that the next connection may reach another.
   virtual bool is_one_of_several() const = 0;
 };

@@ -15,7 +15,7 @@ VettedConnection::VettedConnection(Ports& ports, Home& home, std::string address
                                    Connection::Listener& listener)
     : home_(home),
       address_(std::move(address)),
-      listener_(listener),
+      listener_(&listener),
       socket_(ports.connect(address_, *this)) {
   Request greeting;
   greeting.set_id(kGreeting);
@@ -47,7 +47,7 @@ void VettedConnection::received(Response response) {
   if (objection) {
     hang_up(*objection);
   } else {
-    listener_.received(std::move(response));
+    listener_->received(std::move(response));
   }
 }
 
@@ -58,20 +58,25 @@ void VettedConnection::received_unvetted(Response response) {
   } else if (std::any_of(held_back_.begin(), held_back_.end(), answers)) {
     hang_up("it answered a call that it was not sent");
   } else if (response.id() != 0) {
-    listener_.received(std::move(response));
+    listener_->received(std::move(response));
   }
 }
 
-void VettedConnection::closed(const std::string& reason, bool reached) {
-  if (std::exchange(closed_, true)) return;
-  const auto alive = shared_from_this();
+void VettedConnection::close() {
+  closed_ = true;
   socket_->close();
+}
+
+void VettedConnection::closed(const std::string& reason, bool reached) {
+  if (closed_) return;
+  const auto alive = shared_from_this();
+  close();
   if (!origin_) home_.heard(address_, std::nullopt);
-  listener_.closed(reason, reached && admitted_);
+  listener_->closed(reason, reached && admitted_);
 }
 
 void VettedConnection::greeted(const Response& answer) {
-  listener_.receiving();
+  listener_->receiving();
   origin_ = ClusterId{answer.origin().group(), answer.origin().cluster()};
   home_.heard(address_, origin_);
   home_.when_known([weak = weak_from_this()] {

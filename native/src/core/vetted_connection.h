@@ -21,14 +21,18 @@ class VettedConnection final : public Connection::Listener,
   ~VettedConnection() override { socket_->close(); }
 
   bool is_admitted() const { return admitted_; }
+  bool is_connected() const { return socket_->is_connected(); }
   bool is_one_of_several() const { return socket_->is_one_of_several(); }
+  void hand_to(Connection::Listener& next) { listener_ = &next; }
   bool send(const Request& request);
+  /// Its listener hears nothing more.
+  void close();
   /// Closes the connection, and tells its listener.
   void hang_up(const std::string& reason) { closed(reason, true); }
 
  private:
   void received(Response response) override;
-  void receiving() override { listener_.receiving(); }
+  void receiving() override { listener_->receiving(); }
   void closed(const std::string& reason, bool reached) override;
   void received_unvetted(Response response);
   void greeted(const Response& answer);
@@ -36,7 +40,7 @@ class VettedConnection final : public Connection::Listener,
 
   Home& home_;
   const std::string address_;
-  Connection::Listener& listener_;
+  Connection::Listener* listener_;
   const std::shared_ptr<Connection> socket_;
   std::vector<Request> held_back_;
   std::optional<ClusterId> origin_;

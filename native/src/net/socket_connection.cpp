@@ -23,6 +23,22 @@ constexpr core::Duration kConnectTimeout = 1400ms;
 /// How long a host may leave a request unanswered before its name is looked up again.
 constexpr core::Duration kReviewAfter = 250ms;
 
+/// Asio's own sockets stay open in the game's child processes, which would keep their places on
+/// hosts. If this fails, Asio tries too, and reports why.
+void open_for_this_process(tcp::socket& socket, const tcp& protocol) {
+  std::error_code failed;
+#if defined(SOCK_CLOEXEC)
+  const int opened = ::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, protocol.protocol());
+  if (opened >= 0 && socket.assign(protocol, opened, failed)) ::close(opened);
+#elif defined(_WIN32)
+  if (!socket.open(protocol, failed))
+    SetHandleInformation(reinterpret_cast<HANDLE>(SOCKET{socket.native_handle()}),
+                         HANDLE_FLAG_INHERIT, 0);
+#else
+  if (!socket.open(protocol, failed)) fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+#endif
+}
+
 class SocketConnection final : public core::Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -32,6 +48,7 @@ class SocketConnection final : public core::Connection,
   void open(const std::string& address);
   bool send(const Request& request) override;
   void close() override;
+  bool is_connected() const override { return tls_ || reached_; }
   bool is_one_of_several() const override { return addresses_.size() > 1; }
 
  private:
@@ -107,6 +124,7 @@ void SocketConnection::dial_next(const std::string& last_fault) {
   }
   socket_ = tcp::socket(loop_.io());
   const tcp::endpoint endpoint(addresses_[dialled_++], address_.port);
+  open_for_this_process(socket_, endpoint.protocol());
   socket_.async_connect(endpoint, while_open([this, dial = dialled_](const std::error_code& error) {
                           if (dial != dialled_) return;
                           error ? dial_next(error.message()) : connected();
@@ -115,7 +133,7 @@ void SocketConnection::dial_next(const std::string& last_fault) {
                 // It may be this process that was paused, so it is the socket that is asked.
                 std::error_code unconnected;
                 socket_.remote_endpoint(unconnected);
-                if (dial == dialled_ && unconnected && !tls_ && !reached_)
+                if (dial == dialled_ && unconnected && !is_connected())
                   dial_next("it accepted no connection");
               }));
 }

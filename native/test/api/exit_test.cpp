@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -39,6 +42,25 @@ TEST(ExitDeathTest, AGameSavesAndPollsWhileItsProcessExits) {
   };
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(run(), testing::ExitedWithCode(0), "last save: OK");
+}
+
+TEST(Sockets, NoneStaysOpenInAChildProcess) {
+  const StubHost host;
+  Client client = *Client::connect(Options(host.address()));
+  ASSERT_TRUE(await<Owned>(
+      client, [&](auto done) { client.activate("bag", "ada", Claim::fail().or_create(), done); }));
+
+  int found = 0;
+  for (int descriptor = 0; descriptor < 1024; descriptor++) {
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+        host.address() == "127.0.0.1:" + std::to_string(ntohs(peer.sin_port))) {
+      found++;
+      EXPECT_NE(fcntl(descriptor, F_GETFD) & FD_CLOEXEC, 0);
+    }
+  }
+  EXPECT_GT(found, 0);
 }
 
 }  // namespace tenure::test

@@ -191,6 +191,20 @@ TEST(Hosts, AWriteThatWasSentToTheLastPrimaryMayHaveBeenSaved) {
   EXPECT_EQ(write.code(), "UNKNOWN");
 }
 
+TEST(Hosts, EachForgottenConnectionCostsASaveAboutASecond) {
+  Rig rig;
+  route_to(rig, 3);
+  const Result& bag = rig.activate("ada");
+  for (int drop = 0; drop < 8; drop++) {
+    rig.forgotten_before = rig.clock().now();
+    const Result& write = rig.write(bag, std::string(drop % 2 == 0 ? 10 : 200'000, 'x'));
+    rig.run(1100ms);
+    ASSERT_EQ(write.code(), "OK") << drop;
+    rig.run(3s);
+  }
+  EXPECT_TRUE(bag.is_owned());
+}
+
 TEST(Hosts, OneThatIsNotYetVettedCannotAnswerACall) {
   Rig rig;
   rig.options.seeds = {"a:1"};

@@ -15,14 +15,17 @@ void settle(Result& result, Response verdict) {
 
 struct Rig::Socket final : core::Connection, std::enable_shared_from_this<Socket> {
   bool send(const Request& request) override {
+    if (born < rig->forgotten_before) return true;
     rig->after(
         1ms, [sent = Sent{host, request, shared_from_this()}] { sent.socket->rig->arrive(sent); });
     return true;
   }
   void close() override { listener = nullptr; }
+  bool is_connected() const override { return true; }
   bool is_one_of_several() const override { return false; }
 
   Rig* rig = nullptr;
+  core::Time born;
   std::string host;
   Listener* listener = nullptr;
 };
@@ -100,6 +103,7 @@ std::shared_ptr<core::Connection> Rig::connect(const std::string& address,
                                                core::Connection::Listener& listener) {
   auto socket = std::make_shared<Socket>();
   socket->rig = this;
+  socket->born = now_;
   socket->host = address;
   socket->listener = &listener;
   return socket;

@@ -101,6 +101,8 @@ class Rig final : public core::Ports, private core::Clock {
   /// Hosts that answer from another model, and hosts that answer nothing.
   std::map<std::string, ModelCluster> strangers;
   std::set<std::string> silent;
+  /// Connections that were made before this lead nowhere, and nobody is told.
+  core::Time forgotten_before = core::Time::min();
   std::map<Request::CallCase, Handler> handlers;
 
  private:

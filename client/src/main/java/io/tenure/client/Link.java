@@ -22,15 +22,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One host: pairs requests with responses, and gives the host up when it falls silent. A call may
- * rightly take a minute, so silence is judged by pings. It is counted in ticks rather than by the
- * clock, so that a pause of this process is not blamed on the host.
+ * One host: pairs requests with responses, and when it falls silent dials again, and then gives it
+ * up. A call may rightly take a minute, so silence is judged by pings. It is counted in ticks
+ * rather than by the clock, so that a pause of this process is not blamed on the host.
  */
 final class Link implements Connection.Listener {
   private static final long TICK_NANOS = 250_000_000L;
   private static final int SILENT_TICKS = 4;
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
   private static final int MAX_DOUBLINGS = 3;
+
+  /** Fewer bytes ahead of a ping cannot explain a second's silence. */
+  private static final int BACKLOG_BYTES = 16 << 10;
+
   private static final long PING_TIMEOUT_NANOS = 30_000_000_000L;
 
   /** For how long a host that was slow, and not dead, is given longer. */
@@ -96,10 +100,19 @@ final class Link implements Connection.Listener {
   private final Map<Long, Attempt> overdue = new HashMap<>();
 
   private final Uploads uploads;
+  private final Redial redial;
   private @Nullable VettedConnection connection;
 
   /** On this connection, counting those that have been given up. */
   private int bulkyUnanswered;
+
+  /** The bytes of their states. */
+  private long unansweredBytes;
+
+  /**
+   * A new connection has taken over from one with a backlog, and no state has got through since.
+   */
+  private boolean cutShort;
 
   private @Nullable Link bypass;
   private long lastId;
@@ -121,6 +134,7 @@ final class Link implements Connection.Listener {
     this.notices = notices;
     this.onQuiet = onQuiet;
     uploads = new Uploads(ports, this);
+    redial = new Redial(ports, home, address, this::takeOver);
     heardAt = ports.nowNanos() - PING_TIMEOUT_NANOS;
   }
 
@@ -243,6 +257,7 @@ final class Link implements Connection.Listener {
             request.getWrite().getVersion(),
             answer));
     bulkyUnanswered += bulky ? 1 : 0;
+    unansweredBytes += bytes;
     keepTicking();
   }
 
@@ -269,6 +284,11 @@ final class Link implements Connection.Listener {
   }
 
   void close(String reason) {
+    redial.cancel();
+    hangUp(reason);
+  }
+
+  private void hangUp(String reason) {
     if (connection != null) {
       connection.closed(reason, true);
     }
@@ -291,7 +311,7 @@ final class Link implements Connection.Listener {
       close("its answer does not fit the request");
       return;
     }
-    noteSilence();
+    receiving();
     strikes = 0;
     heardAt = ports.nowNanos();
     if (response.getId() == 0) {
@@ -302,6 +322,9 @@ final class Link implements Connection.Listener {
     if (attempt == null || attempt.bulky()) {
       bulkyUnanswered = Math.max(0, bulkyUnanswered - 1);
     }
+    int bytes = asked == null ? 0 : asked.bytes();
+    unansweredBytes = bulkyUnanswered == 0 ? 0 : unansweredBytes - bytes;
+    cutShort &= bytes == 0;
     if (attempt != null) {
       noteIfSlow(attempt, response);
       attempt.answer().accept(response);
@@ -337,6 +360,7 @@ final class Link implements Connection.Listener {
 
   @Override
   public void receiving() {
+    redial.cancel();
     noteSilence();
   }
 
@@ -355,12 +379,30 @@ final class Link implements Connection.Listener {
 
   @Override
   public void closed(String reason, boolean reached) {
-    connection = null;
-    watching = false;
-    bulkyUnanswered = 0;
-    silentTicks = 0;
     strikes = Math.min(strikes + 1, MAX_DOUBLINGS);
     nextProbe = ports.nowNanos() + (TICK_NANOS << strikes);
+    goOnWith(null, reason, reached);
+  }
+
+  /** The silence was the connection's, so it is not held against the host. */
+  private void takeOver(VettedConnection fresh) {
+    VettedConnection silent = connection;
+    if (silent != null) {
+      silent.close();
+    }
+    fresh.handTo(this);
+    cutShort = unansweredBytes >= BACKLOG_BYTES;
+    strikes = 0;
+    heardAt = ports.nowNanos();
+    goOnWith(fresh, "its connection fell silent", silent != null && silent.isAdmitted());
+  }
+
+  private void goOnWith(@Nullable VettedConnection next, String reason, boolean reached) {
+    connection = next;
+    watching = false;
+    bulkyUnanswered = 0;
+    unansweredBytes = 0;
+    silentTicks = 0;
     var orphans = new ArrayList<>(attempts.values());
     attempts.clear();
     overdue.clear();
@@ -437,6 +479,9 @@ final class Link implements Connection.Listener {
     }
     if (!attempts.isEmpty() || !expired.isEmpty()) {
       silentTicks++;
+      if (isDueADial(largestUpload)) {
+        redial.dial();
+      }
       int patience =
           Math.min((SILENT_TICKS << strikes) + 2 * slowTicks(), SILENT_TICKS << MAX_DOUBLINGS);
       if (silentTicks > patience + largestUpload / UPLOAD_BYTES_PER_TICK) {
@@ -451,6 +496,16 @@ final class Link implements Connection.Listener {
     fail(expired, ErrorCode.UNKNOWN, "no answer in time");
   }
 
+  /** At every second tick. A new connection would overtake a slow upload each time, and end it. */
+  private boolean isDueADial(int largestUpload) {
+    if (connection == null || !connection.isConnected()) {
+      return silentTicks % 2 == 0;
+    }
+    int late = silentTicks - SILENT_TICKS - largestUpload / UPLOAD_BYTES_PER_TICK;
+    boolean mayBeSlow = unansweredBytes >= BACKLOG_BYTES && (cutShort || slowTicks() > 0);
+    return connection.isAdmitted() && !mayBeSlow && late >= 0 && late % 2 == 0;
+  }
+
   /**
    * The host may only have stalled, and all others too. Hanging up on each in turn would let no
    * renewal through, so the connection is kept for one while the calls on objects move on.
@@ -462,7 +517,7 @@ final class Link implements Connection.Listener {
       drop(Routed.class::isInstance, "it fell silent");
     } else {
       noteSilence();
-      close("it fell silent");
+      hangUp("it fell silent");
     }
   }
 

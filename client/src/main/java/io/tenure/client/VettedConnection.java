@@ -19,9 +19,10 @@ final class VettedConnection implements Connection, Connection.Listener {
 
   private final Home home;
   private final String address;
-  private final Connection.Listener listener;
+
   private final Connection socket;
   private final List<Request> early = new ArrayList<>();
+  private Connection.Listener listener;
   private @Nullable Origin origin;
   private boolean admitted;
   private boolean closed;
@@ -32,6 +33,15 @@ final class VettedConnection implements Connection, Connection.Listener {
     this.listener = listener;
     socket = ports.connect(address, this);
     socket.send(Request.newBuilder().setId(GREETING).build());
+  }
+
+  void handTo(Connection.Listener next) {
+    listener = next;
+  }
+
+  @Override
+  public boolean isConnected() {
+    return socket.isConnected();
   }
 
   boolean isAdmitted() {

@@ -172,6 +172,19 @@ final class Rig implements ClientPorts {
     return socket;
   }
 
+  /** The open connections lead nowhere from now on, and nobody is told. */
+  void forgetConnections() {
+    sockets.forEach(socket -> socket.stillborn = true);
+  }
+
+  boolean isOpen(Sent sent) {
+    return sockets.stream().anyMatch(socket -> socket.listener.equals(sent.client()));
+  }
+
+  long connectionsTo(String host) {
+    return sockets.stream().filter(socket -> socket.host.equals(host)).count();
+  }
+
   /** The host's process ends, and another has its address. */
   void replace(String host, Origin successor) {
     origins.put(host, successor);
@@ -186,7 +199,8 @@ final class Rig implements ClientPorts {
   private final class Socket implements Connection {
     final String host;
     final Connection.Listener listener;
-    final boolean stillborn = noNewConnections;
+    final boolean accepted = !noNewConnections;
+    boolean stillborn = noNewConnections;
     final boolean blank = blankConnections-- > 0;
 
     Socket(String host, Connection.Listener listener) {
@@ -203,6 +217,11 @@ final class Rig implements ClientPorts {
         after(0, () -> arrive(sent));
       }
       return true;
+    }
+
+    @Override
+    public boolean isConnected() {
+      return accepted;
     }
 
     @Override

@@ -38,6 +38,7 @@ final class Tap implements AutoCloseable {
   private final Map<String, String> fronts = new LinkedHashMap<>();
   private final Queue<Closeable> sockets = new ConcurrentLinkedQueue<>();
   private final Set<Long> positionsGiven = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> forgotten = ConcurrentHashMap.newKeySet();
   private volatile Filter filter = Exchange::response;
 
   Tap(List<String> hosts) throws IOException {
@@ -71,6 +72,14 @@ final class Tap implements AutoCloseable {
     filter = next;
   }
 
+  /** As a firewall that loses its table: the open connections go silent, and new ones work. */
+  void forgetConnections() {
+    sockets.stream()
+        .filter(Socket.class::isInstance)
+        .map(Socket.class::cast)
+        .forEach(forgotten::add);
+  }
+
   @Override
   public void close() throws IOException {
     for (Closeable socket : sockets) {
@@ -90,6 +99,9 @@ final class Tap implements AutoCloseable {
         host.getOutputStream().write(preamble);
         while (true) {
           var request = Request.parseFrom(in.readNBytes(in.readInt()));
+          if (forgotten.contains(client)) {
+            continue;
+          }
           asked.put(
               request.getId(),
               new Exchange(request, System.nanoTime(), Response.getDefaultInstance()));
@@ -110,7 +122,7 @@ final class Tap implements AutoCloseable {
               open == null
                   ? new Exchange(Request.getDefaultInstance(), 0, response)
                   : new Exchange(open.request(), open.askedNanos(), response));
-      if (passed != null) {
+      if (passed != null && !forgotten.contains(client)) {
         positionsGiven.add(passed.getLease().getPosition());
         positionsGiven.add(passed.getFailure().getPosition());
         send(client.getOutputStream(), passed.toByteArray());

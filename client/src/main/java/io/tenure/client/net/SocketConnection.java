@@ -94,6 +94,11 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public boolean isConnected() {
+    return connected;
+  }
+
+  @Override
   public boolean isOneOfSeveral() {
     return oneOfSeveral;
   }

@@ -11,6 +11,11 @@ public interface Connection {
   /** The listener hears nothing more. */
   void close();
 
+  /** Whether the other machine has accepted it, though its host may have yet to say anything. */
+  default boolean isConnected() {
+    return true;
+  }
+
   /** Whether it was made to a name with several addresses, so that the next may reach another. */
   default boolean isOneOfSeveral() {
     return false;

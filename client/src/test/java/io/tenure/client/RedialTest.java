@@ -1,0 +1,91 @@
+package io.tenure.client;
+
+import static io.tenure.protocol.wire.Request.CallCase.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Connections that go silent with no reset. The object's primary is b. */
+class RedialTest {
+  private final Rig rig = new Rig();
+  private final Holding holding = rig.hold("p", 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 200_000})
+  void eachForgottenConnectionCostsASaveAboutASecond(int stateBytes) {
+    for (int drop = 0; drop < 8; drop++) {
+      rig.forgetConnections();
+      var save = rig.write(holding, "x".repeat(stateBytes));
+      long began = rig.nowNanos();
+
+      rig.next(WRITE).succeed();
+
+      assertThat(save.value).isNotNull();
+      assertThat(rig.nowNanos() - began).isLessThan(1_100_000_000L);
+      rig.pass(3_000);
+    }
+    assertThat(rig.session).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 3_400, 3_700, 4_000, 4_300, 4_600})
+  void aSaveGoesOnWithinASecondOfEachOutagesEnd(int outageMillis) {
+    for (int outage = 0; outage < 4; outage++) {
+      rig.forgetConnections();
+      rig.noNewConnections = true;
+      var save = rig.write(holding, "x");
+      rig.pass(outageMillis);
+      rig.noNewConnections = false;
+      long ended = rig.nowNanos();
+
+      rig.next(WRITE).succeed();
+
+      assertThat(save.value).isNotNull();
+      assertThat(rig.nowNanos() - ended).isLessThan(1_000_000_000L);
+      rig.pass(4_000);
+    }
+    assertThat(rig.session).isOne();
+  }
+
+  @Test
+  void aHostThatHasStalledIsDialledOnlyOnceMoreAndNotAfterItAnswers() {
+    var save = rig.write(holding, "x");
+    Rig.Sent stalled = rig.next(WRITE);
+    rig.silent.add("b:1");
+    rig.pass(1_100);
+    assertThat(rig.connectionsTo("b:1")).isEqualTo(2);
+
+    stalled.succeed();
+
+    assertThat(save.value).isNotNull();
+    assertThat(rig.connectionsTo("b:1")).isOne();
+  }
+
+  @Test
+  void anUploadThatTakesSecondsIsNotOvertakenEachTime() {
+    rig.congested = true;
+    var save = rig.write(holding, "x".repeat(200_000));
+
+    var seen = new HashSet<Rig.Sent>();
+    while (save.value == null && save.code == null) {
+      rig.pass(1);
+      for (Rig.Sent upload : rig.unanswered) {
+        if (seen.add(upload)) {
+          rig.after(
+              1_900_000_000L,
+              () -> {
+                rig.unanswered.remove(upload);
+                if (rig.isOpen(upload)) {
+                  upload.succeed();
+                }
+              });
+        }
+      }
+    }
+
+    assertThat(save.value).isNotNull();
+  }
+}
