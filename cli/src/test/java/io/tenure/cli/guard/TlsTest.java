@@ -315,6 +315,25 @@ class TlsTest {
     owner.post(object + "delete", Map.of("session", session, "epoch", epoch), Map.class);
   }
 
+  @Test
+  void aCallerThatShutsDownItsSendingSideRightAfterTheHandshakeIsAnswered() throws Exception {
+    InetSocketAddress port = httpPort(group.hosts.getFirst());
+    for (int tries = 0; tries < 10; tries++) {
+      try (var plain = new Socket(port.getAddress(), port.getPort());
+          var secure =
+              context("operator-ann")
+                  .getSocketFactory()
+                  .createSocket(plain, "localhost", plain.getLocalPort(), false)) {
+        plain.setTcpNoDelay(true);
+        secure.getOutputStream().write("GET /live HTTP/1.1\r\n\r\n".repeat(2).getBytes(US_ASCII));
+        plain.shutdownOutput();
+
+        String answers = new String(secure.getInputStream().readAllBytes(), UTF_8);
+        assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(3);
+      }
+    }
+  }
+
   private static String logOf(Runnable calls) {
     var log = new ByteArrayOutputStream();
     PrintStream usual = System.err;

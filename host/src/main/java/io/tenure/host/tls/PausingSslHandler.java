@@ -2,6 +2,7 @@ package io.tenure.host.tls;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -9,6 +10,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** Stops reading from a caller that runs ahead of its handshake. Netty would keep all it sends. */
+@SuppressWarnings("FutureReturnValueIgnored")
 final class PausingSslHandler extends SslHandler {
   /** Above the JDK's limit for a handshake's message, so no handshake waits for more. */
   private static final int MOST_EARLY_BYTES = 48 << 10;
@@ -20,7 +22,6 @@ final class PausingSslHandler extends SslHandler {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws SSLException {
     if (!paused && in.readableBytes() > MOST_EARLY_BYTES && !handshakeFuture().isDone()) {
@@ -35,6 +36,20 @@ final class PausingSslHandler extends SslHandler {
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     if (!paused) {
       super.channelReadComplete(context);
+    }
+  }
+
+  /** Requests that came with the end of a handshake have yet to be decoded, and go first. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent
+        && !handshakeFuture().isDone()
+        && actualReadableBytes() > 0) {
+      handshakeFuture()
+          .addListener(
+              _ -> context.executor().execute(() -> context.fireUserEventTriggered(event)));
+    } else {
+      super.userEventTriggered(context, event);
     }
   }
 
