@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -748,6 +749,24 @@ abstract class Conformance {
     assertThat(status()).isEqualTo("ok gone");
     tap.filter(Tap.Exchange::response);
     assertThat(activate("wait")).isEqualTo("ok 0");
+  }
+
+  @Test
+  void keepsItsObjectThoughAFirewallForgetsItsConnectionsAgainAndAgain() {
+    create();
+    for (int version = 1; version <= 3; version++) {
+      tap.forgetConnections();
+      assertThat(client.ask("write", id, "sword" + version)).isEqualTo("ok " + version);
+      // The second shows that the client has had the first.
+      var renewals = new Semaphore(0);
+      tap.filter(
+          call -> {
+            renewals.release(call.response().hasLease() ? 1 : 0);
+            return call.response();
+          });
+      renewals.acquireUninterruptibly(2);
+    }
+    assertThat(client.ask("read", id)).isEqualTo("ok sword3");
   }
 
   @Test
