@@ -11,7 +11,7 @@
 
   <properties>
     <!-- Nothing here runs on real time, so a crowded machine fails no test. -->
-    <forkCount>0.25C</forkCount>
+    <forkCount>0.5C</forkCount>
   </properties>
 
   <dependencies>
