@@ -52,6 +52,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [history](history.md) | A record is its own entry in the feed, until an archiver has stored it |
 | [history-by-position](history-by-position.md) | The feed is ordered by positions and barriers, and a moment says how far the clocks differed |
 | [standby-costs](standby-costs.md) | A protected save is one entry at home, and its copies skip the contact |
+| [one-release-back](one-release-back.md) | Hosts run beside the last release only, and read the data of all |
 
 ## Inside a cluster
 
@@ -141,6 +142,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
+| [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
 
 ## Checking
 
