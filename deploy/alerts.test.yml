@@ -85,3 +85,29 @@ tests:
       - expr: count_over_time(ALERTS{alertstate="firing"}[7m])
         eval_time: 7m
         exp_samples: []
+
+  - name: slow calls raise an alert in any class, and the way to a standby raises none
+    interval: 15s
+    input_series:
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="bag",kind="write",le="0.1"}', values: 0+0x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="bag",kind="write",le="0.2"}', values: 0+100x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="bag",kind="write",le="+Inf"}', values: 0+100x80 }
+      - { series: 'tenure_standby_round_trip_seconds{cluster="eu",host="h1",class="bag"}', values: 0x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="far",kind="write",le="0.2"}', values: 0+0x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="far",kind="write",le="0.5"}', values: 0+100x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="eu",host="h1",class="far",kind="write",le="+Inf"}', values: 0+100x80 }
+      - { series: 'tenure_standby_round_trip_seconds{cluster="eu",host="h1",class="far"}', values: 0.21x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="us",host="h1",class="far",kind="protected",le="0.2"}', values: 0+0x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="us",host="h1",class="far",kind="protected",le="0.5"}', values: 0+100x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="us",host="h1",class="far",kind="protected",le="+Inf"}', values: 0+100x80 }
+      - { series: 'tenure_standby_round_trip_seconds{cluster="us",host="h1",class="far"}', values: 0.06x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="jp",host="h1",class="far",kind="protected",le="0.1"}', values: 0+0x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="jp",host="h1",class="far",kind="protected",le="0.2"}', values: 0+100x80 }
+      - { series: 'tenure_wait_seconds_bucket{cluster="jp",host="h1",class="far",kind="protected",le="+Inf"}', values: 0+100x80 }
+      - { series: 'tenure_standby_round_trip_seconds{cluster="jp",host="h1",class="far"}', values: 0.11x80 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster, class) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TenureSlowWrites",cluster="eu",class="bag"}', value: 1 }
+          - { labels: '{alertname="TenureSlowActivations",cluster="us",class="far"}', value: 1 }

@@ -125,15 +125,28 @@ groups:
           summary: "{{ $labels.cluster }}/{{ $labels.host }} restarted {{ $value }} times in 30 minutes"
           action: Its log gives the cause before each exit.
 
+      # These two allow for a class's standby, and for a quantile that is rounded up to its bucket.
       - alert: TenureSlowActivations
         expr: >
           histogram_quantile(0.99,
-          sum by (cluster, le) (rate(tenure_activation_seconds_bucket{kind="local"}[5m]))) > 0.05
+          sum by (cluster, class, le) (rate(tenure_wait_seconds_bucket{kind=~"local|protected"}[5m])))
+          > 0.05 + 2.5 * max by (cluster, class) (last_over_time(tenure_standby_round_trip_seconds[45s]))
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "Local activations in {{ $labels.cluster }} take {{ $value | humanizeDuration }} at p99"
-          action: Look for a slow disk, a busy host or long garbage collections.
+          summary: "Activations of {{ $labels.class }} at home in {{ $labels.cluster }} take {{ $value | humanizeDuration }} at p99"
+          action: "`tenure top` names the disk, host or cluster that they wait for."
+
+      - alert: TenureSlowWrites
+        expr: >
+          histogram_quantile(0.99,
+          sum by (cluster, class, le) (rate(tenure_wait_seconds_bucket{kind="write"}[5m])))
+          > 0.1 + 2.5 * max by (cluster, class) (last_over_time(tenure_standby_round_trip_seconds[45s]))
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Writes of {{ $labels.class }} in {{ $labels.cluster }} take {{ $value | humanizeDuration }} at p99"
+          action: "`tenure top` names the disk, host or cluster that they wait for."
 
       - alert: TenureRepairStalled
         expr: >

@@ -7,7 +7,7 @@ import { gauge, heading, pill, row, table } from "./parts.js";
 import { conformance } from "./racks.js";
 import { pointsOf } from "./traffic.js";
 
-/** @import { Cluster, Sample, Status } from "./types.js" */
+/** @import { Cluster, Load, Sample, Status } from "./types.js" */
 
 /** @param {string} label @param {string} value @param {string} remark @param {string} [tone] */
 const tile = (label, value, remark, tone) =>
@@ -64,12 +64,18 @@ export function summary(status, latest) {
       `${rate(load?.failed)} failed calls a second`,
     ),
     tile(
-      "Local activation, p99",
-      duration(load?.waits.local?.p99Ms),
-      `median ${duration(load?.waits.local?.p50Ms)}`,
+      "Activation at home, p99",
+      duration(atHome(load)?.p99Ms),
+      `median ${duration(atHome(load)?.p50Ms)}${load?.waits.protected && !load.waits.local ? ", with a standby" : ""}`,
     ),
   ];
 }
+
+/**
+ * Grants that ask a standby would hide a slow disk, so they count only where there are no others.
+ * @param {Load | undefined} load
+ */
+const atHome = (load) => load?.waits.local ?? load?.waits.protected;
 
 /** @param {Status} status @param {Sample[]} samples @param {string | undefined} chosen */
 export function clustersPanel(status, samples, chosen) {
@@ -80,7 +86,7 @@ export function clustersPanel(status, samples, chosen) {
     "Hosts up",
     "Shards conforming",
     "Activations a second",
-    "Local p99",
+    "At home, p99",
     "Round trip",
   ];
   const rows = status.clusters.map((cluster) => {
@@ -101,7 +107,7 @@ export function clustersPanel(status, samples, chosen) {
         : NONE,
       layout?.classes.length ? conformance(layout.classes) : NONE,
       h("span", { class: "gauge" }, spark, rate(load?.activations)),
-      duration(load?.waits.local?.p99Ms),
+      duration(atHome(load)?.p99Ms),
       roundTripMs === undefined ? NONE : `${roundTripMs} ms`,
     ];
     return row(cells, name === chosen ? "chosen" : "");

@@ -93,6 +93,7 @@ test("counts calls by outcome and waits by kind, in a form that Prometheus accep
     `tenure_calls_failed_total{${host}} 0.0`,
     `tenure_activation_seconds_count{${host},kind="first"} 1`,
     `tenure_activation_seconds_count{${host},kind="local"} 1`,
+    `tenure_wait_seconds_count{class="inventory",${host},kind="local"} 1`,
     `tenure_active{${host}} 1.0`,
   ]) {
     assert.ok(text.split("\n").includes(line), line);
@@ -109,6 +110,19 @@ test("charts another cluster's load and waits", async () => {
   playing = false;
   await play;
   await page.locator("#load path.info[d*=L]").waitFor({ state: "attached" });
+});
+
+test("shows the wait at home in a group whose classes are all protected", async () => {
+  const waits = { protected: { rate: 9, p50Ms: 62, p99Ms: 78 } };
+  const load = { hosts: 4, calls: 9, failed: 0, activations: 9, writes: 0, waits };
+  const other = await newPage(browser);
+  await other.page.route("**/v1/load", (route) =>
+    route.fulfill({ json: { total: load, clusters: { use: load } } }),
+  );
+  await other.page.goto(lab.url(DESK));
+  await other.shows("summary", "78 ms");
+  await other.shows("clusters", "78 ms");
+  await other.page.close();
 });
 
 test("is live before it is ready", async () => {

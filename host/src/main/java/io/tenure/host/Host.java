@@ -17,6 +17,7 @@ import io.tenure.core.work.Memory;
 import io.tenure.host.api.ObjectRoutes;
 import io.tenure.host.api.PartyRoutes;
 import io.tenure.host.api.SessionRoutes;
+import io.tenure.host.api.TopRoutes;
 import io.tenure.host.api.TransferRoutes;
 import io.tenure.host.disk.FolderDisk;
 import io.tenure.host.http.Handlers;
@@ -27,7 +28,9 @@ import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
 import io.tenure.host.lab.LabFaults;
 import io.tenure.host.log.HostLog;
+import io.tenure.host.monitor.ClusterTop;
 import io.tenure.host.monitor.Monitor;
+import io.tenure.host.monitor.Spotlight;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Entrance;
@@ -251,6 +254,7 @@ public final class Host implements AutoCloseable {
     var lab = new LabFaults(spec.lab(), self, List.of(control, loop, clients), router);
     // The heap's limit is the one sign of how much memory this host may count on.
     long heap = Runtime.getRuntime().maxMemory();
+    var spotlight = new Spotlight(self, loop, counters);
     var ofShards =
         new Ports(
             self,
@@ -260,7 +264,7 @@ public final class Host implements AutoCloseable {
             lab.afflict(loop, disk),
             heap,
             new SplittableRandom(entropy.nextLong()),
-            counters,
+            spotlight,
             null);
     var ports =
         new Ports(
@@ -279,7 +283,7 @@ public final class Host implements AutoCloseable {
     }
 
     Function<Side, Gateway> gateways =
-        Monitor.watch(node, guard, router, control, counters::snapshot)
+        Monitor.watch(node, spotlight, guard, router, control, counters::snapshot)
             .andThen(
                 metered ->
                     guard.encrypts() ? new LimitedGateway(new LoggedGateway(metered)) : metered);
@@ -289,6 +293,7 @@ public final class Host implements AutoCloseable {
     new ObjectRoutes().addTo(router.on(Side.SHARDS), gateway);
     new TransferRoutes().addTo(router.on(Side.SHARDS), gateway);
     new PartyRoutes(node.work().memory()).addTo(router.on(Side.SHARDS), gateway);
+    new TopRoutes(new ClusterTop(node, spotlight)).addTo(router);
     ServiceLoader.load(RouteSet.class)
         .forEach(routes -> routes.addTo(router.on(routes.side()), node));
     OpenApi.serve(router, control);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,9 +36,12 @@ public final class StatusCommand implements Subcommand, Runnable {
           "Count each class's objects and their states' bytes exactly, by reading them all.")
   boolean objects;
 
-  private record Counted(@Nullable List<ClassSize> classes) {}
+  private record Counted(@Nullable List<Size> classes) {}
 
-  private record Shown(@JsonUnwrapped Status status, List<ClassSize> classes) {}
+  private record Size(
+      String className, String cluster, long objects, long bytes, double uncounted) {}
+
+  private record Shown(@JsonUnwrapped Status status, List<Size> classes) {}
 
   @Override
   public void run() {
@@ -48,11 +52,11 @@ public final class StatusCommand implements Subcommand, Runnable {
     }
     Status status = host.client().get("/v1/status", Status.class);
     OldHost.refuse(status.release());
-    List<ClassSize> sizes = counted();
+    List<Size> sizes = counted();
     output.print(new Shown(status, sizes), () -> StatusText.of(status, all) + describe(sizes));
   }
 
-  private List<ClassSize> counted() {
+  private List<Size> counted() {
     try {
       return Objects.requireNonNullElse(
           host.client().get("/v1/load", Counted.class).classes(), List.of());
@@ -61,23 +65,36 @@ public final class StatusCommand implements Subcommand, Runnable {
     }
   }
 
-  private String describe(List<ClassSize> sizes) {
-    var byClass = new TreeMap<String, List<ClassSize>>();
+  private String describe(List<Size> sizes) {
+    var byClass = new TreeMap<String, List<Size>>();
     sizes.forEach(
         each -> byClass.computeIfAbsent(each.className(), _ -> new ArrayList<>()).add(each));
     var rows = new ArrayList<List<?>>();
     rows.add(List.of("CLASS", "OBJECTS", "BYTES ON DISK", "COUNTED IN"));
     byClass.forEach(
         (name, parts) -> {
-          for (List<ClassSize> row : all ? parts.stream().map(List::of).toList() : List.of(parts)) {
+          for (List<Size> row : all ? parts.stream().map(List::of).toList() : List.of(parts)) {
             rows.add(
                 List.of(
                     name,
-                    row.stream().mapToLong(ClassSize::objects).sum(),
-                    row.stream().mapToLong(ClassSize::bytes).sum(),
-                    String.join(", ", row.stream().map(ClassSize::cluster).toList())));
+                    sum(row, Size::objects),
+                    sum(row, Size::bytes),
+                    String.join(", ", row.stream().map(StatusCommand::where).toList())));
           }
         });
     return sizes.isEmpty() ? "" : "\n" + Output.table(rows);
+  }
+
+  /** Only what was counted, since one large object in another shard would belie an estimate. */
+  private static String sum(List<Size> row, ToLongFunction<Size> figure) {
+    double sum = row.stream().mapToDouble(s -> figure.applyAsLong(s) * (1 - s.uncounted())).sum();
+    return (row.stream().anyMatch(size -> size.uncounted() > 0) ? "at least " : "")
+        + Math.round(sum);
+  }
+
+  private static String where(Size size) {
+    return size.uncounted() == 0
+        ? size.cluster()
+        : "%s (%d%% so far)".formatted(size.cluster(), (int) (100 * (1 - size.uncounted())));
   }
 }

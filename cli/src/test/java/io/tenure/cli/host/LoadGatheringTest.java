@@ -10,6 +10,7 @@ import io.tenure.core.wire.ClusterLoadRequest;
 import io.tenure.core.wire.HostLoadRequest;
 import io.tenure.host.http.Router;
 import io.tenure.host.monitor.Monitor;
+import io.tenure.host.monitor.Spotlight;
 import io.tenure.host.net.Guard;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -35,7 +36,15 @@ class LoadGatheringTest {
     group
         .hosts()
         .forEach(
-            host -> Monitor.watch(host.get(), Guard.NONE, new Router(), Runnable::run, Map::of));
+            host ->
+                Monitor.watch(
+                    host.get(),
+                    new Spotlight(
+                        host.get().ports().self(), host.get().loop().ports().scheduler(), _ -> {}),
+                    Guard.NONE,
+                    new Router(),
+                    Runnable::run,
+                    Map::of));
     world
         .network()
         .drop(

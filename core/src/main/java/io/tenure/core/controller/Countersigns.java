@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -32,6 +33,7 @@ public final class Countersigns {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
 
   private final Scheduler scheduler;
+  private final Probe probe;
   private final VoterContacts contacts;
   private final Paced rounds;
   private final Pulse pulse;
@@ -44,8 +46,8 @@ public final class Countersigns {
 
   public Countersigns(Ports ports, Messenger messenger, VoterContacts contacts) {
     scheduler = ports.scheduler();
+    probe = ports.probe();
     this.contacts = contacts;
-
     rounds = new Paced(scheduler, this::beginRound);
     // A patient save spans two pulses, so one of these falls within it.
     pulse = new Pulse(scheduler, 2 * Pulse.PERIOD_NANOS, () -> hurry(patient));
@@ -100,11 +102,13 @@ public final class Countersigns {
         .call(relays, BY_RELAY, () -> ask(new Async<>(), beganNanos))
         .whenDone(
             _ -> {
+              probe.waited(Probe.Awaited.VOTERS, beganNanos);
               signedNanos = scheduler.nowNanos();
               lastSigned = true;
               round.complete(Done.DONE);
             },
             refusal -> {
+              probe.waited(Probe.Awaited.VOTERS, beganNanos);
               lastSigned = false;
               round.refuse(refusal);
             });

@@ -2,6 +2,7 @@ package io.tenure.core.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tenure.core.port.Probe;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -9,17 +10,18 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Job;
-import io.tenure.core.work.Spotlight;
-import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.GrantOrBuilder;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * next at once unless it must wait: {@link #admit}, {@link #start}, {@link #route}, {@link
  * #deliver}, {@link #perform}, {@link #run} when that is done, and {@link #answer}.
  */
-final class ObjectCall extends Job implements Runnable {
+final class ObjectCall extends Job implements Runnable, Probe.Call {
   /** What the call has waited for on its way to a primary. It does so once for each, in order. */
   private enum Awaited {
     NOTHING,
@@ -47,6 +49,7 @@ final class ObjectCall extends Job implements Runnable {
   private @Nullable ServedShard served;
   private Sessions.@Nullable Session session;
   private @Nullable Async<?> outcome;
+  private String passedTo = "";
   private long admittedNanos;
   private long queuedNanos = Long.MAX_VALUE;
   private long untilServedNanos = Long.MAX_VALUE;
@@ -71,6 +74,7 @@ final class ObjectCall extends Job implements Runnable {
       return;
     }
     admittedNanos = calls.configView().nowNanos();
+    router.intake().probe().admitted();
     router.intake().submit(request, this);
   }
 
@@ -114,7 +118,11 @@ final class ObjectCall extends Job implements Runnable {
       awaited = Awaited.FAILOVER;
       return routeAfter(failover);
     }
-    return router.forward(shard, caller, request);
+    Async<?> answer = router.forward(shard, caller, request);
+    ShardState state = calls.configView().view().shard(shard.packed());
+    ShardMember primary = state == null ? null : Terms.primary(state);
+    passedTo = primary == null ? "" : primary.getHost();
+    return answer;
   }
 
   private Async<?> routeAfter(Async<Done> wait) {
@@ -187,56 +195,76 @@ final class ObjectCall extends Job implements Runnable {
 
   private void close() {
     router.intake().close(request, bytes());
-    Spotlight spotlight = router.intake().work().spotlight();
-    if (spotlight.wantsSample()) {
-      objectName().ifPresent(spotlight::sample);
-    }
-    long nanos = ageNanos();
-    if (spotlight.isSlow(nanos)) {
-      objectName().ifPresent(object -> spotlight.add(describe(object, nanos)));
-    }
+    router.intake().probe().answered(this);
   }
 
   private long ageNanos() {
     return calls.configView().nowNanos() - admittedNanos;
   }
 
-  /** None for a call that was shed or malformed. */
-  private Optional<String> objectName() {
-    if (target != null) {
-      return name(target.className(), target.id());
-    }
-    ObjectRef ref = request.hasPost() ? request.getPost().getTo() : request.getLook();
-    return name(ref.getClassName(), ref.getId());
+  @Override
+  public String className() {
+    return target != null ? target.className() : untargeted().getClassName();
   }
 
-  private static Optional<String> name(String className, String id) {
-    return id.isEmpty() || className.length() + id.length() > 2 * Limits.ID_BYTES
-        ? Optional.empty()
-        : Optional.of(className + "/" + id);
+  @Override
+  public String id() {
+    return target != null ? target.id() : untargeted().getId();
   }
 
-  private Spotlight.Slow describe(String object, long nanos) {
+  private ObjectRef untargeted() {
+    return request.hasPost() ? request.getPost().getTo() : request.getLook();
+  }
+
+  @Override
+  public String kind() {
+    return request.getCallCase().name();
+  }
+
+  @Override
+  public String outcome() {
     Refusal refusal = requireNonNull(outcome).refusal();
-    long queued = Math.min(queuedNanos, nanos);
-    long untilServed = Math.min(untilServedNanos, nanos);
-    return new Spotlight.Slow(
-        object,
-        request.getCallCase().name(),
-        refusal == null ? manner(outcome.now()) : refusal.code().name(),
-        nanos / 1e6,
-        queued / 1e6,
-        (untilServed - queued) / 1e6,
-        (nanos - untilServed) / 1e6);
-  }
-
-  private static String manner(Object answer) {
-    return switch (answer) {
-      case Grant.Builder grant when grant.getContended() -> "CONTENDED";
-      case Grant.Builder grant when grant.getRoamed() -> "ROAMED";
+    if (refusal != null) {
+      return refusal.code().name();
+    }
+    return switch (outcome.now()) {
+      case Grant.Builder grant -> manner(grant);
       case Response.Builder passedOn when passedOn.hasFailure() ->
           passedOn.getFailure().getCode().name();
+      case Response.Builder passedOn -> manner(passedOn.getGrant());
       default -> "OK";
     };
+  }
+
+  private static String manner(GrantOrBuilder grant) {
+    if (grant.getContended()) {
+      return "CONTENDED";
+    }
+    return grant.getRoamed() ? "ROAMED" : "OK";
+  }
+
+  @Override
+  public long shard() {
+    return served == null ? -1 : new ShardId(served.table(), served.index()).packed();
+  }
+
+  @Override
+  public String passedTo() {
+    return passedTo;
+  }
+
+  @Override
+  public long admittedNanos() {
+    return admittedNanos;
+  }
+
+  @Override
+  public long queuedNanos() {
+    return queuedNanos;
+  }
+
+  @Override
+  public long untilServedNanos() {
+    return untilServedNanos;
   }
 }

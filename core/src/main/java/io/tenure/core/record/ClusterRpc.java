@@ -3,6 +3,8 @@ package io.tenure.core.record;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
+import io.tenure.core.port.Probe.Awaited;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -37,6 +39,7 @@ public final class ClusterRpc {
   private static final int WORK_MS = 2_000;
 
   private final Scheduler scheduler;
+  private final Probe probe;
   private final Messenger messenger;
   private final ConfigView configView;
   private final ServedShards servedShards;
@@ -70,6 +73,7 @@ public final class ClusterRpc {
       WorkScheduler work,
       Gate gate) {
     scheduler = ports.scheduler();
+    probe = ports.probe();
     this.messenger = messenger;
     this.configView = configView;
     this.servedShards = servedShards;
@@ -141,8 +145,37 @@ public final class ClusterRpc {
     return Async.attempt(
         () -> {
           ClusterRequest request = addressed(seatId, draft);
-          return isBackground(request) ? bundles.send(request) : carry(request);
+          return isBackground(request) ? bundles.send(request) : timed(request, carry(request));
         });
+  }
+
+  /** A standby's late answer to an earlier call of the same object holds up no later one. */
+  private Async<ClusterAnswer> timed(ClusterRequest request, Async<ClusterAnswer> answer) {
+    long since = scheduler.nowNanos();
+    Seat seat = configView.seat(request.getToSeat());
+    var what = request.hasCopy() || request.hasCheckOpen() ? Awaited.STANDBY : Awaited.CLUSTER;
+    int table = request.getTable();
+    String name = request.getId();
+    answer.always(
+        () -> {
+          if (scheduler.nowNanos() - since >= Probe.LONG_NANOS) {
+            probe.waitedLong(
+                new Probe.Wait(
+                    what,
+                    seat.getCluster(),
+                    since,
+                    configView.reach().roundTripNanos(seat),
+                    call -> since - call.admittedNanos() >= 0 && isAbout(table, name, call)));
+          }
+        });
+    return answer;
+  }
+
+  private static boolean isAbout(int table, String name, Probe.Call call) {
+    int own = ShardId.unpack(call.shard()).table();
+    return table == own
+        ? name.equals(call.id())
+        : table == ShardId.DIRECTORY && name.equals(Key.inDirectory(own, call.id()));
   }
 
   private ClusterRequest addressed(int seatId, ClusterRequest.Builder draft) {

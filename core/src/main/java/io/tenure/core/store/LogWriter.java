@@ -4,6 +4,7 @@ import io.tenure.core.port.BootMemory;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.store.MarkFiles.Mark;
@@ -44,6 +45,7 @@ final class LogWriter {
 
   private final Disk disk;
   private final Scheduler scheduler;
+  private final Probe probe;
   private final Log log;
   private final MarkFiles files;
   private final RollCall rollCall;
@@ -84,6 +86,7 @@ final class LogWriter {
     mayGrow = () -> ++uncopiedBatches > UNCOPIED_TO_GROW && roomy.getAsBoolean();
     disk = ports.disk();
     scheduler = ports.scheduler();
+    probe = ports.probe();
     this.log = log;
     this.files = files;
     this.rollCall = rollCall;
@@ -250,7 +253,9 @@ final class LogWriter {
   private Runnable whenSynced(boolean batch, @Nullable Mark mark) {
     writesUnderWay++;
     return () -> {
-      writesUnderWay--;
+      if (--writesUnderWay == 0) {
+        probe.waited(Probe.Awaited.DISK, roundBeganNanos);
+      }
       if (batch) {
         log.endWrite();
       }

@@ -21,12 +21,10 @@ public final class WorkScheduler {
   private final Scheduler scheduler;
   private final Lag lag;
   private final Memory memory;
-  private final Spotlight spotlight;
   private final Foreground foreground;
   private final Background background;
 
   public WorkScheduler(Scheduler scheduler, Probe probe, long heapBytes) {
-    spotlight = new Spotlight(scheduler);
     this.scheduler = scheduler;
     lag = new Lag(scheduler);
     memory = new Memory(probe, heapBytes);
@@ -106,10 +104,6 @@ public final class WorkScheduler {
   /** Gives the number of changes that wait for their replicas, which is the queue at the disks. */
   public void watch(IntSupplier uncommittedChanges) {
     foreground.watch(uncommittedChanges);
-  }
-
-  public Spotlight spotlight() {
-    return spotlight;
   }
 
   /** That of the handovers which this host sends. */

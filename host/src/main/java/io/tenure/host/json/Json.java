@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -83,6 +84,15 @@ public final class Json {
       throw MismatchedInputException.from(null, type, "null");
     }
     return value;
+  }
+
+  /** Another host's answer. */
+  public static <T> T ofPeer(byte[] answer, Class<T> type) {
+    try {
+      return bind(TOLERANT, answer, type);
+    } catch (JacksonException foreign) {
+      throw new Refusal(ErrorCode.UNKNOWN, "its answer is unreadable: " + explain(foreign));
+    }
   }
 
   /** One line for a terminal or a log, with every control character escaped. */

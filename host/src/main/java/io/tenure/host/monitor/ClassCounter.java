@@ -92,6 +92,7 @@ final class ClassCounter {
     double factor = (double) shards / count.getShards();
     return count.toBuilder()
         .setShards(shards)
+        .setUncounted(Math.max(0, shards - count.getShards()))
         .setObjects(Math.round(count.getObjects() * factor))
         .setBytes(Math.round(count.getBytes() * factor))
         .build();

@@ -45,10 +45,21 @@ final class Exposition {
     JvmGarbageCollectorMetrics.builder().constLabels(self).register(process);
   }
 
-  Content write(Tally tally, Map<String, Long> events, List<Gauges.Gauge> gauges) {
+  Content write(Meters.Reading now, Map<String, Long> events, List<Gauges.Gauge> gauges) {
+    Tally tally = now.calls();
     var all = new ArrayList<MetricSnapshot>(gauges(gauges));
     all.addAll(List.of(calls(tally), failures(tally), events(events)));
     all.addAll(waits(tally));
+    all.add(waitsByClass(tally));
+    all.add(
+        histogram("sync_seconds", "How long the disk took over each write of the log")
+            .dataPoint(buckets(now.syncs(), self))
+            .build());
+    all.add(
+        histogram(
+                "signature_seconds", "How long the voters took to countersign each round of calls")
+            .dataPoint(buckets(now.signatures(), self))
+            .build());
     process.scrape().forEach(all::add);
     var text = new ByteArrayOutputStream();
     try {
@@ -91,19 +102,33 @@ final class Exposition {
     var writes = histogram("write_seconds", "From a write's arrival to its acknowledgement");
     for (Wait wait : Wait.values()) {
       if (wait == Wait.WRITE) {
-        writes.dataPoint(buckets(tally, wait, self));
+        writes.dataPoint(buckets(tally.waits(wait), self));
       } else {
-        activations.dataPoint(buckets(tally, wait, self.add("kind", wait.label())));
+        activations.dataPoint(buckets(tally.waits(wait), self.add("kind", wait.label())));
       }
     }
     return List.of(activations.build(), writes.build());
   }
 
-  private static HistogramDataPointSnapshot buckets(Tally tally, Wait wait, Labels labels) {
+  /** A series begins at its first call, since most classes meet few of the kinds. */
+  private HistogramSnapshot waitsByClass(Tally tally) {
+    var all = histogram("wait_seconds", "The waits for grants and writes, by class");
+    for (String className : tally.classes()) {
+      for (Wait wait : Wait.values()) {
+        Histogram waits = tally.waits(className, wait);
+        if (!waits.isEmpty()) {
+          all.dataPoint(buckets(waits, with("class", className, "kind", wait.label())));
+        }
+      }
+    }
+    return all.build();
+  }
+
+  private static HistogramDataPointSnapshot buckets(Histogram waits, Labels labels) {
     var buckets = ClassicHistogramBuckets.builder();
     long count = 0;
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-      count += tally.waits(wait, bucket);
+      count += waits.count(bucket);
       if (Buckets.isCoarse(bucket)) {
         buckets.bucket(Buckets.upperSeconds(bucket), count);
         count = 0;
@@ -112,7 +137,7 @@ final class Exposition {
     return HistogramDataPointSnapshot.builder()
         .labels(labels)
         .classicHistogramBuckets(buckets.build())
-        .sum(tally.waitedSeconds(wait))
+        .sum(waits.sumSeconds())
         .build();
   }
 

@@ -4,16 +4,20 @@ import io.tenure.core.Node;
 import io.tenure.core.ShardLoop;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.GroupStatus;
+import io.tenure.core.config.change.ChainIndex;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Release;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.ClassCount;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
@@ -22,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reading of a host's state. Only the controller's leader speaks for the cluster, so a cluster
@@ -84,7 +89,26 @@ final class Gauges {
         "standing_left_seconds",
         "How long this host could go on granting if its cluster were cut off",
         seat == null ? 0 : group.standingLeftNanos(seat.getId()) / 1e9);
+    if (seat != null) {
+      Configuration held = group.configuration();
+      var chains = new ChainIndex(held);
+      held.getClassesList()
+          .forEach(type -> standby(group, chains.find(type.getTable(), seat.getId()), type));
+    }
     flag("controller_leading", "Whether this host leads its cluster", node.controller().leading());
+  }
+
+  /** What distance adds to each of the class's waits, for which an alert must allow. */
+  private void standby(GroupMember group, @Nullable ListChain chain, ObjectClass type) {
+    List<Integer> standbys =
+        chain == null ? List.of() : ConfigView.standbys(ConfigView.current(chain));
+    long nanos =
+        standbys.stream()
+            .mapToLong(seat -> group.roundTripNanos(Seats.byId(group.configuration(), seat)))
+            .min()
+            .orElse(0);
+    String help = "The round trip to the class's nearer standby; 0 if it has none";
+    add("standby_round_trip_seconds", help, nanos / 1e9, "class", type.getName());
   }
 
   private void loop(ShardLoop loop) {

@@ -25,8 +25,13 @@ final class GroupMeter {
    */
   record Report(@Nullable Load total, Map<String, Load> clusters, List<Size> classes) {}
 
-  /** A class in one cluster, as its hosts last counted it. */
-  record Size(String className, String cluster, long objects, long bytes) {}
+  /**
+   * A class in one cluster, as its hosts last counted it.
+   *
+   * @param uncounted the share of its shards that have yet to be counted where they now are. The
+   *     figures are then scaled up from the rest
+   */
+  record Size(String className, String cluster, long objects, long bytes, double uncounted) {}
 
   private final Node node;
   private final Shared<Report> reports;
@@ -75,7 +80,11 @@ final class GroupMeter {
                       count ->
                           sizes.add(
                               new Size(
-                                  type.getName(), name, count.getObjects(), count.getBytes()))));
+                                  type.getName(),
+                                  name,
+                                  count.getObjects(),
+                                  count.getBytes(),
+                                  (double) count.getUncounted() / count.getShards()))));
     }
     loads.values().removeIf(load -> !Load.isMeasured(load));
     var clusters = new TreeMap<String, Load>();

@@ -16,32 +16,49 @@ record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally) implements 
   @Override
   public void handle(Caller caller, Request request, Reply reply) {
     gateway.handle(
-        caller, request, new Metered(this, request.getCallCase(), clock.nowNanos(), reply));
+        caller,
+        request,
+        new Metered(this, request.getCallCase(), classOf(request), clock.nowNanos(), reply));
   }
 
-  private record Metered(MeteredGateway meter, Request.CallCase call, long beganNanos, Reply reply)
+  /** Of the calls that are timed. An atomic write goes by its first part. */
+  private static String classOf(Request request) {
+    return switch (request.getCallCase()) {
+      case WRITE -> request.getWrite().getHold().getClassName();
+      case ACTIVATE -> request.getActivate().getClassName();
+      case MINT -> request.getMint().getClassName();
+      case TRANSACT ->
+          request.getTransact().getPartsCount() == 0
+              ? ""
+              : request.getTransact().getParts(0).getWrite().getHold().getClassName();
+      default -> "";
+    };
+  }
+
+  private record Metered(
+      MeteredGateway meter, Request.CallCase call, String className, long beganNanos, Reply reply)
       implements Reply {
     @Override
     public void respond(Response response) {
-      meter.tally.add(call, response, waitedNanos());
+      meter.tally.add(call, className, response, waitedNanos());
       reply.respond(response);
     }
 
     @Override
     public void granted(long id, Grant grant) {
-      meter.tally.addSuccess(call, Wait.of(call, grant), waitedNanos());
+      meter.tally.addSuccess(call, className, Wait.of(call, grant), waitedNanos());
       reply.granted(id, grant);
     }
 
     @Override
     public void written(long id, long version, boolean relaxed) {
-      meter.tally.addSuccess(call, Wait.WRITE, waitedNanos());
+      meter.tally.addSuccess(call, className, Wait.WRITE, waitedNanos());
       reply.written(id, version, relaxed);
     }
 
     @Override
     public void done(long id) {
-      meter.tally.addSuccess(call, null, 0);
+      meter.tally.addSuccess(call, className, null, 0);
       reply.done(id);
     }
 

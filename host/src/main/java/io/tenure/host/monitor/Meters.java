@@ -6,17 +6,24 @@ import io.tenure.core.wire.ClassCount;
 import java.util.List;
 
 /** What each of a host's two threads counts for itself. */
-record Meters(ShardLoop loop, Tally ofShards, ClassCounter classes, Tally ofControl) {
+record Meters(
+    ShardLoop loop, Spotlight spotlight, Tally ofShards, ClassCounter classes, Tally ofControl) {
   /** The sum at one moment. */
-  record Reading(Tally calls, List<ClassCount> classes) {}
+  record Reading(Tally calls, Histogram syncs, Histogram signatures, List<ClassCount> classes) {}
 
-  Meters(ShardLoop loop) {
-    this(loop, new Tally(), new ClassCounter(loop), new Tally());
+  Meters(ShardLoop loop, Spotlight spotlight) {
+    this(loop, spotlight, new Tally(), new ClassCounter(loop), new Tally());
   }
 
   /** On control's thread. */
   Async<Reading> read() {
     var sum = new Tally().plus(ofControl);
-    return loop.read(() -> new Reading(sum.plus(ofShards), classes.counts()));
+    return loop.read(
+        () ->
+            new Reading(
+                sum.plus(ofShards),
+                new Histogram().plus(spotlight.syncs),
+                new Histogram().plus(spotlight.signatures),
+                classes.counts()));
   }
 }

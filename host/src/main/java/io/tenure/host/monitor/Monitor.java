@@ -20,17 +20,20 @@ public final class Monitor {
   /**
    * Adds the routes, and answers other hosts' questions about load. Call it before the node starts.
    *
+   * @param spotlight the shard loop's probe
    * @param core runs a task on control's thread
    * @param events a copy of the probe's counts
    * @return each thread's gateway, to give game servers' calls to, so that they are counted
    */
   public static Function<Side, Gateway> watch(
       Node node,
+      Spotlight spotlight,
       Guard guard,
       Router router,
       Executor core,
       Supplier<? extends Map<String, Long>> events) {
-    var meters = new Meters(node.loop());
+    var meters = new Meters(node.loop(), spotlight);
+    spotlight.watchDisk(node.loop().store()::stuckNanos);
     new ClusterMeter(node, meters);
     new ChangeLog(node).follow();
     new RepairLog(node).follow();

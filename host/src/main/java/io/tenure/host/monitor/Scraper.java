@@ -49,11 +49,11 @@ final class Scraper {
         .then(
             now ->
                 Gauges.read(node, guard, now.classes())
-                    .then(gauges -> writeElsewhere(now.calls(), events.get(), gauges)));
+                    .then(gauges -> writeElsewhere(now, events.get(), gauges)));
   }
 
   private Async<Content> writeElsewhere(
-      Tally calls, Map<String, Long> counts, List<Gauges.Gauge> gauges) {
+      Meters.Reading now, Map<String, Long> counts, List<Gauges.Gauge> gauges) {
     var text = new Async<Content>();
     Thread.ofPlatform()
         .name("metrics")
@@ -66,7 +66,7 @@ final class Scraper {
             })
         .start(
             () -> {
-              Content content = exposition().write(calls, counts, gauges);
+              Content content = exposition().write(now, counts, gauges);
               core.execute(() -> text.complete(content));
             });
     return text;

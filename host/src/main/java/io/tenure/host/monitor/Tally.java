@@ -6,7 +6,11 @@ import io.tenure.protocol.wire.Request.CallCase;
 import io.tenure.protocol.wire.Response;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a host has answered. Plain arrays do, since one thread does all the counting. */
@@ -26,25 +30,26 @@ final class Tally {
 
   private final long[] succeeded = new long[CallCase.values().length];
   private final long[] refused = new long[succeeded.length * CODES];
-  private final long[] waits = new long[Wait.COUNT * Buckets.COUNT];
-  private final double[] waitedNanos = new double[Wait.COUNT];
+
+  /** By class, and then by kind of wait. Only a class that exists has any success. */
+  private final Map<String, Histogram[]> waits = new HashMap<>();
+
   private long failed;
 
-  void add(CallCase call, Response response, long nanos) {
+  void add(CallCase call, String className, Response response, long nanos) {
     if (response.hasFailure()) {
       ErrorCode code = response.getFailure().getCode();
       refused[call.ordinal() * CODES + code.ordinal()]++;
       failed += FAILURES.contains(code) ? 1 : 0;
       return;
     }
-    addSuccess(call, Wait.of(call, response), nanos);
+    addSuccess(call, className, Wait.of(call, response), nanos);
   }
 
-  void addSuccess(CallCase call, @Nullable Wait wait, long nanos) {
+  void addSuccess(CallCase call, String className, @Nullable Wait wait, long nanos) {
     succeeded[call.ordinal()]++;
     if (wait != null) {
-      waits[Buckets.slot(wait, Buckets.of(nanos))]++;
-      waitedNanos[wait.ordinal()] += (double) nanos;
+      waits(className, wait).add(nanos);
     }
   }
 
@@ -60,20 +65,34 @@ final class Tally {
     return failed;
   }
 
-  long waits(Wait wait, int bucket) {
-    return waits[Buckets.slot(wait, bucket)];
+  Set<String> classes() {
+    return waits.keySet();
   }
 
-  double waitedSeconds(Wait wait) {
-    return waitedNanos[wait.ordinal()] / 1e9;
+  Histogram waits(String className, Wait wait) {
+    return waits.computeIfAbsent(className, _ -> histograms())[wait.ordinal()];
+  }
+
+  /** Of all classes. */
+  Histogram waits(Wait wait) {
+    var sum = new Histogram();
+    waits.values().forEach(ofClass -> sum.plus(ofClass[wait.ordinal()]));
+    return sum;
+  }
+
+  private static Histogram[] histograms() {
+    return Stream.generate(Histogram::new).limit(Wait.COUNT).toArray(Histogram[]::new);
   }
 
   /** Adds the other's counts to this one. */
   Tally plus(Tally other) {
     Arrays.setAll(succeeded, at -> succeeded[at] + other.succeeded[at]);
     Arrays.setAll(refused, at -> refused[at] + other.refused[at]);
-    Arrays.setAll(waits, at -> waits[at] + other.waits[at]);
-    Arrays.setAll(waitedNanos, at -> waitedNanos[at] + other.waitedNanos[at]);
+    for (String className : other.classes()) {
+      for (Wait wait : Wait.values()) {
+        waits(className, wait).plus(other.waits(className, wait));
+      }
+    }
     failed += other.failed;
     return this;
   }
@@ -83,7 +102,9 @@ final class Tally {
         CallCounts.newBuilder()
             .setAnswered(Arrays.stream(succeeded).sum() + Arrays.stream(refused).sum())
             .setFailed(failed);
-    Arrays.stream(waits).forEach(counts::addWaits);
+    for (Wait wait : Wait.values()) {
+      IntStream.range(0, Buckets.COUNT).mapToLong(waits(wait)::count).forEach(counts::addWaits);
+    }
     return counts.build();
   }
 }

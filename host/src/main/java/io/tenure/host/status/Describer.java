@@ -9,16 +9,13 @@ import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterDescription;
 import io.tenure.core.wire.DescribeCluster;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.json.Json;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /** Describes this cluster to whoever asks, and asks other clusters to describe themselves. */
 final class Describer {
@@ -110,10 +107,6 @@ final class Describer {
   }
 
   private static Inside decode(ClusterDescription description) {
-    try {
-      return Json.bind(Json.TOLERANT, description.getJson().toByteArray(), Inside.class);
-    } catch (JacksonException foreign) {
-      throw new Refusal(ErrorCode.UNKNOWN, "its answer is unreadable: " + Json.explain(foreign));
-    }
+    return Json.ofPeer(description.getJson().toByteArray(), Inside.class);
   }
 }

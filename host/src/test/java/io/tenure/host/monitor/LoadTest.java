@@ -60,7 +60,7 @@ class LoadTest {
     var tally = new Tally();
     for (ErrorCode code : List.of(ErrorCode.OWNED, ErrorCode.NOT_FOUND, ErrorCode.UNAVAILABLE)) {
       var refusal = Response.newBuilder().setFailure(Failure.newBuilder().setCode(code));
-      tally.add(CallCase.ACTIVATE, refusal.build(), 1);
+      tally.add(CallCase.ACTIVATE, "bags", refusal.build(), 1);
     }
 
     Load load = Load.of(List.of(over(1, tally)));
@@ -111,7 +111,7 @@ class LoadTest {
 
   private static void activate(Tally tally, int times, long micros) {
     for (int i = 0; i < times; i++) {
-      tally.add(CallCase.ACTIVATE, GRANT, MICROSECONDS.toNanos(micros));
+      tally.add(CallCase.ACTIVATE, "bags", GRANT, MICROSECONDS.toNanos(micros));
     }
   }
 

@@ -21,7 +21,6 @@ import io.tenure.core.wire.FeedChange;
 import io.tenure.core.wire.FeedEntry;
 import io.tenure.core.wire.FeedPull;
 import io.tenure.core.wire.Stamp;
-import io.tenure.core.work.Spotlight;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -266,33 +265,6 @@ class FeedTest {
 
   private GroupStatus status() {
     return stage.await(stage.group.node("b").group().operator().status());
-  }
-
-  @Test
-  void aHostNamesItsHottestObjectAndItsSlowestCall() {
-    stage.put("b", RACK, "far", "");
-    stage.get("a", RACK, "far");
-    stage.put("a", RACK, "hot", "");
-    stage.run(70);
-    stage.get("b", RACK, "far");
-    stage.get("a", RACK, "far");
-    IntStream.range(0, 60).forEach(_ -> stage.get("a", RACK, "hot"));
-    List<Spotlight.Top> tops =
-        stage.group.hosts("a").stream().map(host -> host.get().work().spotlight().top()).toList();
-    assertThat(tops.stream().flatMap(top -> top.hottest().stream()))
-        .singleElement()
-        .satisfies(
-            hot -> {
-              assertThat(hot.object()).isEqualTo("inventory/hot");
-              assertThat(hot.calls()).isBetween(100L, 140L);
-            });
-    Spotlight.Slow slowest =
-        tops.stream()
-            .flatMap(top -> top.slowest().stream())
-            .max(Comparator.comparingDouble(Spotlight.Slow::totalMs))
-            .orElseThrow();
-    assertThat(slowest.object() + " " + slowest.outcome()).isEqualTo("inventory/far ROAMED");
-    assertThat(slowest.servingMs()).isGreaterThan(0.9 * Stage.ROUND_TRIP.toMillis());
   }
 
   @Test

@@ -136,7 +136,7 @@ final class BackupProgress {
   void retire() {
     retired = true;
     link.arrears().forgive(unsentWork);
-    link.release();
+    link.release(primary.shard);
   }
 
   long waitNanos() {

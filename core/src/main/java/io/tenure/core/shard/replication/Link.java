@@ -1,19 +1,24 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Ports;
 import io.tenure.core.port.Prefetcher;
+import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.PeerTimer;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.StillSyncing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +41,31 @@ final class Link {
 
   /** A larger batch is more likely queued than lost, and repeating it would lengthen the queue. */
   private static final int CHEAP_BYTES = 16 << 10;
+
+  /** Tells the probe of long waits for a peer. One batch holds up all the shards that it backs. */
+  record Lateness(Ports ports, Views views, String host) {
+    void awaited(long sinceNanos) {
+      report(sinceNanos, call -> isIn(views.current().shard(call.shard())));
+    }
+
+    void leftBy(long shard, long sinceNanos) {
+      report(sinceNanos, call -> call.shard() == shard);
+    }
+
+    private boolean isIn(@Nullable ShardState shard) {
+      return shard != null
+          && shard.getOpen().getMembersList().stream()
+              .anyMatch(member -> member.getHost().equals(host));
+    }
+
+    private void report(long sinceNanos, Predicate<Probe.Call> concerns) {
+      if (ports.scheduler().nowNanos() - sinceNanos >= Probe.LONG_NANOS) {
+        ports
+            .probe()
+            .waitedLong(new Probe.Wait(Probe.Awaited.REPLICA, host, sinceNanos, 0, concerns));
+      }
+    }
+  }
 
   private static final class Flight {
     final long id;
@@ -62,6 +92,7 @@ final class Link {
 
   private final ShardMember peer;
   private final @Nullable Address address;
+  private final Lateness lateness;
   private final Messenger messenger;
   private final BatchWriter batch;
   private final ShardLookahead lookahead;
@@ -92,6 +123,7 @@ final class Link {
       ShardMember peer,
       @Nullable Address address,
       long lastBatch,
+      Lateness lateness,
       Messenger messenger,
       BatchWriter batch,
       ShardLookahead lookahead,
@@ -102,6 +134,7 @@ final class Link {
     this.peer = peer;
     this.address = address;
     this.lastBatch = lastBatch;
+    this.lateness = lateness;
     this.messenger = messenger;
     this.batch = batch;
     this.lookahead = lookahead;
@@ -119,7 +152,11 @@ final class Link {
     users++;
   }
 
-  void release() {
+  /** The shard's calls go on without this peer, and will have ended before it answers. */
+  void release(long shard) {
+    if (busy()) {
+      lateness.leftBy(shard, flights.getFirst().timed.atNanos());
+    }
     users--;
   }
 
@@ -186,6 +223,7 @@ final class Link {
       repeatOvertaken(ack.getId());
       return;
     }
+    lateness.awaited(flight.timed.atNanos());
     flight.early = false;
     int remarks = 0;
     lookahead.forAnswers(flight.runs);
@@ -217,6 +255,9 @@ final class Link {
   /** Repeats what is unanswered, less and less often. */
   void tick() {
     dropRetired();
+    if (busy()) {
+      lateness.awaited(flights.getFirst().timed.atNanos());
+    }
     if (address != null) {
       messenger.noteSilence(address, ShardBatch.class, timer.stuckNanos());
     }

@@ -72,6 +72,7 @@ public final class Outbox {
               member,
               host == null ? null : host.peer().address(),
               ports.random().nextLong(1L << 62),
+              new Link.Lateness(ports, views, process.host()),
               messenger,
               batch,
               lookahead,
