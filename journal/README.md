@@ -129,6 +129,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |
 | [dense-log](dense-log.md) | Compaction keeps pace with the clients, and other threads read for it |
 | [sender-thread](sender-thread.md) | A busy host leaves socket writes to another thread; sending less often gained nothing |
+| [explaining-a-slow-call](explaining-a-slow-call.md) | Shared waits report themselves when long, and a slow call is matched with them afterwards |
 
 ## Clients
 
