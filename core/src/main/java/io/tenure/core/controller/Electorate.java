@@ -214,7 +214,7 @@ public final class Electorate {
     for (String name : roster.voters()) {
       Roster.Host host = roster.host(name);
       if (host != null) {
-        all.add(host.peer().address());
+        all.add(host.peer().address().forAnyHost());
       }
     }
     return List.copyOf(all);

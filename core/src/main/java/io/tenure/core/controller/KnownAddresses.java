@@ -33,7 +33,7 @@ final class KnownAddresses {
   }
 
   void heard(Address address) {
-    if (heard.add(address) && heard.size() > HEARD_KEPT) {
+    if (heard.add(address.forAnyHost()) && heard.size() > HEARD_KEPT) {
       heard.removeFirst();
     }
   }
@@ -54,7 +54,7 @@ final class KnownAddresses {
     var all = new LinkedHashSet<>(seeds);
     all.addAll(identity.leaders());
     all.addAll(heard);
-    roster.hosts().forEach(host -> all.add(host.peer().address()));
+    roster.hosts().forEach(host -> all.add(host.peer().address().forAnyHost()));
     all.remove(ports.self().address());
     return List.copyOf(all);
   }

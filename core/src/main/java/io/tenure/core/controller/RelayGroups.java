@@ -92,7 +92,7 @@ public final class RelayGroups {
       // load.
       groups.add(group(members, count == 1));
       if (members.stream().anyMatch(host -> host.peer().name().equals(self))) {
-        own = groups.getLast().relays();
+        own = groups.getLast().relays().stream().map(Address::forAnyHost).toList();
       }
     }
   }

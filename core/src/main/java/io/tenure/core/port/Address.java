@@ -18,6 +18,14 @@ public record Address(String text, String meantFor) {
     return new Address(text, cluster + "/" + name);
   }
 
+  /**
+   * For whichever host of the same cluster is there. A collection that is kept for as long as it
+   * equals the latest needs this, or it would keep the names from before two hosts swapped places.
+   */
+  public Address forAnyHost() {
+    return new Address(text, meantFor.substring(0, meantFor.indexOf('/') + 1));
+  }
+
   /** Whether packets for this may go to a host, given as {@code cluster/name}. */
   public boolean isMeantFor(String host) {
     return meantFor.equals(host)
