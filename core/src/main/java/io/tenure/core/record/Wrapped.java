@@ -64,7 +64,7 @@ public record Wrapped(Envelope envelope, ByteString state) {
     }
     Envelope.Builder exported = envelope.toBuilder();
     if (envelope.hasPrepared()) {
-      exported.getPreparedBuilder().clearAwaited();
+      exported.getPreparedBuilder().clearAwaited().clearSiblings();
     }
     return exported
         .clearLastWrite()

@@ -1,6 +1,7 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
@@ -95,6 +96,8 @@ final class AtomicWrites {
   }
 
   private Async<?> prepareOthers(List<Part> parts, DecidedWrite decision, EraFence fence) {
+    // All parts have them or none: one without would undo what the others apply.
+    boolean withSiblings = parts.size() > 2 && configView.groupRuns(Release.V0_5);
     var prepared = new ArrayList<Async<ClusterAnswer>>();
     for (int i = 1; i < parts.size(); i++) {
       int index = i;
@@ -105,6 +108,14 @@ final class AtomicWrites {
               .setPart(parts.get(i))
               .setTicket(decision.getTicket())
               .setDecider(Requests.nameOf(parts.getFirst()));
+      if (withSiblings) {
+        var others = new ArrayList<>(decision.getOthersList());
+        others.remove(i - 1);
+        step.getSiblingsBuilder()
+            .addAllObjects(others)
+            .setEra(fence.era())
+            .setDeciderVersion(parts.getFirst().getWrite().getVersion());
+      }
       ClusterRequest.Builder request =
           fence
               .request(classOf(parts.get(i)).getTable(), seat, hold.getId())

@@ -316,8 +316,7 @@ final class Courier {
 
     private Async<?> tell(DecidedWrite decided, EraFence fence) {
       var step = TransferStep.newBuilder().setDecided(decided.toBuilder().clearOthers());
-      return Async.all(
-              decided.getOthersList().stream().map(to -> askIfThere(to, step, fence)).toList())
+      return askAll(decided.getOthersList(), step, fence)
           .then(
               _ -> {
                 if (decided.getAllSure()) {
@@ -333,19 +332,49 @@ final class Courier {
       ports.probe().count("transfer_verdict_asked");
       return askIfThere(part.getDecider(), TransferStep.newBuilder().setVerdict(ticket), fence)
           .then(
-              verdict ->
-                  verdict.getYes()
-                      ? change(fence, draft -> Tickets.hear(draft, ticket, true))
-                      : drop(ticket, fence));
+              verdict -> {
+                if (verdict.getYes()) {
+                  return change(fence, draft -> Tickets.hear(draft, ticket, true));
+                }
+                return part.hasSiblings() && part.getSiblings().getEra() != fence.era()
+                    ? settleWithSiblings(part, verdict, fence)
+                    : drop(part, fence);
+              });
+    }
+
+    /**
+     * After a loss, a decider may lack the ticket of a write that it did decide. Then a part that
+     * is sure makes all others sure before it applies the write. So if none is sure, none ever will
+     * be, and all drop it.
+     */
+    private Async<Done> settleWithSiblings(PreparedWrite part, StepAnswer decider, EraFence fence) {
+      long ticket = part.getTicket();
+      List<ObjectRef> siblings = part.getSiblings().getObjectsList();
+      if (!part.getSure()) {
+        return askAll(siblings, TransferStep.newBuilder().setIsSure(ticket), fence)
+            .then(
+                answers ->
+                    answers.stream().anyMatch(StepAnswer::getYes)
+                        ? change(fence, draft -> Tickets.hear(draft, ticket, false))
+                        : drop(part, fence));
+      }
+      // It may have its items of before the write, which the parts would duplicate.
+      if (decider.hasVersion() && decider.getVersion() < part.getSiblings().getDeciderVersion()) {
+        return drop(part, fence);
+      }
+      ports.probe().count("transfer_settled_by_siblings");
+      var sure = TransferStep.newBuilder().setDecided(DecidedWrite.newBuilder().setTicket(ticket));
+      return askAll(siblings, sure, fence)
+          .then(_ -> change(fence, draft -> Tickets.hear(draft, ticket, true)));
     }
 
     /** No later primary may hear from a decider that was lost, and does not know it. */
-    private Async<Done> drop(long ticket, EraFence fence) {
+    private Async<Done> drop(PreparedWrite part, EraFence fence) {
       ports.probe().count("transfer_part_dropped");
       return place
           .served()
           .pin(configView.version())
-          .then(_ -> change(fence, draft -> Tickets.drop(draft, ticket)));
+          .then(_ -> change(fence, draft -> Tickets.drop(draft, part)));
     }
 
     private Async<?> book(Outbound letter, EraFence fence) {
@@ -398,6 +427,11 @@ final class Courier {
                   wanted.getYes()
                       ? Async.DONE
                       : change(fence, draft -> Mail.dropBooking(draft, booking.getTicket())));
+    }
+
+    private Async<List<StepAnswer>> askAll(
+        List<ObjectRef> objects, TransferStep.Builder step, EraFence fence) {
+      return Async.all(objects.stream().map(to -> askIfThere(to, step, fence)).toList());
     }
 
     /** An object that is gone knows no ticket, and has nothing left to do. */

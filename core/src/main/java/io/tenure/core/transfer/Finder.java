@@ -88,7 +88,7 @@ final class Finder {
     Async<StepAnswer> start(int seat) {
       near = seat;
       // The objects of an atomic write were together a moment ago, wherever they once answered.
-      boolean wasNear = step.hasDecided() || step.hasVerdict();
+      boolean wasNear = step.hasDecided() || step.hasVerdict() || step.hasIsSure();
       return follow(wasNear ? near : hints.getOrDefault(to, near), 0)
           .then(first -> first.hasStep() ? Async.of(first) : byDirectory())
           .recover(

@@ -40,7 +40,9 @@ record Reception(
     if (step.hasLook()) {
       return courier.patiently(place, () -> look(place, fence));
     }
-    return steps.make(place, fence, draft -> answer(draft, step));
+    // A part that says it is not sure must not hear otherwise, later, from a decider that was lost.
+    return (step.hasIsSure() ? served.pin(configView.version()) : Async.DONE)
+        .then(_ -> steps.make(place, fence, draft -> answer(draft, step)));
   }
 
   /**
@@ -74,7 +76,11 @@ record Reception(
     }
     var answer = StepAnswer.newBuilder();
     switch (step.getKindCase()) {
-      case VERDICT -> answer.setYes(tickets.verdict(draft, step.getVerdict()));
+      case VERDICT ->
+          answer
+              .setYes(tickets.verdict(draft, step.getVerdict()))
+              .setVersion(draft.record.head().getVersion());
+      case IS_SURE -> answer.setYes(Tickets.isSure(draft, step.getIsSure()));
       case DECIDED ->
           Tickets.hear(draft, step.getDecided().getTicket(), step.getDecided().getAllSure());
       case BOOK -> answer.setTicket(mail.book(draft, step.getBook()));

@@ -245,14 +245,15 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
           "in an atomic write, only the first object may have more than 4 MiB of old and new state"
               + " together; put the largest first");
     }
-    draft.prepare(
+    var part =
         PreparedWrite.newBuilder()
             .setTicket(step.getTicket())
             .setDecider(step.getDecider())
             .setState(write.getState())
             .addAllConsume(step.getPart().getConsumeList())
             .setEpoch(write.getHold().getEpoch())
-            .setAwaited(true));
+            .setAwaited(true);
+    draft.prepare(step.hasSiblings() ? part.setSiblings(step.getSiblings()) : part);
     return draft
         .commit()
         .map(

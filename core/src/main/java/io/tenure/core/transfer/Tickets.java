@@ -31,7 +31,7 @@ final class Tickets {
   static final Refusal IN_DOUBT =
       new Refusal(
           ErrorCode.LOST,
-          "the object was in an atomic write whose first object was lost, and either of its states"
+          "the object was in an atomic write whose first object was lost or went back, and either of its states"
               + " may duplicate an item; an export has both, and acceptLoss starts it again, empty");
 
   private final Set<Long> undecided = new HashSet<>();
@@ -95,12 +95,20 @@ final class Tickets {
     }
   }
 
-  /** At a prepared object whose decider does not know the ticket, or is gone. */
-  static void drop(Draft draft, long ticket) {
+  static boolean isSure(Draft draft, long ticket) {
     PreparedWrite part = draft.envelope.getPrepared();
-    if (part.getTicket() == ticket && part.getSure()) {
+    return part.getTicket() == ticket && part.getSure();
+  }
+
+  /** At a prepared object whose part cannot be applied, unless it has heard more since it asked. */
+  static void drop(Draft draft, PreparedWrite asked) {
+    PreparedWrite part = draft.envelope.getPrepared();
+    if (part.getTicket() != asked.getTicket() || part.getSure() != asked.getSure()) {
+      return;
+    }
+    if (part.getSure()) {
       draft.envelope.setPrepared(part.toBuilder().setInDoubt(true));
-    } else if (part.getTicket() == ticket) {
+    } else {
       draft.envelope.clearPrepared();
     }
   }

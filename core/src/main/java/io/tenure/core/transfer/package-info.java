@@ -11,7 +11,8 @@
  * <ul>
  *   <li>An atomic write: all objects but the first store the new state beside the old; the first
  *       one's write lists them; each takes its new state; the call is answered; the first drops its
- *       list. Of three or more, all are told that it is sure before any applies it.
+ *       list. Of three or more, all are told that it is sure before any applies it. If a loss has
+ *       taken the decision, they settle it among themselves.
  *   <li>A letter: the sender's write puts it in its outbox, and is answered; the receiver books
  *       room; the sender notes that ticket; the letter takes the booking's place; the sender drops
  *       it.

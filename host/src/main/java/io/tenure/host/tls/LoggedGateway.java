@@ -58,7 +58,7 @@ public record LoggedGateway(Gateway gateway) implements Gateway {
   }
 
   private static String claim(Activate claim) {
-    return (claim.getWithdraw() ? "withdraw from " : "activate ")
+    return (claim.getWithdraw() ? "withdraw from " : claim.getErase() ? "erase " : "activate ")
         + name(claim.getClassName(), claim.getId())
         + (claim.getAcceptLoss() ? ", accepting any loss" : "");
   }

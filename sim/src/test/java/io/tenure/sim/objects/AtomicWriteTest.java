@@ -14,6 +14,7 @@ import io.tenure.client.Holding;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
@@ -39,11 +40,13 @@ import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AtomicWriteTest {
@@ -227,7 +230,7 @@ class AtomicWriteTest {
             .setClassName(RACK)
             .setId(BOB)
             .setSession(stage.await(client.session()))
-            .setRequest(1_000)
+            .setRequest(Long.MAX_VALUE)
             .setCreate(true)
             .setReplaceOwn(true);
     var host = stage.group.hosts("a").getFirst();
@@ -346,10 +349,8 @@ class AtomicWriteTest {
         .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
-  @Test
-  void ifTheDeciderIsLostAPartIsUndoneUnlessAnotherMayHaveTakenEffect() {
-    hold(RACK);
-    SimNetwork.Fault unheard = unheard(CAT);
+  /** Ann decides a write of three, and is lost once the others have moved to b. */
+  private void loseTheDecider(SimNetwork.Fault unheard) {
     decideOnly(part(ann, 2, "bow"), part(bob, 2, "cap"), part(cat, 2, "axe"));
     stage.run(1);
     for (Holding each : List.of(bob, cat)) {
@@ -361,6 +362,63 @@ class AtomicWriteTest {
     unheard.heal();
     stage.retire("b", "a", "b");
     stage.abandon("b", "a");
+  }
+
+  /** Either the part that is sure, or the one that is not, can be the first to act. */
+  @ParameterizedTest
+  @EnumSource(names = {"DECIDED", "IS_SURE"})
+  void ifTheDeciderIsLostAllPartsAreAppliedOnceAnyIsSure(KindCase delayed) {
+    hold(RACK);
+    SimNetwork.Fault late = story.drop(step(delayed).and(f -> !f.from().cluster().equals("a")));
+    loseTheDecider(unheard(CAT));
+    stage.run(40);
+    late.heal();
+    stage.run(40);
+
+    assertThat(seen(RACK)).containsExactly("LOST", "cap", "axe");
+  }
+
+  @Test
+  void ifTheDeciderIsLostAllPartsAreUndoneWhileNoneIsSure() {
+    hold(RACK);
+    loseTheDecider(story.drop(step(KindCase.DECIDED).or(step(KindCase.VERDICT))));
+    stage.run(40);
+
+    assertThat(seen(RACK)).containsExactly("LOST", "bow", "cap");
+  }
+
+  @Test
+  void partsAreInDoubtIfTheirDeciderIsBackAtAnEarlierVersionAndCanBeErased() {
+    hold(RACK);
+    SimNetwork.Fault unasked = story.drop(step(KindCase.VERDICT));
+    loseTheDecider(unheard(CAT));
+    stage.await(stage.client("b").activate(RACK, ANN, Claim.FAIL.acceptingLoss()));
+    unasked.heal();
+    stage.run(40);
+    assertThat(seen(RACK)).containsExactly("", "LOST", "LOST");
+
+    var erasure =
+        Activate.newBuilder()
+            .setClassName(RACK)
+            .setId(BOB)
+            .setSession(stage.await(stage.client("c").session()))
+            .setErase(true);
+    assertThat(stage.raw("c", Request.newBuilder().setActivate(erasure)).hasErased()).isTrue();
+    assertThat(seen(RACK)).containsExactly("", "NOT_FOUND", "LOST");
+  }
+
+  @Test
+  void besideTheLastReleaseAPartWhoseDeciderIsLostIsUndoneUnlessAnotherMayHaveTakenEffect() {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts("c").getFirst().install(Release.V0_4_1),
+            List.of("a", "b", "c"));
+    story = new Exchanges(stage);
+    client = stage.client("a");
+    hold(RACK);
+    loseTheDecider(unheard(CAT));
     stage.run(40);
 
     assertThat(stage.shown("b", RACK, ANN)).isEqualTo("LOST");

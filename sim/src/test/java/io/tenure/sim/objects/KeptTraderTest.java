@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ann decides a trade of three, and no longer knows of it when the other two ask. */
 class KeptTraderTest {
@@ -40,10 +39,7 @@ class KeptTraderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "kept-trader-is-lost: a decider that has finished looks like one that was lost",
-      withExceptions = AssertionError.class)
-  void soAreThoseThatWereOnlySureOfIt() {
+  void partnersThatWereOnlySureOfTheWriteApplyIt() {
     List<String> kept =
         keptAfterASnapshotWithout(
             flight ->
@@ -56,8 +52,7 @@ class KeptTraderTest {
   @Test
   void noItemIsDoubledIfOnlyOneOfThemWasSure() {
     assertThat(keptAfterASnapshotWithout(step(KindCase.DECIDED).and(about(CAT))))
-        .startsWith("bow")
-        .doesNotHaveDuplicates();
+        .containsExactly("bow", "cap", "axe");
   }
 
   /** The trade ends after the snapshot, and Ann moves to b before a is put back. */
