@@ -33,6 +33,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
 | [mixed-releases](mixed-releases.md) | A cluster moves on to a release by itself, for good, once every host has it |
 | [refusing-older-releases](refusing-older-releases.md) | A cluster on older data waits for its own hosts, and an older cluster is a partition |
+| [newest-copy-wins](newest-copy-wins.md) | `--keep-older` keeps every class, and each object comes from its newest copy |
 | [rebuild-questions](rebuild-questions.md) | A rebuild asks the operator the two facts that no host can know |
 | [missing-record-verdict](missing-record-verdict.md) | What a missing record proves is decided for its id, in one place |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |

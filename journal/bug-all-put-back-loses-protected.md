@@ -14,3 +14,5 @@ The first suspect, `spread_tables`, was innocent. The earlier test let each clus
 **What it left.** [Two clusters of three](bug-two-put-back-lose-protected.md) still lost theirs, and kept copies [could be served for a cluster whose operator had not spoken](bug-kept-standby-serves-older.md).
 
 **Tests.** `PutBackUnnoticedTest.protectedObjectsAreKept…` and the one after it.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

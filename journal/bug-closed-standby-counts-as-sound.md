@@ -9,3 +9,5 @@
 **Fix.** No seat of a cluster is sound until the class is open there again. A first version asked whether that seat had given the class up, and so took the newest seat for closed after a give-up; an older test caught that.
 
 **Test.** `PutBackUnnoticedTest.orIfItWasCopiedToAStandby…`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

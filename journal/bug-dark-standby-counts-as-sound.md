@@ -25,3 +25,5 @@ An operator who gives up after the abandonment, without the `--keep-older` that 
 **On real hosts,** one run each. a kept its older states beside a standby that was off, one with a host left, and in a group of three where c went dark before or after `--put-back`. When c returned instead, every write did.
 
 **Tests.** `PutBackUnnoticedTest.olderCopiesAreNotGivenUp…`, `norBesideOneThatHasOneHostLeft`, `norByAClusterThatIsRetired`, `norBesideOneWhoseHandoverWaitsForThem`, `ifThatReturnsEveryWriteDoes` and `itsAbandonmentLosesNothing…`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

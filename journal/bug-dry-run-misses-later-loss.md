@@ -1,6 +1,6 @@
 # A dry run misses the objects that a later `--keep-older` writes off
 
-**Open.** A model tester saw the second case once on real hosts. The first was found by a review, in the simulator.
+A model tester saw the second case once on real hosts. The first was found by a review, in the simulator.
 
 **How it showed.**
 
@@ -11,6 +11,8 @@ The manual describes both losses, and forbids the second order. But it says to r
 
 **Cause.** `Casualties` names what the change itself writes off. Here a standby's closed shards still count as copies, until it keeps the class and so gives them up. `--keep-older` does not tell of that write-off.
 
-**Nothing was built.** A dry run could name the lists that have only such a standby left. Refusing the early give-up would not help the first case.
+**Not built for 0.4.1.** A dry run could name the lists that have only such a standby left. Refusing the early give-up would not help the first case.
 
-**Tests.** `PutBackUnnoticedTest.anAbandonmentNamesTheProtected…` and `soDoesAGiveUpThatComesBeforeAnyWord` are expected to fail.
+**Fix.** A dry run [counts closed shards as older](newest-copy-wins.md), and `--keep-older` names what it writes off.
+
+**Test.** `NewestCopyTest.anAbandonmentNamesTheObjects…` and `aGiveUpBeforeAnyWord…`.

@@ -7,3 +7,5 @@
 **Fix.** They no longer count so, which made [another bug](bug-keep-older-refuses-itself.md). [`all-put-back-loses-protected`](bug-all-put-back-loses-protected.md) has the mechanism and its cost.
 
 **Test.** `PutBackUnnoticedTest.butNotBesideAStandby…`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

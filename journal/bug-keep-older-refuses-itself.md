@@ -12,3 +12,5 @@ A home that has said it and then given up gets the standby's copies.
 **Not taken.** Going by `trusted_in`. An heir's word sets that too, and does not answer the standby's question.
 
 **Tests.** `PutBackUnnoticedTest.aStandbyThatCannotSayUnchanged…` and the two after it.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

@@ -9,3 +9,5 @@
 **Fix.** The answer, and so `config history`, names every other cluster that now keeps a class.
 
 **Test.** `PutBackUnnoticedTest.aWordTellsOfAnEarlierOne…`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

@@ -17,3 +17,5 @@ Only a holder that has both said `--keep-older` and given up still reads them, a
 **Cost.** Until a sound holder has copied its objects to its new standbys, they are unprotected, as after a give-up by those standbys.
 
 **Tests.** `PutBackUnnoticedTest.itsHeirNeverTakesTheOlderCopies` and the two after it.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

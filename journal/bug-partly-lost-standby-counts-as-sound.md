@@ -1,6 +1,6 @@
 # A standby that has given up some shards counts as sound
 
-**Open.** Found by a review of [another fix](bug-wiped-standby-counts-as-sound.md), and shown in the simulator only.
+Found by a review of [another fix](bug-wiped-standby-counts-as-sound.md), and shown in the simulator only.
 
 **How it showed.** Of two clusters, a was put back, and b gave up one of the protected class's two shards. `--keep-older` left the class to a's give-up. That made a's objects in that shard `LOST`, though a had older copies. Its dry run named the loss.
 
@@ -8,6 +8,8 @@ The manual says that such objects come from their standbys, and to repeat `--kee
 
 **Cause.** A class is kept or left as a whole, and `OlderCopies.isUnsound` counts only a standby that has given up all of it.
 
-**Nothing was built.** Counting this standby too would keep the whole class, and undo the later writes that it has in every other shard. A fix must keep a class shard by shard.
+**Not built for 0.4.1.** Counting this standby too would keep the whole class, and undo the later writes that it has in every other shard. A fix must keep a class shard by shard.
 
-**Test.** `PutBackUnnoticedTest.orIfItHasGivenUpOnlySomeShards` is expected to fail.
+**Fix.** [Each id is judged by itself](newest-copy-wins.md), so the lost shard has the older copies and the other every write.
+
+**Test.** `NewestCopyTest.aStandbyThatHasGivenUpOneShardStillCountsInTheOther`.

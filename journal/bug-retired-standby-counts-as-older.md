@@ -1,6 +1,6 @@
 # `--keep-older` undoes writes that a retired standby has
 
-**Open. Found by** a model tester, three times on real hosts.
+**Found by** a model tester, three times on real hosts.
 
 **How it shows.** Of two clusters, b is retired, and a is put back before the handover is done. `--keep-older` keeps a's older copies of the protected class, though b runs and has every write.
 
@@ -9,4 +9,6 @@
 **Tried.** Leaving out only the abandoned ones. In the simulator `--keep-older` then left the class to the give-up, but that made the object `LOST`, where it had been older. So it was undone.
 From reading, the retirement gives a's chain a newest list with no standby, and the give-up writes that off as an only copy. A fix must first show that nothing was ever saved under that list.
 
-**Test.** `PutBackUnnoticedTest.aStandbyThatIsOnlyRetiredStillHasEveryWrite` is expected to fail.
+**Fix.** Nothing is chosen for a whole class any more: [the newest copy wins](newest-copy-wins.md).
+
+**Test.** `NewestCopyTest.aStandbyThatIsOnlyRetiredStillHasEveryWrite`, for both orders.

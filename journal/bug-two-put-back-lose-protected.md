@@ -13,3 +13,5 @@ Its shards also have older copies of other clusters' objects, which [must not be
 A standby that has given up only some shards does not count either, as that would undo writes in all the others.
 
 **Tests.** `PutBackUnnoticedTest.theyAreKeptIfOnlyOneStandby…`, `theThirdClusterKeepsEveryWrite` and `aHomeKeepsItsCopies…`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

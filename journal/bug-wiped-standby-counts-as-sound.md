@@ -16,3 +16,5 @@ A standby that a rebuild has closed is not waited for. Only such a cluster's giv
 **Cost.** One more field in a survey's answer, which 0.4.0 ignores.
 
 **Test.** `PutBackUnnoticedTest.olderCopiesAreKeptIfAStandbyHasYetToGiveUpItsOwn`.
+
+**Replaced** in 0.5.0 by [the newest copy](newest-copy-wins.md). Its tests are now in `NewestCopyTest`.

@@ -128,7 +128,7 @@ final class RebuildText {
               """
 
           Where the survivors may lack saved writes there are two ways on, and neither can be taken back:
-            tenure cluster recover --keep-older  Serves the survivors' copies. Later writes are undone.
+            tenure cluster recover --keep-older  Serves the newest copies left. Later writes are undone.
             tenure config give-up                Takes objects from their standbys. All others are LOST.
           """)
           .append(NEW_NAMES);

@@ -134,13 +134,9 @@ public final class Pages {
     for (ListChain chain : chains) {
       objects.computeIfAbsent(ConfigView.holder(ConfigView.current(chain)), this::source);
       for (KeeperList list : configView.unfinished(chain)) {
-        int holder = ConfigView.holder(list);
-        boolean byStandbys =
-            list.getMembersCount() > 1 && (rpc.seemsDark(holder) || gone.isAbandoned(holder));
         if (!list.getAbandoned()) {
           unfinished++;
-          (byStandbys ? ConfigView.standbys(list) : List.of(holder))
-              .forEach(member -> objects.computeIfAbsent(member, this::source));
+          knowing(table, list).forEach(member -> objects.computeIfAbsent(member, this::source));
         }
       }
     }
@@ -157,6 +153,21 @@ public final class Pages {
         List.copyOf(objects.values()),
         directory,
         needed(chains));
+  }
+
+  /** The members that together have every name of a superseded list. */
+  private List<Integer> knowing(int table, KeeperList list) {
+    Gone gone = configView.losses().gone();
+    int holder = ConfigView.holder(list);
+    List<Integer> standbys = ConfigView.standbys(list);
+    boolean standbysSuffice =
+        !standbys.isEmpty() && standbys.stream().allMatch(each -> gone.isSound(each, table));
+    if (gone.isSound(holder, table)) {
+      return standbysSuffice && rpc.seemsDark(holder) ? standbys : List.of(holder);
+    }
+    return standbysSuffice
+        ? standbys
+        : list.getMembersList().stream().filter(each -> !gone.isAbandoned(each)).toList();
   }
 
   /**

@@ -60,11 +60,6 @@ final class FrozenSurvey implements Surroundings {
   }
 
   @Override
-  public boolean hasLost(long cluster, int table) {
-    return survey.hasLost(cluster, table);
-  }
-
-  @Override
   public int hosts(long cluster) {
     return survey.hosts(cluster);
   }

@@ -91,12 +91,6 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
   }
 
   @Override
-  public boolean hasLost(long cluster, int table) {
-    SurveyReply reply = replies.get(cluster);
-    return reply != null && reply.getEvidence().getLostTablesList().contains(table);
-  }
-
-  @Override
   public int hosts(long cluster) {
     return replies.getOrDefault(cluster, SurveyReply.getDefaultInstance()).getHosts();
   }

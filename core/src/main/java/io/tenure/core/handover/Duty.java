@@ -24,7 +24,7 @@ import java.util.List;
  * @param holderSince in the directory, the list's part of its entries' keys
  * @param member the seat as which this cluster is on the list
  * @param readFrom for a stand-in, the list's members, whom the heir needs; otherwise empty
- * @param partial whether it ends without the shards that the member has given up
+ * @param partial whether the member may lack records, having given shards up or kept older ones
  * @param alone whether the list has no other member
  * @param era if it {@link #mayLend}, the group's: what a lost heir had taken is offered again
  */
@@ -71,8 +71,7 @@ record Duty(
         }
         // An older host would take its word for the whole list, which only a lone member's is.
         boolean partial =
-            gone.gaveUp(member, chain.getTable(), Part.ANY).isWrittenOff()
-                && (gateIsOpen || list.getMembersCount() == 1);
+            !gone.isSound(member, chain.getTable()) && (gateIsOpen || list.getMembersCount() == 1);
         Role role = role(chain, list, member);
         boolean due =
             switch (role) {

@@ -1,6 +1,8 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Gone;
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Loss;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.port.Probe;
@@ -23,18 +25,25 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Recall;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Reads what one superseded list has of a name, for the {@link Heir}. A list is read from its
  * holder alone, who has everything, or else from all its standbys, one of whom has every change
  * that was acknowledged. Either read stops the list from changing the name.
+ *
+ * <p>A holder whose copies are {@linkplain Gone older} does not have everything. If its standbys
+ * are sound they are read instead, and otherwise the newest of all copies that are left wins. See
+ * journal/newest-copy-wins.md.
  *
  * <p>After a loss, other seats keep, drop or start an object by what a list shows. So it must show
  * the same record whoever answers, and a change that only its holder has is passed over. See
@@ -44,6 +53,7 @@ final class ListReader {
   /** Whose word an answer is. */
   enum Source {
     STANDBYS,
+    /** It stands for all the holder's lists. */
     HOLDER,
     /** The holder's, of a change that only a standby which is gone could have confirmed. */
     HOLDER_UNCONFIRMED
@@ -135,7 +145,58 @@ final class ListReader {
           && wasRebuilt(holder.getId())) {
         return Async.refused(outwaiting());
       }
-      return askHolder().handle(this::fromHolder, this::withoutHolder);
+      if (!isOlder(holder.getId())
+          || missing().atMember(list, holder.getId()) == Loss.SHARD
+          || holdersLists().allMatch(each -> each.getMembersCount() == 1)) {
+        return askHolder().handle(this::fromHolder, this::withoutHolder);
+      }
+      if (leftNanos > 0) {
+        return Async.refused(outwaiting());
+      }
+      return missing().atStandbys(list) == Loss.NOTHING ? fromStandbys() : fromAllThatAreLeft();
+    }
+
+    /** The holder's record may be from an earlier list, whose standbys then have a later one. */
+    private Async<Shown> fromAllThatAreLeft() {
+      probe.count("handover_newest_copy");
+      var asked = new ArrayList<>(List.of(rpc.ask(holder.getId(), request().setRecall(recall))));
+      for (KeeperList each : holdersLists().toList()) {
+        Recall ofList = recall.toBuilder().setIndex(each.getIndex()).build();
+        ConfigView.standbys(each).stream()
+            .filter(standby -> stillAnswers(each, standby))
+            .forEach(standby -> asked.add(rpc.ask(standby, request().setRecallCopy(ofList))));
+      }
+      return gather(asked)
+          .map(answers -> newest(answers.getFirst(), answers.subList(1, answers.size())));
+    }
+
+    /** A survivor may have logged a move that never committed, while the others went on saving. */
+    private Shown newest(ClusterAnswer held, List<ClusterAnswer> copies) {
+      ClusterAnswer copy = copies.stream().max(BY_COPY).orElse(ClusterRpc.DONE);
+      boolean unconfirmed = held.getHead().getUnconfirmed();
+      boolean isOvertaken =
+          BY_COPY.compare(held, copy) < 0
+              || (unconfirmed && held.getHead().getSequence() <= copy.getHead().getSequence());
+      if (!isOvertaken || mayHaveForgotten(holder.getId(), held)) {
+        return shown(held, unconfirmed ? Source.HOLDER_UNCONFIRMED : Source.HOLDER);
+      }
+      finished = finished.and(FinishedMark.of(held));
+      return shown(copy, Source.HOLDER);
+    }
+
+    /** This list, and the holder's earlier ones that are unfinished. */
+    private Stream<KeeperList> holdersLists() {
+      return Stream.concat(
+          Stream.of(list),
+          configView.unfinished(record.chain()).stream()
+              .filter(each -> each.getHolderSince() == list.getHolderSince())
+              .filter(each -> each.getIndex() < list.getIndex()));
+    }
+
+    private boolean stillAnswers(KeeperList on, int standby) {
+      return missing().atMember(on, standby) != Loss.SHARD
+          || gone().lost(standby, record.served().table(), Part.with(Ids.hash(record.id())))
+              == Loss.NOTHING;
     }
 
     private Async<Shown> fromHolder(ClusterAnswer held) {
@@ -159,9 +220,11 @@ final class ListReader {
       if (leftNanos > 0) {
         throw rpc.seemsDark(holder.getId()) ? outwaiting() : refusal;
       }
-      if (isWrittenOff() && missing().atMember(list, holder.getId()) != Loss.SHARD) {
+      if (standbys.stream().anyMatch(this::isOlder)
+          || (isWrittenOff() && missing().atMember(list, holder.getId()) != Loss.SHARD)) {
         throw Refusals.unavailable(
-            "the object waits for its retired home, as a standby is gone: " + refusal.reason());
+            "the object waits for its retired home, as a standby has lost copies: "
+                + refusal.reason());
       }
       return fromStandbys();
     }
@@ -206,18 +269,23 @@ final class ListReader {
 
     private Async<Shown> fromStandbys() {
       probe.count("handover_from_standbys");
+      return gather(standbys.stream().map(this::askStandby).toList())
+          .map(answers -> shown(latestOfStandbys(answers), Source.STANDBYS));
+    }
+
+    private Async<List<ClusterAnswer>> gather(List<Async<ClusterAnswer>> asked) {
       List<Async<ClusterAnswer>> copies =
-          standbys.stream()
-              .map(standby -> askStandby(standby).map(record.permit(Memory.Use.ARRIVING)::keep))
-              .toList();
+          asked.stream().map(each -> each.map(record.permit(Memory.Use.ARRIVING)::keep)).toList();
+      String awaited =
+          isOlder(holder.getId())
+              ? "every cluster that may have its newest copy; bring those back, or retire and abandon them"
+              : "its retired home, or for all of its standbys";
       return Async.all(copies)
-          .handle(
-              answers -> Async.of(shown(latestOfStandbys(answers), Source.STANDBYS)),
+          .recover(
               refusal -> {
                 throw new Refusal(
                     ErrorCode.UNAVAILABLE,
-                    "the object waits for its retired home, or for all of its standbys: "
-                        + refusal.reason(),
+                    "the object waits for %s: %s".formatted(awaited, refusal.reason()),
                     500);
               });
     }
@@ -314,6 +382,14 @@ final class ListReader {
 
     private boolean isWrittenOff() {
       return missing().atList(list).isWrittenOff();
+    }
+
+    private boolean isOlder(int member) {
+      return gone().isOlder(member, record.served().table());
+    }
+
+    private Gone gone() {
+      return configView.losses().gone();
     }
 
     private MissingRecord missing() {

@@ -71,7 +71,9 @@ public final class Verification implements Doubt.Judge {
     }
     Optional<Survey.Sighting> rival =
         doubt.unconfirmed() ? rival(seat, doubt.candidate(), others) : Optional.empty();
-    return rival.map(Verification::pointerTo).orElseGet(() -> verdict(table, id, doubt, others));
+    return rival
+        .map(Verification::pointerTo)
+        .orElseGet(() -> verdict(table, id, loss, doubt, others));
   }
 
   /**
@@ -113,7 +115,7 @@ public final class Verification implements Doubt.Judge {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
-  private Head verdict(int table, String id, Doubt doubt, Survey.Sightings others) {
+  private Head verdict(int table, String id, Loss loss, Doubt doubt, Survey.Sightings others) {
     Head candidate = doubt.candidate();
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
@@ -142,7 +144,7 @@ public final class Verification implements Doubt.Judge {
         others.all().stream().filter(each -> !leadsTo(each.seat(), candidate)).toList());
     Head.Builder kept = candidate.toBuilder();
     // Like a blank, an older tombstone or reservation may have become an object since.
-    if (doubt.isOfOlderCopies(table)
+    if (doubt.isOfOlderCopies(table, loss)
         && (candidate.getKind() == Head.Kind.DELETED
             || candidate.getCarrying() == Head.Kind.DELETED)) {
       kept.setLost(true).clearReserved();

@@ -1,5 +1,7 @@
 package io.tenure.core.record;
 
+import io.tenure.core.config.change.Loss;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Rebuild;
@@ -43,12 +45,17 @@ public record Doubt(
     return new Doubt(other, rebuilds, mayMissReturn, unconfirmed);
   }
 
-  /** Whether an operator has kept copies of the class that may lack acknowledged writes. */
-  public boolean isOfOlderCopies(int table) {
+  /**
+   * Whether an operator has kept copies of the class that may lack acknowledged writes.
+   *
+   * @param atSeat tells whether standbys have made up for them
+   */
+  public boolean isOfOlderCopies(int table, Loss atSeat) {
     return rebuilds.stream()
         .anyMatch(
             rebuild ->
-                rebuild.getKeptTablesList().contains(table)
+                Rebuilds.keptAlone(rebuild, table)
+                    || (rebuild.getMergedTablesList().contains(table) && atSeat != Loss.NOTHING)
                     || rebuild.getSpreadTablesList().contains(table));
   }
 

@@ -42,7 +42,28 @@ public final class Losses {
    * seat may have kept the object, or started it again, as those standbys showed nothing.
    */
   public boolean needsConfirming(int seat, Head held) {
-    return held.getUnconfirmed() && gone().anyAfter(configView.seat(seat).getJoinedVersion());
+    return held.getUnconfirmed() && followsALoss(seat);
+  }
+
+  /**
+   * Whether an earlier holder of the class may still show a record that {@link #needsConfirming}.
+   */
+  boolean mayHavePassedOverAny(int table) {
+    for (ListChain chain : configView.chains(table)) {
+      for (KeeperList list : configView.unfinished(chain)) {
+        if (!list.getAbandoned()
+            && ConfigView.everHadStandbys(list)
+            && list.getHolderSince() != ConfigView.current(chain).getHolderSince()
+            && followsALoss(chain.getSubject())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean followsALoss(int seat) {
+    return gone().anyAfter(configView.seat(seat).getJoinedVersion());
   }
 
   /** Whether having no record anywhere means that the id is lost. */

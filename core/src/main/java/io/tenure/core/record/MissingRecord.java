@@ -140,13 +140,21 @@ public final class MissingRecord {
   }
 
   private Loss atHolder(Gone gone, int member, Predicate<Ruin> isItsRecord) {
+    if (gone.isAbandoned(member)) {
+      return Loss.SHARD;
+    }
     return giveUps()
         .filter(each -> gone.concerns(each.change, member))
         .map(each -> of(each, isItsRecord))
-        .reduce(gone.isAbandoned(member) ? Loss.SHARD : Loss.NOTHING, Loss::max);
+        .reduce(
+            gone.isOlder(member, chain.getTable()) ? Loss.LATEST_CHANGES : Loss.NOTHING, Loss::max);
   }
 
   private Loss atStandby(Gone gone, int member, Predicate<Ruin> isItsCopy) {
+    // An operator's word for older copies covers that cluster's own objects, and no other's.
+    if (gone.isOlder(member, chain.getTable())) {
+      return Loss.SHARD;
+    }
     boolean coarse =
         giveUps().anyMatch(each -> gone.concerns(each.change, member) && each.wasJudgedCoarsely());
     return atHolder(gone, member, coarse ? _ -> true : isItsCopy);

@@ -143,7 +143,7 @@ final class Disaster {
       world.count("operator_keep_older");
       var keep = new ConfigChange.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
-      giveUpWhatHasStandbys(survivor);
+      requireNothingLost(survivor);
     }
   }
 
@@ -190,24 +190,16 @@ final class Disaster {
         .toList();
   }
 
-  /** The rack has every write, so nothing else is lost once the older copies have been kept. */
-  private void giveUpWhatHasStandbys(Machine<Node> survivor) {
+  /** The rack has every write, so nothing is lost once the older copies have been kept. */
+  private void requireNothingLost(Machine<Node> survivor) {
     world.runFor(Duration.ofSeconds(10));
-    List<Outage> lost =
-        survivor.get().shards().unavailable().stream().filter(Outage::lost).toList();
-    for (Outage outage : lost) {
-      if (!doubtedTables().contains(outage.shard().table())) {
+    for (Outage outage : survivor.get().shards().unavailable()) {
+      if (outage.lost()) {
         throw new BrokenInvariant("ONE_RACK_HAS_EVERY_WRITE", outage.toString());
       }
     }
-    if (!lost.isEmpty()) {
-      world.count("operator_give_up_after_disaster");
-      insist(
-          () ->
-              world.await(
-                  group.persist(() -> survivor.get().giveUps().giveUp(null, "", "test", false))));
-      world.runFor(ShardLosses.OWNERS_STOP);
-    }
+    // Standbys are read only once the standing of the cluster's last seat has been outwaited.
+    world.runFor(Duration.ofSeconds(15));
   }
 
   /** For its last moments the rack logs writes, deletes and departures that no other gets. */

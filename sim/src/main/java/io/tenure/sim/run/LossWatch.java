@@ -142,6 +142,11 @@ final class LossWatch {
     Rebuild rebuild = Rebuilds.of(then, Ids.seatOf(delete.session()));
     return rebuild != null
         && rebuild.getKeptTablesList().stream()
+            .filter(
+                table ->
+                    Rebuilds.keptAlone(rebuild, table)
+                        || then.getWriteOffsList().stream()
+                            .anyMatch(each -> each.getTable() == table))
             .anyMatch(
                 table -> delete.object().startsWith(then.getClasses(table - 1).getName() + "/"));
   }

@@ -13,6 +13,7 @@ import io.tenure.core.wire.ShardsDrained;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,9 @@ class UncommittedHeirTest {
   /** Its lists from before it had standbys are unfinished, so its older copies are kept. */
   @Test
   void norInAClassWhoseOlderCopiesWereKept() {
-    var protect = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules());
+    // With a as its standby, c's list could not be read without c.
+    var standbys = Map.of("b", List.of("d", "e"), "c", List.of("d", "e"));
+    var protect = new ClassSpec("inventory", 3, true, SimGroup.INVENTORY.rules(), standbys, false);
     interruptTwice(
         "inventory",
         stage -> stage.group.change("a", new ConfigChange.ApplyClasses(List.of(protect))),
@@ -89,10 +92,9 @@ class UncommittedHeirTest {
             request -> {
               pointerCommitted |= request.getCopy().getHead().getKind() == Head.Kind.MOVED;
               return pointerCommitted
-                  ? request.hasRecall()
-                      && clusterOf(stage, request.getToSeat()).equals("c")
-                      && clusterOf(stage, request.getSubject()).equals("b")
-                  : request.hasRecallCopy();
+                  && request.hasRecall()
+                  && clusterOf(stage, request.getToSeat()).equals("c")
+                  && clusterOf(stage, request.getSubject()).equals("b");
             });
     // The object's own survey must meet a's new pointer, and not the one that it replaces.
     faults.drop(

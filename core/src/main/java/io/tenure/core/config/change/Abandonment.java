@@ -32,9 +32,8 @@ final class Abandonment {
     Seat latest = Collections.max(seats, Comparator.comparingLong(Seat::getRemovedVersion));
     requireOutwaited(next.getLeases(), latest, world);
     var handovers = new Handovers(next.build(), world);
-    if (!holdsUpAGiveUp(next, seats)) {
-      requireNothingToSave(handovers, seats);
-    }
+    // Closed shards hand nothing over, and may yet turn out to need the cluster.
+    requireNothingToSave(new Handovers(Rebuilds.withClosedShardsKept(next.build()), world), seats);
     seats.stream()
         .filter(seat -> !handovers.safeToSwitchOff(seat.getClusterId()))
         .forEach(seat -> requireOutOfEveryonesSight(next, seat, world));
@@ -137,15 +136,6 @@ final class Abandonment {
             2_000);
       }
     }
-  }
-
-  /**
-   * Its handover may then need the very shards that stay closed until it is abandoned. A list that
-   * can finish without the cluster still does.
-   */
-  private static boolean holdsUpAGiveUp(Configuration.Builder next, List<Seat> seats) {
-    return next.getClassesList().stream()
-        .anyMatch(type -> new OlderCopies(next, type.getTable()).waitForAny(seats));
   }
 
   /**

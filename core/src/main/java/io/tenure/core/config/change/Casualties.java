@@ -1,5 +1,6 @@
 package io.tenure.core.config.change;
 
+import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -10,6 +11,7 @@ import io.tenure.core.wire.WriteOff;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** What a configuration's own change has lost for good, in words for the operator who makes it. */
 public final class Casualties {
@@ -29,6 +31,14 @@ public final class Casualties {
     next.getWriteOffsList().stream()
         .filter(writeOff -> writeOff.getVersion() == next.getVersion())
         .forEach(casualties::addWrittenOff);
+    Gone feared = Gone.in(Rebuilds.withClosedShardsKept(next));
+    new ChainIndex(next)
+        .all().stream()
+            .filter(chain -> !ChainId.isDirectory(chain))
+            .forEach(
+                chain ->
+                    Chains.superseded(chain)
+                        .forEach(list -> casualties.addOlder(feared, chain, list)));
     return List.copyOf(casualties.lost);
   }
 
@@ -52,6 +62,37 @@ public final class Casualties {
       if (list.getAbandoned() && Gone.in(next).abandons(members) && !before.abandons(members)) {
         lost.add(objectsOf(next, chain, Seats.byId(next, list.getMembers(0))));
       }
+    }
+  }
+
+  /** What follows from copies that are older, or will be unless a rebuilt cluster says not. */
+  private void addOlder(Gone feared, ListChain chain, KeeperList list) {
+    int table = chain.getTable();
+    List<Integer> members = list.getMembersList();
+    Gone gone = Gone.in(next);
+    IntPredicate isHit = member -> gone.wentAfter(next.getVersion() - 1, member, table, Part.ANY);
+    if (members.size() == 1 || members.stream().noneMatch(isHit::test)) {
+      return;
+    }
+    Seat holder = Seats.byId(next, members.getFirst());
+    String objects = objectsOf(next, chain, holder);
+    Loss atWorst = feared.ofList(table, members);
+    String unless =
+        atWorst == gone.ofList(table, members)
+            ? ""
+            : ", unless a rebuilt cluster can say --unchanged";
+    if (atWorst == Loss.LATEST_CHANGES) {
+      lost.add("any writes that no copy has left of the " + objects + unless);
+    } else if (!unless.isEmpty()) {
+      lost.add(objects + unless);
+    }
+    if (isHit.test(holder.getId())
+        && feared.isOlder(holder.getId(), table)
+        && gone.gaveUp(holder.getId(), table, Part.ANY) == Loss.SHARD) {
+      lost.add(
+          ("%s's older copies of the %s objects, which `tenure cluster recover --keep-older` serves"
+                  + " should a standby lack them")
+              .formatted(holder.getCluster(), className(next, table)));
     }
   }
 
@@ -80,7 +121,8 @@ public final class Casualties {
     if (writeOff.getTable() == ChainId.DIRECTORY) {
       lost.add(
           "some directory entries. Their objects are still found, but a new name is LOST if it could be that of a lost object");
-    } else {
+    } else if (writeOff.getMembersCount() > 1
+        && Gone.in(next).writesOffAny(writeOff.getTable(), writeOff.getMembersList())) {
       lost.add(
           "the %s objects that both %s and one of its standbys have lost"
               .formatted(

@@ -24,7 +24,8 @@ public final class Gate {
     return Stream.of(
             proposed.getUpgradedVersion(),
             proposed.getGateVersion(),
-            proposed.getClassHeirsVersion())
+            proposed.getClassHeirsVersion(),
+            proposed.getMergedVersion())
         .anyMatch(version -> version != 0 && version != proposed.getVersion());
   }
 
@@ -56,6 +57,9 @@ public final class Gate {
     }
     if (next.getSeatsList().stream().anyMatch(seat -> seat.getClassHeirsCount() > 0)) {
       next.setClassHeirsVersion(next.getVersion());
+    }
+    if (next.getRebuildsList().stream().anyMatch(each -> each.getMergedTablesCount() > 0)) {
+      next.setMergedVersion(next.getVersion());
     }
   }
 }

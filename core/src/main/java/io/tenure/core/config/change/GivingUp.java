@@ -29,12 +29,7 @@ final class GivingUp {
   private GivingUp() {}
 
   /** Returns the change's summary. The next configuration's chains have been pruned. */
-  static String apply(Configuration.Builder next, ConfigChange.GiveUp change, Surroundings world) {
-    for (int table : change.shards().keySet()) {
-      var copies = new OlderCopies(next, table);
-      copies.requireNoDarkStandby(change, world);
-      copies.requireNoLossAtAStandby(change, world);
-    }
+  static String apply(Configuration.Builder next, ConfigChange.GiveUp change) {
     ShardLoss loss = record(next, change);
     // An earlier release would give the places back to the seat that forgot.
     if (Gate.isOpen(next)

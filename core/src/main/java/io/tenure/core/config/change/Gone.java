@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.protocol.Ids;
@@ -14,6 +15,9 @@ import java.util.stream.LongStream;
  * The one rule for members that forgot. A list's member is <b>gone</b> for a name if it was
  * abandoned, or has given up the name's shard. It is then never counted and never awaited. If too
  * few members are left to tell what the list had, the list is <b>written off</b> for that name.
+ *
+ * <p>A member is <b>older</b> if it was rebuilt, and an operator has kept copies that may lack
+ * writes. They are still read, but prove nothing: as a standby it counts as gone.
  *
  * <p>Members are seats, and names are given by their hashes. So a shard counts here even if only
  * damaged records of it were given up; {@code record.MissingRecord} tells their ids from the rest.
@@ -63,21 +67,20 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return gaveUpAfter(0, member, table, part);
   }
 
-  /** Whether one change gave up every shard that it had of the table. */
-  boolean gaveUpAll(int member, int table) {
-    return configuration.getLossesList().stream()
-        .filter(loss -> concerns(loss, member))
-        .anyMatch(
-            loss ->
-                loss.getTablesList().stream()
-                    .filter(lost -> lost.getTable() == table && lost.getRuinedCount() == 0)
-                    .anyMatch(lost -> lost.getIndexesCount() == loss.getShardCount()));
+  public boolean isOlder(int member, int table) {
+    return isOlderAfter(0, member, table);
   }
 
-  /** Whether it was abandoned, or gave any of them up, in a later version than that one. */
+  /** Whether it has all that it was ever given of the table. */
+  public boolean isSound(int member, int table) {
+    return lost(member, table, Part.ANY) == Loss.NOTHING && !isOlder(member, table);
+  }
+
+  /** Whether it was abandoned, gave any of them up or became older, in a later version. */
   public boolean wentAfter(long version, int member, int table, Part part) {
     return (isAbandoned(member) && !new Gone(configuration, version).isAbandoned(member))
-        || gaveUpAfter(version, member, table, part).isWrittenOff();
+        || gaveUpAfter(version, member, table, part).isWrittenOff()
+        || isOlderAfter(version, member, table);
   }
 
   /** A class's list is read from its holder or all its standbys, and a slot's from a quorum. */
@@ -86,7 +89,21 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     long gone = members.stream().filter(isGone).count();
     return table == ChainId.DIRECTORY
         ? members.size() - gone < Places.quorumOnceSuperseded(members.size())
-        : isGone.test(members.getFirst()) && gone >= Math.min(2, members.size());
+        : isGone.test(members.getFirst())
+            && (gone >= Math.min(2, members.size())
+                || members.stream().skip(1).anyMatch(standby -> isOlder(standby, table)));
+  }
+
+  /** The most that a list has lost of any name. */
+  Loss ofList(int table, List<Integer> members) {
+    if (writesOffAny(table, members)) {
+      return Loss.SHARD;
+    }
+    boolean standbysHaveAll =
+        members.size() > 1 && members.stream().skip(1).allMatch(each -> isSound(each, table));
+    return isOlder(members.getFirst(), table) && !standbysHaveAll
+        ? Loss.LATEST_CHANGES
+        : Loss.NOTHING;
   }
 
   /** Whether abandonments alone write a class's list off, and so for every name. */
@@ -107,7 +124,11 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     int seat = chain.getSubject();
     return chain.getListsList().getLast().getAfterLoss()
         || configuration.getWriteOffsList().stream()
-            .anyMatch(each -> each.getTable() == table && each.getSubjectsList().contains(seat))
+            .filter(each -> each.getTable() == table && each.getSubjectsList().contains(seat))
+            .anyMatch(
+                each ->
+                    new Gone(configuration, each.getVersion())
+                        .writesOffAny(table, each.getMembersList()))
         || configuration.getLossesList().stream()
             .flatMap(loss -> loss.getTablesList().stream())
             .anyMatch(lost -> lost.getTable() == table && lost.getKeptAloneList().contains(seat));
@@ -146,6 +167,19 @@ public record Gone(ConfigurationOrBuilder configuration, long asOf) {
     return seat.getClusterId() == loss.getClusterId()
         && seat.getJoinedVersion() < loss.getVersion()
         && loss.getVersion() <= asOf;
+  }
+
+  /** It has been older since its rebuild, but hosts hear of that only with the operator's word. */
+  private boolean isOlderAfter(long version, int member, int table) {
+    for (Rebuild rebuild : configuration.getRebuildsList()) {
+      if (rebuild.getMergedTablesList().contains(table)
+          && rebuild.getTrustedIn() > version
+          && rebuild.getVersion() <= asOf
+          && Rebuilds.concerns(rebuild, Seats.byId(configuration, member))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Loss gaveUpAfter(long version, int member, int table, Part part) {

@@ -113,11 +113,7 @@ public final class Handovers {
                     member -> answers.test(Seats.byId(configuration, member).getClusterId())));
     List<Integer> able = requireNonNull(byAnswer.get(true));
     var sweeps =
-        new Sweeps(
-            able,
-            able.stream()
-                .filter(m -> !gone.gaveUp(m, chain.getTable(), Gone.Part.ANY).isWrittenOff())
-                .toList());
+        new Sweeps(able, able.stream().filter(m -> gone.isSound(m, chain.getTable())).toList());
     List<Integer> dark = requireNonNull(byAnswer.get(false));
     boolean lacksHolder = dark.contains(list.getMembers(0)) && world.needsHolder(chain, list);
     return sweeps.finish(configuration, chain, list) && !lacksHolder ? List.of() : dark;

@@ -7,7 +7,7 @@ package io.tenure.core.config.change;
 public enum Loss {
   /** A record's absence is proof. */
   NOTHING,
-  /** An operator has kept older copies after a rebuild. Only a seat has this loss. */
+  /** An operator has kept older copies after a rebuild, and no standbys make up for them. */
   LATEST_CHANGES,
   /** A record may have been given up as damaged. The shard's others are still there. */
   RECORD,

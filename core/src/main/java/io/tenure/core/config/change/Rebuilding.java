@@ -2,11 +2,12 @@ package io.tenure.core.config.change;
 
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Rebuild;
-import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */
 final class Rebuilding {
@@ -94,10 +96,7 @@ final class Rebuilding {
     return "confirm that %s was unchanged".formatted(word.cluster());
   }
 
-  /**
-   * Where other clusters have copies of all, those are the later, so the table is left to give up.
-   * The word stands, and keeps the table if a later one shows that they may be older too.
-   */
+  /** Opens the cluster's shards with what they have. Heirs still take a standby's later copy. */
   static String keepOlder(
       Configuration.Builder next, ConfigChange.KeepOlder change, Surroundings world) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
@@ -105,57 +104,60 @@ final class Rebuilding {
     if (rebuilds.isEmpty() && inherited.isEmpty()) {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
     }
-    inherited.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
-    rebuilds.forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()).setKeepsOlder(true));
-    var elsewhere = new TreeSet<String>();
-    for (ObjectClass type : next.getClassesList()) {
-      int table = type.getTable();
-      long putBackIn =
-          rebuilds.isEmpty() || !change.putBack().contains(table)
-              ? 0
-              : rebuilds.getLast().getVersion();
-      List<Rebuild.Builder> asking =
-          next.getRebuildsBuilderList().stream()
-              .filter(each -> each.getKeepsOlder() && !each.getKeptTablesList().contains(table))
-              .filter(
-                  each ->
-                      each.getOlderTablesList().contains(table) || each.getVersion() == putBackIn)
-              .toList();
-      var copies = new OlderCopies(next, table);
-      copies.keep(asking);
-      asking.stream()
-          .filter(each -> each.getKeptTablesList().contains(table) || !copies.areStillListed(each))
-          .forEach(each -> doubtOnly(each, other -> other != table));
-
-      for (Rebuild.Builder each : asking) {
-        Seat seat = Seats.of(next, each.getClusterId());
-        if (seat != null
-            && each.getClusterId() != change.clusterId()
-            && each.getKeptTablesList().contains(table)) {
-          elsewhere.add(
-              "; %s now keeps its older copies of %s".formatted(seat.getCluster(), type.getName()));
+    Stream.concat(inherited.stream(), rebuilds.stream())
+        .forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
+    // Only heirs judge copies, and they are joined.
+    List<String> notUpgraded =
+        Seats.names(
+            next.getSeatsList().stream()
+                .filter(
+                    each ->
+                        each.getRemovedVersion() == 0 || each.getClusterId() == change.clusterId())
+                .filter(each -> !world.release(each.getClusterId()).atLeast(Release.V0_5))
+                .toList());
+    var left = new TreeSet<String>();
+    for (Rebuild.Builder rebuild : rebuilds) {
+      for (ObjectClass type : next.getClassesList()) {
+        int table = type.getTable();
+        boolean isClosed =
+            rebuild.getOlderTablesList().contains(table)
+                || (rebuild == rebuilds.getLast() && change.putBack().contains(table));
+        if (isClosed && !keep(next, rebuild, table, notUpgraded.isEmpty())) {
+          left.add(type.getName());
         }
       }
     }
-    return "keep the older copies of "
-        + change.cluster()
-        + protectedOutcome(next, rebuilds)
-        + String.join("", elsewhere);
+    String summary = "keep the older copies of " + change.cluster();
+    return left.isEmpty()
+        ? summary
+        : "%s, not of %s; repeat this once %s runs %s"
+            .formatted(
+                summary, String.join(", ", left), String.join(", ", notUpgraded), Release.V0_5);
   }
 
-  /** An operator cannot tell beforehand what the word does to these classes. */
-  private static String protectedOutcome(Configuration.Builder next, List<Rebuild.Builder> own) {
-    var outcome = new StringBuilder();
-    for (ObjectClass type : next.getClassesList()) {
-      if (own.stream().anyMatch(each -> each.getOlderTablesList().contains(type.getTable()))) {
-        outcome.append(", not of ").append(type.getName());
-      } else if (type.getSurvivesCluster()
-          && !own.isEmpty()
-          && own.getLast().getKeptTablesList().contains(type.getTable())) {
-        outcome.append(", also of ").append(type.getName());
+  /** False if the table must stay closed. Once all of it was handed over, nothing is kept. */
+  private static boolean keep(
+      Configuration.Builder next, Rebuild.Builder rebuild, int table, boolean mayMerge) {
+    List<KeeperList> listed =
+        next.getChainsList().stream()
+            .filter(chain -> chain.getTable() == table)
+            .flatMap(chain -> chain.getListsList().stream())
+            .filter(
+                list ->
+                    list.getMembersList().stream()
+                        .anyMatch(member -> Rebuilds.concerns(rebuild, Seats.byId(next, member))))
+            .toList();
+    if (!listed.isEmpty() && !rebuild.getKeptTablesList().contains(table)) {
+      if (listed.stream().anyMatch(list -> list.getMembersCount() > 1)) {
+        if (!mayMerge) {
+          return false;
+        }
+        rebuild.addMergedTables(table);
       }
+      rebuild.addKeptTables(table);
     }
-    return outcome.toString();
+    doubtOnly(rebuild, other -> other != table);
+    return true;
   }
 
   private static List<Rebuild.Builder> rebuildsOf(Configuration.Builder next, long cluster) {

@@ -18,9 +18,6 @@ public interface Surroundings {
   /** Whether it answered, and can place every shard of the table and save in it. */
   boolean saves(long cluster, int table);
 
-  /** Whether it answered that a shard of the table is lost, and not yet given up. */
-  boolean hasLost(long cluster, int table);
-
   /** How many hosts it has; 0 if it did not answer. */
   int hosts(long cluster);
 

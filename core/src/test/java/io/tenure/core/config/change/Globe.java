@@ -127,11 +127,6 @@ final class Globe implements Surroundings {
   }
 
   @Override
-  public boolean hasLost(long cluster, int table) {
-    return false;
-  }
-
-  @Override
   public int hosts(long cluster) {
     return hosts.applyAsInt((int) cluster);
   }
