@@ -21,9 +21,12 @@ public final class Visit implements AutoCloseable {
   private final String session;
   private final int apiLevel;
   private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
+  private volatile String position;
   private Granted grant = new Granted("0", 0);
 
-  private record Opened(String session, int ttlMs, int apiLevel) {}
+  private record Opened(String session, int ttlMs, int apiLevel, String position) {}
+
+  private record Renewed(String position) {}
 
   private record Tombstone(String epoch, long erasedAt) {}
 
@@ -36,6 +39,7 @@ public final class Visit implements AutoCloseable {
     Opened opened = Backoff.retrying(() -> host.post("/v1/sessions", label, Opened.class));
     session = opened.session();
     apiLevel = opened.apiLevel();
+    position = opened.position();
     long everyMs = Math.max(100, opened.ttlMs() / 5);
     var _ = renewer.scheduleAtFixedRate(this::renew, everyMs, everyMs, TimeUnit.MILLISECONDS);
   }
@@ -76,10 +80,13 @@ public final class Visit implements AutoCloseable {
       throw CommandFailure.refused(
           "erasing needs release 0.5.0 on every host; finish the upgrade, or use the tenure command of 0.4.1");
     }
-    var erasure = Map.of("session", session, "request", 1);
     try {
       Tombstone left =
-          Backoff.retrying(() -> host.post(object.path() + "/erase", erasure, Tombstone.class));
+          Backoff.retrying(
+              () -> {
+                var erasure = Map.of("session", session, "request", 1, "position", position);
+                return host.post(object.path() + "/erase", erasure, Tombstone.class);
+              });
       // Only the name's next object has the tombstone's own mark.
       return new Reach(Epochs.generationOf(Long.parseLong(left.epoch())), left.erasedAt() - 1);
     } catch (CommandFailure failure) {
@@ -122,7 +129,8 @@ public final class Visit implements AutoCloseable {
 
   private void renew() {
     try {
-      host.post("/v1/sessions/" + session + "/renew", Map.of(), Map.class);
+      position =
+          host.post("/v1/sessions/" + session + "/renew", Map.of(), Renewed.class).position();
     } catch (CommandFailure unheard) {
       // The next call says so if the session has ended.
     }

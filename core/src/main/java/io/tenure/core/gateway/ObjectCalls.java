@@ -18,6 +18,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -118,7 +119,10 @@ record ObjectCalls(
 
   private Async<Response.Builder> erase(ServedShard served, Request request, Target target) {
     Activate call = request.getActivate().toBuilder().setCreate(true).setAcceptLoss(true).build();
-    return claim(served, request.toBuilder().setActivate(call).build(), target)
+    // A late copy would destroy the name's next object, so none is served on the off chance.
+    long position = Math.max(request.getPosition(), Ids.positionOf(call.getSession()));
+    return claim(
+            served, request.toBuilder().setActivate(call).setPosition(position).build(), target)
         .then(grant -> erasures.finish(served, call, grant.getEpoch()))
         .map(Response.newBuilder()::setErased);
   }

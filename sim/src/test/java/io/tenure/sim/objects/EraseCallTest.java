@@ -122,6 +122,20 @@ final class EraseCallTest {
     assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
   }
 
+  @Test
+  void aLateCopyWithNoPositionSparesTheNextObjectUnderAnotherPrimary() {
+    Request.Builder erasure = erasure("a", RACK, "ann");
+    assertThat(stage.raw("a", erasure).hasErased()).isTrue();
+    stage.put("a", RACK, "ann", "another");
+    for (var host : stage.group.hosts("a")) {
+      host.restart();
+      stage.run(10);
+    }
+
+    assertThat(stage.raw("a", erasure).getFailure().getPosition()).isPositive();
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
+  }
+
   @ParameterizedTest
   @CsvSource({"false, a", "false, b", "true, a", "true, b"})
   void itIsUnknownUntilOtherClustersHaveHeardAndAnySessionCanRepeatIt(boolean minted, String at) {
