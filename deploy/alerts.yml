@@ -110,6 +110,14 @@ groups:
           summary: "{{ $labels.cluster }}/{{ $labels.peer }} is set aside: {{ $labels.reason }}"
           action: "`tenure status` gives the figures. It rejoins by itself once it is mended."
 
+      - alert: TenurePathBroken
+        expr: max by (cluster, from, to, drops) (last_over_time(tenure_cluster_path_broken[45s])) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The path from {{ $labels.cluster }}/{{ $labels.from }} to {{ $labels.to }} drops {{ $labels.drops }} packets"
+          action: Check the routes and firewalls between them, or for large packets the MTU. `tenure status` says whether there is a way around.
+
       - alert: TenureHostInactive
         expr: tenure_active == 0 and tenure_joined == 1 and on (cluster) max by (cluster) (tenure_active) == 1
         for: 5m

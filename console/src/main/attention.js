@@ -28,6 +28,7 @@ export function concerns({ name, state, dark, notes, hosts, layout }) {
     note(waiting, "bad", `${some(waiting, "shard")} unavailable`);
     note(shardsAtOneCopy, "bad", `${some(shardsAtOneCopy, "shard")} down to one copy`);
     layout.sick.forEach((host) => note(true, "warn", `${host.name} is set aside: ${host.reason}`));
+    layout.brokenPaths?.forEach((path) => note(true, "warn", path.text));
     note(pace.paused, "warn", "repair is paused");
     for (const { name: type, unmet, relaxed } of layout.classes) {
       note(

@@ -45,6 +45,7 @@ export interface Layout {
   lostShards: number;
   unavailable: { className: string; shard: number; reason: string }[];
   sick: { name: string; reason: string }[];
+  brokenPaths?: { text: string }[];
   pace: { paused: boolean };
   drains: { target: string; hosts: string[]; replicasLeft: number; stall?: string }[];
 }

@@ -5,7 +5,6 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.Countersigns;
 import io.tenure.core.controller.Strain;
 import io.tenure.core.gateway.ObjectService;
-import io.tenure.core.gossip.Bypasses;
 import io.tenure.core.layout.Gatekeeper;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Ports;
@@ -39,6 +38,7 @@ public final class ShardLoop {
   private final LogStore store;
   private final ShardService shards;
   private final Gatekeeper gatekeeper;
+  private final ShardPaths paths;
   private final Countersigns countersigns;
   private final ObjectService objects;
   private long toldGraceNanos;
@@ -80,13 +80,7 @@ public final class ShardLoop {
         node.shards().serveOn(toLoop, ports, messenger, work, views, store, strain::ownGraceNanos);
     gatekeeper = new Gatekeeper(ports, messenger, views, work.memory(), store);
     shards.setPolicy(gatekeeper);
-    messenger.route(
-        new Bypasses(
-            ports,
-            messenger,
-            () -> views.current().hosts(),
-            gatekeeper::mayCarry,
-            host -> views.current().hints().setAside().contains(host.peer().name())));
+    paths = new ShardPaths(ports, messenger, views, gatekeeper, controller.paths(), toLoop);
     countersigns = new Countersigns(ports, messenger, voters);
     Layout layout = node.layout();
     objects =
@@ -116,6 +110,7 @@ public final class ShardLoop {
 
   private void beat() {
     strain.beat();
+    paths.beat();
     if (strain.ownGraceNanos() != toldGraceNanos) {
       toldGraceNanos = strain.ownGraceNanos();
       noteGrace.accept(toldGraceNanos);

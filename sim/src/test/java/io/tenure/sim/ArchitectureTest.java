@@ -39,6 +39,7 @@ class ArchitectureTest {
           List.of("work"),
           List.of("store"),
           List.of("controller"),
+          List.of("path"),
           List.of("gossip", "config"),
           List.of("session"),
           List.of("view"),

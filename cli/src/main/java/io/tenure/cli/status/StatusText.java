@@ -120,6 +120,8 @@ final class StatusText {
     }
     if (layout != null) {
       text.append(list(layout.sick().stream().map(StatusText::sick).toList(), all));
+      text.append(
+          list(layout.brokenPaths().stream().map(LayoutStatus.FaultyPath::text).toList(), all));
     }
     if (layout != null && (all || !atRest(layout))) {
       text.append(LayoutText.conformance(layout));

@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.gossip.Bypasses;
 import io.tenure.core.gossip.ClusterCalls;
 import io.tenure.core.gossip.Contacts;
 import io.tenure.core.gossip.Envoy;
@@ -16,6 +15,7 @@ import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.gossip.Seeds;
+import io.tenure.core.path.Bypasses;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
@@ -75,8 +75,7 @@ public final class GroupMember implements Group {
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger);
     release = new GroupRelease(knowledge);
-    messenger.route(new Bypasses(ports, messenger, roster::frozen));
-    Bypasses.answerProbes(messenger);
+    messenger.route(Bypasses.ofControl(ports, messenger, controller));
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
     var gossip = new Gossip(ports, settings, messenger, controller, roster, knowledge, contacts);

@@ -120,6 +120,7 @@ public final class ClusterController implements Controller {
   private final Electorate electorate;
   private final RelayGroups relayGroups;
   private final Signatory signatory;
+  private final PathTable paths;
   private final LeaderLink link;
   private final Forwarder forwarder;
   private final Census census;
@@ -129,6 +130,7 @@ public final class ClusterController implements Controller {
   private final RebuildMachine rebuild = new RebuildMachine();
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
   private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
+  private @Nullable Hosts hostsInLog;
   private Runnable advanceListener = () -> {};
   private boolean confirmationDue;
 
@@ -159,9 +161,10 @@ public final class ClusterController implements Controller {
     proposer =
         new Proposals(ports.scheduler(), messenger, identity, consensus, machines, roster, upgrade);
     var follower = new LogFollower(ports, messenger, identity, machines);
+    paths = new PathTable(ports, messenger, roster, floor);
     link =
         new LeaderLink(
-            ports, messenger, tags, identity, contacts, consensus, roster, follower, strain);
+            ports, messenger, tags, identity, contacts, consensus, roster, follower, strain, paths);
     electorate = new Electorate(ports.scheduler(), messenger, consensus, roster);
     relayGroups = new RelayGroups(ports.self().name(), roster);
     signatory =
@@ -225,6 +228,7 @@ public final class ClusterController implements Controller {
             link,
             graces,
             floor,
+            paths,
             changeRoster);
     census = new Census(ports, messenger, identity, contacts, consensus, roster, link);
     var founder = new Founder(ports, identity, consensus, roster, census);
@@ -593,6 +597,22 @@ public final class ClusterController implements Controller {
   @Override
   public Electorate electorate() {
     return electorate;
+  }
+
+  @Override
+  public PathTable paths() {
+    return paths;
+  }
+
+  @Override
+  public Hosts lastKnownHosts() {
+    if (roster.admitted() || link.leader() != null || !consensus.hasLog()) {
+      return roster.frozen();
+    }
+    if (hostsInLog == null) {
+      hostsInLog = RosterMachine.replay(ports.self(), consensus.everything()).frozen();
+    }
+    return hostsInLog;
   }
 
   @Override

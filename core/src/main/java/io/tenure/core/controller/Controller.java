@@ -144,6 +144,13 @@ public interface Controller extends VoterContacts {
 
   Electorate electorate();
 
+  PathTable paths();
+
+  /**
+   * The roster; or for a restarted voter that has no leader yet, the one that its log ends with.
+   */
+  Hosts lastKnownHosts();
+
   /** That part of {@link #graceNanos()} which is due to this host's own lag. */
   long ownGraceNanos();
 

@@ -58,6 +58,7 @@ final class HostWatch {
   private final LeaderLink link;
   private final Graces graces;
   private final ReleaseFloor floor;
+  private final PathTable paths;
   private final Silences silences;
   private final VoterKeeper voters;
   private final ReachContest contest;
@@ -79,6 +80,7 @@ final class HostWatch {
       LeaderLink link,
       Graces graces,
       ReleaseFloor floor,
+      PathTable paths,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.settings = settings;
@@ -91,10 +93,11 @@ final class HostWatch {
     this.link = link;
     this.graces = graces;
     this.floor = floor;
+    this.paths = paths;
     this.commit = commit;
     silences = new Silences(ports, messenger, roster, graces);
-    voters = new VoterKeeper(ports, consensus, roster, graces, commit);
-    contest = new ReachContest(ports, messenger, identity, consensus, roster);
+    voters = new VoterKeeper(ports, consensus, roster, graces, paths, commit);
+    contest = new ReachContest(ports, messenger, consensus, roster, paths);
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
@@ -112,6 +115,7 @@ final class HostWatch {
   private void leadershipChanged() {
     watched.clear();
     graces.forget();
+    paths.forgetReports();
     if (consensus.leadingTerm() != 0) {
       silences.begin(link);
       ports.scheduler().soon(this::sweep);
@@ -235,6 +239,7 @@ final class HostWatch {
       }
       seen.gone = false;
       voters.heard(from.name(), beat);
+      paths.heard(from.name(), beat.getBrokenPathsList());
       graces.heard(from.name(), beat.getGraceNanos());
     }
     roster.record(

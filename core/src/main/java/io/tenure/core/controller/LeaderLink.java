@@ -37,6 +37,7 @@ final class LeaderLink {
   private final LogFollower follower;
   private final Vetting vetting;
   private final Strain strain;
+  private final PathTable paths;
   private final HostBeat constant;
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Runnable> onBeat = new ArrayList<>();
@@ -60,7 +61,8 @@ final class LeaderLink {
       Consensus consensus,
       RosterMachine roster,
       LogFollower follower,
-      Strain strain) {
+      Strain strain,
+      PathTable paths) {
     this.ports = ports;
     this.messenger = messenger;
     this.identity = identity;
@@ -69,6 +71,7 @@ final class LeaderLink {
     this.roster = roster;
     this.follower = follower;
     this.strain = strain;
+    this.paths = paths;
     vetting = new Vetting(ports, messenger, identity, contacts.seeds());
     constant =
         HostBeat.newBuilder()
@@ -243,6 +246,7 @@ final class LeaderLink {
               .setVoterSerial(consensus.serial())
               .setGraceNanos(sentGraceNanos)
               .setDeaf(isDeaf())
+              .addAllBrokenPaths(paths.report())
               .build());
     }
   }

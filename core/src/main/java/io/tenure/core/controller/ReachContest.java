@@ -1,13 +1,13 @@
 package io.tenure.core.controller;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
-import io.tenure.core.wire.HostQuery;
-import io.tenure.core.wire.HostReport;
 import io.tenure.core.wire.ReachQuery;
 import io.tenure.core.wire.ReachReport;
 import io.tenure.core.work.Timings;
@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,16 +35,19 @@ final class ReachContest {
 
   private static final int MOST_NAMED = 8;
 
-  /** A host that is starting or stopping may answer one count and miss the other. */
+  /**
+   * A host that is starting or stopping may answer one count and miss the other. A broken path has
+   * lasted longer.
+   */
   private static final int ROUNDS_TO_LOSE = 2;
 
   private record Count(String voter, int hosts) {}
 
   private final Ports ports;
   private final Messenger messenger;
-  private final Identity identity;
   private final Consensus consensus;
   private final RosterMachine roster;
+  private final PathTable paths;
   private Predicate<String> isFit = _ -> true;
   private List<String> missed = List.of();
   private long beganNanos;
@@ -52,14 +57,14 @@ final class ReachContest {
   ReachContest(
       Ports ports,
       Messenger messenger,
-      Identity identity,
       Consensus consensus,
-      RosterMachine roster) {
+      RosterMachine roster,
+      PathTable paths) {
     this.ports = ports;
     this.messenger = messenger;
-    this.identity = identity;
     this.consensus = consensus;
     this.roster = roster;
+    this.paths = paths;
     messenger.serve(ReachQuery.class, Messenger.Scope.CLUSTER, (_, query) -> answer(query));
     consensus.onLeadership(this::forget);
   }
@@ -76,7 +81,10 @@ final class ReachContest {
   /** On the leader, at each beat. */
   void review() {
     List<String> down =
-        roster.hosts().stream().filter(host -> !host.up()).map(ReachContest::name).toList();
+        roster.hosts().stream()
+            .filter(host -> !host.up() || paths.isBroken(host))
+            .map(ReachContest::name)
+            .toList();
     long now = ports.scheduler().nowNanos();
     if (down.isEmpty()) {
       forget();
@@ -86,7 +94,10 @@ final class ReachContest {
       beganNanos = now;
       running = true;
       int term = consensus.leadingTerm();
-      betterVoters().whenDone(better -> conclude(term, better), _ -> running = false);
+      boolean known = roster.hosts().stream().anyMatch(paths::isBroken);
+      betterVoters(known)
+          .whenDone(
+              better -> conclude(term, better, known ? 1 : ROUNDS_TO_LOSE), _ -> running = false);
     }
   }
 
@@ -95,7 +106,9 @@ final class ReachContest {
     roundsLost = 0;
   }
 
-  private Async<List<Count>> betterVoters() {
+  /** Unless a path is known to be broken, this host counts only if a voter finds a missed host. */
+  private Async<List<Count>> betterVoters(boolean known) {
+    Async<Integer> counted = known ? count(roster.hosts(), paths::reaches) : null;
     var some = new ArrayList<>(missed);
     if (some.size() > MOST_NAMED) {
       Collections.shuffle(some, ports.random());
@@ -111,7 +124,7 @@ final class ReachContest {
             counts ->
                 counts.stream().allMatch(count -> count.hosts() == 0)
                     ? Async.of(List.of())
-                    : count(roster.hosts())
+                    : requireNonNullElseGet(counted, () -> count(roster.hosts(), paths::reaches))
                         .map(own -> counts.stream().filter(count -> count.hosts() > own).toList()));
   }
 
@@ -121,6 +134,7 @@ final class ReachContest {
     return host.up()
         && !name.equals(ports.self().name())
         && consensus.hearsVoter(name, 2 * Timings.BEAT_NANOS)
+        && !paths.isNarrow(host)
         && !roster.domains().isDrained(host)
         && isFit.test(name);
   }
@@ -133,10 +147,10 @@ final class ReachContest {
         .map(report -> new Count(name(voter), report.getHosts()));
   }
 
-  private void conclude(int term, List<Count> better) {
+  private void conclude(int term, List<Count> better, int roundsToLose) {
     running = false;
     roundsLost = better.isEmpty() || consensus.leadingTerm() != term ? 0 : roundsLost + 1;
-    if (roundsLost >= ROUNDS_TO_LOSE) {
+    if (roundsLost >= roundsToLose) {
       String heir = Collections.max(better, Comparator.comparingInt(Count::hosts)).voter();
       LOG.warn(
           "{} gives way to {}, which reaches more hosts; check its routes to {}",
@@ -150,27 +164,23 @@ final class ReachContest {
 
   /** Hosts that are down are most often dead, and then the rest need not be troubled. */
   private Async<ReachReport> answer(ReachQuery query) {
-    return count(
-            roster.hosts().stream()
-                .filter(host -> query.getMissedList().contains(name(host)))
-                .toList())
-        .then(found -> found == 0 ? Async.of(0) : count(roster.hosts()))
+    Map<Boolean, List<Roster.Host>> named =
+        roster.hosts().stream()
+            .collect(partitioningBy(host -> query.getMissedList().contains(name(host))));
+    return count(named.getOrDefault(true, List.of()), paths::examine)
+        .then(
+            found ->
+                found == 0
+                    ? Async.of(0)
+                    : count(named.getOrDefault(false, List.of()), paths::reaches)
+                        .map(rest -> found + rest))
         .map(hosts -> ReachReport.newBuilder().setHosts(hosts).build());
   }
 
-  private Async<Integer> count(List<Roster.Host> hosts) {
-    return Async.all(hosts.stream().map(this::answers).toList())
+  private Async<Integer> count(
+      List<Roster.Host> hosts, Function<Roster.Host, Async<Boolean>> reaches) {
+    return Async.all(hosts.stream().map(reaches).toList())
         .map(answers -> Collections.frequency(answers, true));
-  }
-
-  private Async<Boolean> answers(Roster.Host host) {
-    return messenger
-        .call(host.peer().address(), HostQuery.getDefaultInstance(), HostReport.class, PROBE_NANOS)
-        .map(
-            report ->
-                report.getClusterId() == identity.clusterId()
-                    && report.getName().equals(name(host)))
-        .recover(_ -> Async.of(false));
   }
 
   private static String name(Roster.Host host) {

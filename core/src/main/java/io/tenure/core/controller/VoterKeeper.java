@@ -30,6 +30,7 @@ final class VoterKeeper {
   private final Consensus consensus;
   private final RosterMachine roster;
   private final Graces graces;
+  private final PathTable paths;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Long> serialsHeld = new HashMap<>();
   private long watchingSinceNanos;
@@ -41,11 +42,13 @@ final class VoterKeeper {
       Consensus consensus,
       RosterMachine roster,
       Graces graces,
+      PathTable paths,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.consensus = consensus;
     this.roster = roster;
     this.graces = graces;
+    this.paths = paths;
     this.commit = commit;
     watchingSinceNanos = ports.scheduler().nowNanos();
     reviewedNanos = watchingSinceNanos;
@@ -83,7 +86,7 @@ final class VoterKeeper {
     var health = new LinkedHashMap<Voter, VoterPlan.Health>();
     voters.forEach(voter -> health.put(voter, healthOf(voter, now)));
     List<String> names = voters.stream().map(Voter::name).toList();
-    switch (VoterPlan.next(roster.hosts(), health, roster.domains())) {
+    switch (VoterPlan.next(roster.hosts(), health, roster.domains(), paths.ofCluster())) {
       case VoterPlan.Add(var candidates) -> {
         // At random, so that one host with a stuck disk does not hold up every attempt.
         Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();

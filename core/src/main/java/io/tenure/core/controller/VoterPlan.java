@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which one change brings the voters nearer to the right number, alive, off drained hosts and
- * spread over failure domains.
+ * spread over failure domains, with paths between them that outlast the loss of any one.
  *
  * <p>A silent voter goes only after its successor has come: it may just be cut off, and among two
  * voters one lost disk stops the cluster. One that is gone for certain goes first, since it adds
@@ -45,11 +45,17 @@ final class VoterPlan {
   private final List<Roster.Host> hosts;
   private final Map<Voter, Health> voters;
   private final FailureDomains domains;
+  private final BrokenPaths paths;
   private final int wanted;
   // The domains of each voter that still counts, by its name.
   private final Map<String, List<String>> living = new TreeMap<>();
 
-  private VoterPlan(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
+  private VoterPlan(
+      List<Roster.Host> hosts,
+      Map<Voter, Health> voters,
+      FailureDomains domains,
+      BrokenPaths paths) {
+    this.paths = paths;
     this.hosts = hosts;
     this.voters = voters;
     this.domains = domains;
@@ -77,8 +83,12 @@ final class VoterPlan {
     return Math.max(wanted(staying), hosts.size() >= 3 ? 3 : 1);
   }
 
-  static Step next(List<Roster.Host> hosts, Map<Voter, Health> voters, FailureDomains domains) {
-    return new VoterPlan(hosts, voters, domains).next();
+  static Step next(
+      List<Roster.Host> hosts,
+      Map<Voter, Health> voters,
+      FailureDomains domains,
+      BrokenPaths paths) {
+    return new VoterPlan(hosts, voters, domains, paths).next();
   }
 
   private Step next() {
@@ -104,7 +114,9 @@ final class VoterPlan {
       return offDrained;
     }
     if (voters.size() > wanted) {
-      Comparator<Voter> leftBehind = Comparator.comparingLong(v -> crowding(List.of(), v));
+      Comparator<Voter> leftBehind =
+          Comparator.<Voter>comparingLong(v -> -paths.apart(v.name(), names))
+              .thenComparingLong(v -> crowding(List.of(), v));
       return healthy
           ? new Remove(with(Health.ANSWERING).stream().min(leftBehind).orElseThrow())
           : new Stay();
@@ -119,7 +131,27 @@ final class VoterPlan {
     if (voters.size() < wanted) {
       return add(spares);
     }
-    return healthy ? exchange(spares) : new Stay();
+    List<Roster.Host> connected = connected(spares);
+    if (!healthy || connected.isEmpty()) {
+      return new Stay();
+    }
+    return dependsOnOne(names) ? add(connected) : exchange(connected);
+  }
+
+  /** Whether broken paths would leave the other voters with no leader, were one of them lost. */
+  private boolean dependsOnOne(List<String> names) {
+    return with(Health.ANSWERING).stream().anyMatch(voter -> paths.apart(voter.name(), names) > 0)
+        && names.size() > 2
+        && names.stream()
+            .map(lost -> names.stream().filter(name -> !name.equals(lost)).toList())
+            .anyMatch(left -> !paths.oneReaches(Electorate.majorityOf(names.size()), left));
+  }
+
+  /** Those that are not known to be cut from any voter. */
+  private List<Roster.Host> connected(List<Roster.Host> among) {
+    return among.stream()
+        .filter(host -> paths.apart(host.peer().name(), living.keySet()) == 0)
+        .toList();
   }
 
   /** Null if no voter is on a drained host, or none of those can be done without. */
@@ -156,7 +188,9 @@ final class VoterPlan {
   }
 
   private Step add(List<Roster.Host> from) {
-    return new Add(best(from, added -> crowding(added, null)).getValue());
+    List<Roster.Host> connected = connected(from);
+    return new Add(
+        best(connected.isEmpty() ? from : connected, added -> crowding(added, null)).getValue());
   }
 
   /** The least cost, and the hosts whose domains have it. */

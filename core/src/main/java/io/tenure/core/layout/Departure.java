@@ -1,20 +1,25 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.wire.BrokenPath;
 import io.tenure.core.wire.ShardState;
 import io.tenure.placement.Explainer;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Reshuffle;
 import io.tenure.placement.Site;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes for some hosts to leave the cluster, for good or for a while. */
@@ -73,12 +78,29 @@ final class Departure {
           }
         });
 
-    String shortfall = votes.shortfall(hosts::contains);
-    if (shortfall != null) {
-      reasons.add(shortfall);
-    }
+    var paths = new BrokenPaths(terrain.survey().getBrokenPathsList());
+    Stream.of(votes.shortfall(hosts::contains), votes.rift(hosts::contains, paths), lastWay(paths))
+        .filter(Objects::nonNull)
+        .forEach(reasons::add);
     return new StopCheck(
         target.toString(), List.copyOf(hosts), reasons.isEmpty(), replicas, reasons);
+  }
+
+  /** Null unless two hosts that stay reach each other only through these. */
+  private @Nullable String lastWay(BrokenPaths paths) {
+    for (BrokenPath path : paths.all()) {
+      List<String> ends = List.of(path.getFrom(), path.getTo());
+      if (hosts.contains(path.getVia())
+          && Collections.disjoint(hosts, ends)
+          && terrain.sites().stream()
+              .map(Site::name)
+              .filter(way -> terrain.lasting(way) && !hosts.contains(way))
+              .allMatch(way -> ends.contains(way) || paths.apart(way, ends) > 0)) {
+        return BrokenPaths.describe(path)
+            + ", and no host that stays could take that over; mend the path first";
+      }
+    }
+    return null;
   }
 
   private Optional<String> tooFewCopies(Table table, List<ShardState> shards, int needed) {

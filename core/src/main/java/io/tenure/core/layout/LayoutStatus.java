@@ -1,6 +1,9 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.controller.BrokenPaths;
+import io.tenure.core.wire.BrokenPath;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one cluster's shards are from where they should be.
@@ -22,7 +25,32 @@ public record LayoutStatus(
     List<UnavailableShard> unavailable,
     RepairPace pace,
     List<DrainProgress> drains,
-    List<SickHost> sick) {
+    List<SickHost> sick,
+    @Nullable List<FaultyPath> brokenPaths) {
+
+  /**
+   * A path that fails though both its ends are up.
+   *
+   * @param drops {@code all} packets, or only {@code large} ones
+   * @param via the host that traffic goes through instead, if there is one
+   */
+  public record FaultyPath(
+      String from, String to, String drops, @Nullable String via, String text) {
+    static FaultyPath of(BrokenPath path) {
+      return new FaultyPath(
+          path.getFrom(),
+          path.getTo(),
+          path.getDropsLarge() ? "large" : "all",
+          path.getVia().isEmpty() ? null : path.getVia(),
+          BrokenPaths.describe(path));
+    }
+  }
+
+  /** A host before 0.5.0 gives none. */
+  @Override
+  public List<FaultyPath> brokenPaths() {
+    return brokenPaths == null ? List.of() : brokenPaths;
+  }
 
   /**
    * A host that is up, but is kept out of every shard that can do without it.

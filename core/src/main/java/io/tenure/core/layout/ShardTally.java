@@ -53,7 +53,8 @@ final class ShardTally {
         Stream.concat(lost.stream(), otherwiseUnavailable.stream()).limit(MAX_LISTED).toList(),
         pace,
         drains,
-        terrain.sick());
+        terrain.sick(),
+        terrain.survey().getBrokenPathsList().stream().map(LayoutStatus.FaultyPath::of).toList());
   }
 
   /** A rule by which the class is meant for other clusters; null if it has any business here. */

@@ -70,9 +70,9 @@ final class Surveyor {
     }
     return controller
         .callVoters()
-        .map(
+        .then(
             voters -> {
-              HostSurvey.Builder survey = survey().toBuilder();
+              HostSurvey.Builder survey = survey().toBuilder().clearBrokenPaths();
               voters.forEach(
                   (name, answers) -> {
                     if (answers) {
@@ -81,7 +81,10 @@ final class Surveyor {
                       survey.addSilentVoters(name);
                     }
                   });
-              return survey.build();
+              return controller
+                  .paths()
+                  .afterTrying(survey.getAnsweringVotersList())
+                  .map(paths -> survey.addAllBrokenPaths(paths.all()).build());
             });
   }
 
@@ -91,7 +94,10 @@ final class Surveyor {
 
   /** On the leader. */
   HostSurvey survey() {
-    HostSurvey.Builder survey = HostSurvey.newBuilder().setPosition(controller.position());
+    HostSurvey.Builder survey =
+        HostSurvey.newBuilder()
+            .setPosition(controller.position())
+            .addAllBrokenPaths(controller.paths().ofCluster().all());
     for (Roster.Host host : roster.hosts()) {
       SurveyedHost.Builder entry = survey.addHostsBuilder().setName(host.peer().name());
       String why = health.whyUnusable(entry.getName());

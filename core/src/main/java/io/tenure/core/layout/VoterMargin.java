@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.placement.Site;
 import java.util.List;
@@ -31,6 +32,15 @@ record VoterMargin(Terrain terrain, List<String> voters, List<String> able) {
     return left > voters.size() / 2
         ? null
         : "the controller would have only %s of its %s voters".formatted(left, voters.size());
+  }
+
+  /** Why enough voters would be left, and still elect nobody; null if they would. */
+  @Nullable String rift(Predicate<String> absent, BrokenPaths paths) {
+    List<String> left = able.stream().filter(absent.negate()).toList();
+    return shortfall(absent) != null || paths.oneReaches(voters.size() / 2 + 1, left)
+        ? null
+        : "the controller would have no leader, as its voters %s do not all reach each other; mend their network, or add a host"
+            .formatted(String.join(", ", left));
   }
 
   /** Of these drained hosts' votes, how many are yet to move. A needless last one may stay. */

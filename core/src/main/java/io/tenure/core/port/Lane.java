@@ -23,6 +23,8 @@ import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.PathProbe;
+import io.tenure.core.wire.PathQuery;
+import io.tenure.core.wire.PathReport;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.core.wire.ReachQuery;
@@ -81,6 +83,8 @@ public enum Lane {
           PeerComplaint.class,
           ContactProbe.class,
           PathProbe.class,
+          PathQuery.class,
+          PathReport.class,
           HealthProbe.class,
           HealthProbeReply.class);
 

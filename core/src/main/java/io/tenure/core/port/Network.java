@@ -29,6 +29,14 @@ public interface Network {
     return true;
   }
 
+  /**
+   * Whether the connection that carries states there has lately failed to get its bytes through.
+   * One that is only working through a long queue has not.
+   */
+  default boolean isStalled(Address to) {
+    return false;
+  }
+
   /** The released names of messages that have been renamed since. */
   Map<String, String> RELEASED_NAMES =
       Map.of(

@@ -11,6 +11,7 @@ import io.tenure.core.wire.Flat;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.LargeAnswer;
 import io.tenure.core.wire.Muster;
+import io.tenure.core.wire.PaddedProbe;
 import io.tenure.core.wire.RelayedPacket;
 import io.tenure.core.wire.RoomRecall;
 import io.tenure.core.wire.RoomRequest;
@@ -43,6 +44,7 @@ public enum Side {
           ContactProbe.class,
           AvoidContact.class,
           ShardsDrained.class,
+          PaddedProbe.class,
           Muster.class);
 
   private static final Set<Integer> SHARDS_TYPE_IDS =

@@ -251,6 +251,13 @@ public final class ClusterRpc {
     if (contact == null || contact.equals(failed) || configView.reach().seemsDark(seat)) {
       throw Refusals.unavailable("cluster " + seat.getCluster() + " cannot be reached");
     }
+    // The far side gives the object up before it answers, so one whose state cannot come must stay.
+    if ((request.hasFetch() || request.hasScout()) && messenger.paths().dropsStates(contact)) {
+      var _ = configView.control().contacted(seat, contact, false);
+      throw Refusals.unavailable(
+          "the path to cluster %s drops large packets; see `tenure status`"
+              .formatted(seat.getCluster()));
+    }
     // The contact's own call gives up first, so that silence here means the contact is silent.
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMs() + WORK_MS / 4L);
     Async<ClusterAnswer> call = messenger.call(contact, request, ClusterAnswer.class, timeoutNanos);

@@ -75,6 +75,15 @@ public final class Messenger {
 
     /** A one-way message has come through a third host. */
     default void cameThrough(Address from, Address via) {}
+
+    /** Whether only small packets get there, by any way. */
+    default boolean dropsStates(Address to) {
+      return false;
+    }
+
+    default boolean passesOn(Address from, Address to) {
+      return true;
+    }
   }
 
   /** Decides which packets of other clusters are turned away. */
@@ -132,6 +141,7 @@ public final class Messenger {
   private final Map<Lane, ServedCalls> servedByLane = new EnumMap<>(Lane.class);
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private ObjLongConsumer<Peer> newerVersionListener = (peer, newer) -> {};
+  private Consumer<Address> interruptionListener = _ -> {};
   private LongSupplier graceNanos = () -> 0;
   private Paths paths = new Paths() {};
 
@@ -218,6 +228,15 @@ public final class Messenger {
 
   public void route(Paths chooser) {
     paths = chooser;
+  }
+
+  public Paths paths() {
+    return paths;
+  }
+
+  /** Told when a silent connection of this thread's has been replaced. */
+  public void onInterruption(Consumer<Address> listener) {
+    interruptionListener = listener;
   }
 
   public void screenOtherClusters(Screen chosen) {
@@ -446,9 +465,10 @@ public final class Messenger {
 
   private void relayed(Peer lastHop, RelayedPacket envelope) {
     if (!envelope.getPassedOn()) {
-      send(
-          new Address(envelope.getTo(), envelope.getMeantFor()),
-          envelope.toBuilder().setPassedOn(true).build());
+      var to = new Address(envelope.getTo(), envelope.getMeantFor());
+      if (paths.passesOn(lastHop.address(), to)) {
+        send(to, envelope.toBuilder().setPassedOn(true).build());
+      }
       return;
     }
     Packet packet = Relays.unwrap(envelope, head.parsers.get(envelope.getTypeId()));
@@ -567,6 +587,7 @@ public final class Messenger {
     public void interrupted(Address address, Lane lane) {
       openCalls(call -> call.firstHop.equals(address) && call.lane == lane)
           .forEach(id -> giveUp(id, 1));
+      interruptionListener.accept(address);
     }
 
     @Override

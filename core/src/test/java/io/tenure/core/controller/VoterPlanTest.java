@@ -11,6 +11,7 @@ import io.tenure.core.controller.VoterPlan.Health;
 import io.tenure.core.controller.raft.Voter;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
+import io.tenure.core.wire.BrokenPath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class VoterPlanTest {
   private final Map<Voter, Health> voters = new LinkedHashMap<>();
   private final FailureDomains domains = new FailureDomains();
+  private BrokenPaths paths = new BrokenPaths(List.of());
   private List<Roster.Host> hosts = List.of();
 
   VoterPlanTest() {
@@ -103,6 +105,36 @@ class VoterPlanTest {
     assertThat(steps()).isEmpty();
   }
 
+  @Test
+  void ofThreeVotersOneThatIsCutFromAnotherGivesItsVoteToASpare() {
+    cluster("a1 b1 c1 d1", LEADING, ANSWERING, ANSWERING);
+    cut("b1-c1");
+    assertThat(steps()).containsExactly("+d1", "-b1");
+  }
+
+  @Test
+  void aSpareThatIsCutFromAVoterTakesNoVote() {
+    cluster("a1 b1 c1 d1", LEADING, ANSWERING, ANSWERING);
+    cut("b1-c1 d1-a1");
+    assertThat(steps()).isEmpty();
+  }
+
+  @Test
+  void fiveVotersPutUpWithABrokenPathThatCostsThemNoMajority() {
+    cluster("a1 b1 c1 d1 e1 f1", LEADING, ANSWERING, ANSWERING, ANSWERING, ANSWERING);
+    cut("b1-c1");
+    assertThat(steps()).isEmpty();
+  }
+
+  private void cut(String pairs) {
+    paths =
+        new BrokenPaths(
+            Arrays.stream(pairs.split(" ", -1))
+                .map(pair -> pair.split("-", -1))
+                .map(ends -> BrokenPath.newBuilder().setFrom(ends[0]).setTo(ends[1]).build())
+                .toList());
+  }
+
   /** The first hosts are the voters. */
   private void cluster(String names, Health... health) {
     hosts = Arrays.stream(names.split(" ", -1)).map(VoterPlanTest::host).toList();
@@ -116,7 +148,7 @@ class VoterPlanTest {
   private List<String> steps() {
     var steps = new ArrayList<String>();
     while (steps.size() < 10) {
-      switch (VoterPlan.next(hosts, voters, domains)) {
+      switch (VoterPlan.next(hosts, voters, domains, paths)) {
         case VoterPlan.Add(List<Roster.Host> candidates) -> {
           voters.put(voter(candidates.getFirst()), ANSWERING);
           steps.add("+" + candidates.getFirst().peer().name());

@@ -83,6 +83,11 @@ public final class LabNetwork implements Network {
   }
 
   @Override
+  public boolean isStalled(Address to) {
+    return real.isStalled(to);
+  }
+
+  @Override
   public boolean mayBeAt(Peer peer, Address alias) {
     return real.mayBeAt(peer, alias);
   }

@@ -80,6 +80,11 @@ public final class Sickness {
       }
 
       @Override
+      public boolean isStalled(Address to) {
+        return network.isStalled(to);
+      }
+
+      @Override
       public boolean mayBeAt(Peer peer, Address alias) {
         return network.mayBeAt(peer, alias);
       }

@@ -229,6 +229,19 @@ final class Gauges {
       String help = "A host that is set aside, and why";
       add("cluster_host_sick", help, 1, "peer", host.name(), "reason", host.kind());
     }
+    for (LayoutStatus.FaultyPath path : layout.brokenPaths()) {
+      String help = "A path that drops all packets or large ones, though both its ends are up";
+      add(
+          "cluster_path_broken",
+          help,
+          1,
+          "from",
+          path.from(),
+          "to",
+          path.to(),
+          "drops",
+          path.drops());
+    }
     add("cluster_shards_lost", "Shards of which no disk has a current copy", layout.lostShards());
     add("cluster_shards_unavailable", "Shards that refuse all calls", layout.unavailableShards());
     add("cluster_shards_at_one_copy", "Shards down to their last copy", layout.shardsAtOneCopy());

@@ -105,7 +105,7 @@ final class Link extends Framed {
   Link newSpare(Outbox itsOutbox, Peer self) {
     spare = new Link(network, itsOutbox, self, address, way, redials + 1);
     spare.forerunner = this;
-    if (reviews <= restReviews + MOST_REST_REVIEWS && redials > 0) {
+    if (isFreshSpare()) {
       spare.restReviews = Math.min(2 * restReviews + 1, MOST_REST_REVIEWS);
     }
     return spare;
@@ -118,6 +118,15 @@ final class Link extends Framed {
   /** Whether it is a spare that was given up, or whose forerunner is no longer silent. */
   boolean isNeedless() {
     return forerunner != null && (parting || !forerunner.isSilent());
+  }
+
+  /** A new link in a silent one's place carries small packets, until the next large one. */
+  boolean isStalled() {
+    return peer == null || isSilent() || isFreshSpare();
+  }
+
+  private boolean isFreshSpare() {
+    return redials > 0 && reviews <= restReviews + MOST_REST_REVIEWS;
   }
 
   int redials() {

@@ -146,6 +146,12 @@ public final class TcpNetwork implements Network {
     return reached.getOrDefault(address, Set.of()).contains(host);
   }
 
+  @Override
+  public boolean isStalled(Address to) {
+    Link link = states.get(to);
+    return link != null && link.isStalled();
+  }
+
   Guard guard() {
     return guard;
   }

@@ -28,6 +28,7 @@ public final class SimNetwork {
   private static final FlatReader FLAT =
       ServiceLoader.load(FlatReader.class).findFirst().orElseThrow();
   private static final int MAX_NAMES = 3;
+  private static final int NARROW_BYTES = 1_400;
   private static final long MAX_DETOUR_NANOS = 2_000_000_000L;
 
   /** A packet on its way, as a filter sees it. */
@@ -93,6 +94,7 @@ public final class SimNetwork {
   private final Map<List<String>, Long> roundTrips = new HashMap<>();
   private final Map<Class<?>, Integer> typeIds = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final List<Cut> narrows = new ArrayList<>();
   private final List<Predicate<Flight>> filters = new ArrayList<>();
   private final List<Jam> jams = new ArrayList<>();
   private Consumer<Flight> watcher = flight -> {};
@@ -148,6 +150,26 @@ public final class SimNetwork {
     };
   }
 
+  /**
+   * Loses the large packets between two sides, as a wrong MTU does. A real connection would stop at
+   * each, and be replaced; here the small ones behind it just go on.
+   */
+  public Fault narrow(
+      Collection<? extends Machine<?>> side, Collection<? extends Machine<?>> other) {
+    var paths =
+        List.of(
+            new Cut(Set.copyOf(side), Set.copyOf(other)),
+            new Cut(Set.copyOf(other), Set.copyOf(side)));
+    world.trace().note("narrow " + names(side) + " - " + names(other));
+    narrows.addAll(paths);
+    return () -> narrows.removeAll(paths);
+  }
+
+  boolean isStalled(Machine<?> from, Address address) {
+    Machine<?> to = machines.get(address);
+    return to != null && crosses(narrows, from, to);
+  }
+
   /** Loses each packet that the filter matches. One that matches nothing can just watch. */
   public Fault drop(Predicate<Flight> filter) {
     filters.add(filter);
@@ -170,6 +192,7 @@ public final class SimNetwork {
   public void heal() {
     world.trace().note("heal the network");
     cuts.clear();
+    narrows.clear();
     filters.clear();
     List.copyOf(jams).forEach(this::release);
     loss = 0;
@@ -211,7 +234,9 @@ public final class SimNetwork {
     }
     var flight = new Flight(from, to, packet.body());
     watcher.accept(flight);
-    if (happens(loss) || filtered(flight)) {
+    if (happens(loss)
+        || filtered(flight)
+        || (crosses(narrows, from, to) && flight.bytes() > NARROW_BYTES)) {
       return;
     }
     Link link = link(from, to);
@@ -322,7 +347,11 @@ public final class SimNetwork {
   }
 
   private boolean isCut(Machine<?> from, Machine<?> to) {
-    for (Cut cut : cuts) {
+    return crosses(cuts, from, to);
+  }
+
+  private static boolean crosses(List<Cut> faults, Machine<?> from, Machine<?> to) {
+    for (Cut cut : faults) {
       if (cut.from().contains(from) && cut.to().contains(to)) {
         return true;
       }

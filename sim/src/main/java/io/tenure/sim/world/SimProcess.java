@@ -359,6 +359,11 @@ final class SimProcess implements Scheduler, Network {
   }
 
   @Override
+  public boolean isStalled(Address to) {
+    return world.network().isStalled(machine, to);
+  }
+
+  @Override
   public void listen(Receiver listener) {
     receiver = listener;
   }

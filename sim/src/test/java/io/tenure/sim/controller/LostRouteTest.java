@@ -191,9 +191,6 @@ class LostRouteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restarts-beside-lost-link: a restarted voter must hear the others directly",
-      withExceptions = AssertionError.class)
   void bothEndsCanBeRestartedInTurn() {
     start("111");
     held.forEach(each -> world.await(game.release(each)));

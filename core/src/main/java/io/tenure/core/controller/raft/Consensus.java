@@ -485,6 +485,9 @@ public final class Consensus {
     }
     var question = VoterQuestion.newBuilder().setEra(fence).addAllRuns(runs.all()).build();
     targets.forEach(target -> messenger.send(target, question));
+    for (Address silent : attempt.silentVoters()) {
+      messenger.noteSilence(silent, VoterQuestion.class, (attempt.rounds() - 1) * ASK_EVERY_NANOS);
+    }
     ports.scheduler().after(ASK_EVERY_NANOS, () -> ask(attempt));
   }
 

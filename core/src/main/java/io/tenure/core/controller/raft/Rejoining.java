@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What a restarted voter has heard from the others. Its disk may be an old copy, so it takes no
@@ -86,6 +87,18 @@ final class Rejoining {
     return targets;
   }
 
+  int rounds() {
+    return rounds;
+  }
+
+  List<Address> silentVoters() {
+    return silent().map(runs::addressOf).toList();
+  }
+
+  private Stream<Voter> silent() {
+    return voters.stream().filter(voter -> !voter.equals(self) && !hasAnswered(voter));
+  }
+
   boolean hopeless() {
     return aloneOnDisk && !floor.equals(ownLast);
   }
@@ -121,12 +134,7 @@ final class Rejoining {
 
   /** The silent voters, if the rest are a majority and so would do, were this disk the latest. */
   List<String> awaited() {
-    List<String> silent =
-        voters.stream()
-            .filter(voter -> !voter.equals(self) && !hasAnswered(voter))
-            .map(Voter::name)
-            .sorted()
-            .toList();
+    List<String> silent = silent().map(Voter::name).sorted().toList();
     return voters.contains(self) && !truncated && 2 * silent.size() < voters.size()
         ? silent
         : List.of();

@@ -2,6 +2,7 @@ package io.tenure.core.shard.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Ports;
@@ -51,7 +52,10 @@ final class Abdication {
     List<String> quick = well.stream().filter(this::isQuick).toList();
     List<String> heirs = quick.isEmpty() && !well.contains(ports.self().name()) ? well : quick;
     if (!heirs.isEmpty()) {
-      controller.handOver(heirs.get(ports.random().nextInt(heirs.size())));
+      BrokenPaths paths = controller.paths().ofCluster();
+      int fewest = heirs.stream().mapToInt(heir -> paths.of(heir).size()).min().orElseThrow();
+      List<String> best = heirs.stream().filter(heir -> paths.of(heir).size() == fewest).toList();
+      controller.handOver(best.get(ports.random().nextInt(best.size())));
     }
   }
 

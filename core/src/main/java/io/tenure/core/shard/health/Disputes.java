@@ -2,6 +2,7 @@ package io.tenure.core.shard.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.PathTable;
 import io.tenure.core.port.Scheduler;
 import java.util.HashSet;
 import java.util.Set;
@@ -9,15 +10,17 @@ import java.util.Set;
 /**
  * Which end of a bad link is at fault. A host that has lost its route to a rack may meet that
  * rack's hosts one at a time, so the disputes that it has just lost, or won on its word alone,
- * count against it too.
+ * count against it too, as do its broken paths.
  */
 final class Disputes {
   private static final long MEMORY_NANOS = SECONDS.toNanos(10);
 
   private final Scheduler scheduler;
+  private final PathTable paths;
   private final Testimony settled = new Testimony();
 
-  Disputes(Scheduler scheduler) {
+  Disputes(Scheduler scheduler, PathTable paths) {
+    this.paths = paths;
     this.scheduler = scheduler;
   }
 
@@ -44,6 +47,7 @@ final class Disputes {
   private int count(Testimony said, String host) {
     var opponents = new HashSet<>(said.opponents(host));
     opponents.addAll(settled.witnesses(host));
+    opponents.addAll(paths.ofCluster().of(host).keySet());
     return opponents.size();
   }
 }

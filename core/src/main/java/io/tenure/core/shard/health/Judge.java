@@ -77,7 +77,7 @@ public final class Judge {
     restraint = new Restraint(ports.scheduler(), map);
     slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
-    disputes = new Disputes(ports.scheduler());
+    disputes = new Disputes(ports.scheduler(), controller.paths());
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(

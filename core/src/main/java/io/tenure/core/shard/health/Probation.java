@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.BrokenPath;
 import io.tenure.core.wire.Verdict;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Comparator;
@@ -221,6 +223,12 @@ final class Probation {
       if (verdict == null || !isDue(process)) {
         return;
       }
+      BrokenPath deadEnd = deadEnd();
+      if (deadEnd != null) {
+        verdicts.put(as(verdict, Verdict.Kind.BAD_LINK, BrokenPaths.describe(deadEnd)));
+        startAgain();
+        return;
+      }
       answeredNanos = now();
       answers.add(answer.tookNanos());
       syncs.add(answer.syncNanos());
@@ -246,6 +254,15 @@ final class Probation {
       } else {
         verdicts.put(verdict);
       }
+    }
+
+    /** It passes the leader's small probes, but its shards with a healthy host would stop again. */
+    private @Nullable BrokenPath deadEnd() {
+      return controller.paths().ofCluster().of(process.name()).entrySet().stream()
+          .filter(path -> path.getValue().getVia().isEmpty() && quarantine.well(path.getKey()))
+          .map(Map.Entry::getValue)
+          .findFirst()
+          .orElse(null);
     }
 
     /**
