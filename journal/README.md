@@ -76,6 +76,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [sharing-packets](sharing-packets.md) | They also waited to share a packet, and no longer do; shards stay scattered |
 | [light-grants](light-grants.md) | Grants and releases carry only the record's head |
 | [failover](failover.md) | One plan and one commit replace a lost host, and the new terms open without a second |
+| [judging-paths](judging-paths.md) | A stalled connection is tried with large packets, and all judges read one table of broken paths |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [hiding-slow-hosts](hiding-slow-hosts.md) | Remedies for slow hosts, raced; shards are made whole at once |
 | [lodged-grants](lodged-grants.md) | A grant whose member is late is lodged with the controller |
