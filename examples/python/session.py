@@ -101,6 +101,7 @@ class Slot:
     unattended: bool = False  # The game has made no call since a write ended UNKNOWN.
     saving_until: float = 0  # The game was told that it is wanted, and may save until then.
     unclaimed: bool = False  # A mint whose id the game has not learned, and so cannot delete.
+    minted_version: int = 0
     ungranted: bool = False  # Its withdrawal has found no grant.
     wanted: asyncio.Event = field(default_factory=asyncio.Event)
     vacated: asyncio.Event = field(default_factory=asyncio.Event)
@@ -114,7 +115,7 @@ class Session:
         lease: wire.Lease,
         sent_at: float,
         timeout: float,
-        orphaned: Callable[[Name], None],
+        orphaned: Callable[[Name, int], None],
     ) -> None:
         self.hosts, self.timeout = hosts, timeout
         self._orphaned = orphaned  # Told of a mint that this session failed to undo.
@@ -234,7 +235,7 @@ class Session:
 
     def _vacate(self, name: Name, slot: Slot, *, orphaned: bool) -> None:
         if orphaned:
-            self._orphaned(name)
+            self._orphaned(name, slot.minted_version)
         del self.slots[name]
         slot.vacated.set()
         slot.settled.set()

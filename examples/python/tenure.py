@@ -278,6 +278,7 @@ class Tenure:
     ) -> Owned:
         slot = session.slots[name] = Slot(unclaimed=request.HasField("mint"))
         if slot.unclaimed:
+            slot.minted_version = int(request.mint.HasField("state"))
             self._before_closing(slot.settled.wait)
         try:
             grant = slot.grant = (await session.call(request, name, time.monotonic() - began)).grant
@@ -317,16 +318,18 @@ class Tenure:
             self._tidying.add(task)
             task.add_done_callback(ended)
 
-    def _orphaned(self, name: Name) -> None:
-        self._before_closing(lambda: self._delete(name))
+    def _orphaned(self, name: Name, minted_version: int) -> None:
+        self._before_closing(lambda: self._delete(name, minted_version))
 
-    async def _delete(self, name: Name) -> None:
+    async def _delete(self, name: Name, minted_version: int) -> None:
+        """A later version shows that somebody has found the object and saved it."""
         try:
-            await (await self.activate(*name, wire.WAIT)).delete()
+            orphan = await self.activate(*name, wire.WAIT)
+            await (orphan.release() if orphan.version > minted_version else orphan.delete())
         except TenureError as error:
-            if error.code in (*PASSING, wire.RULES_UNMET, wire.SESSION_EXPIRED):
+            if error.code in (*PASSING, wire.RULES_UNMET, wire.SESSION_EXPIRED, wire.STALE_EPOCH):
                 await asyncio.sleep(1)
-                self._orphaned(name)
+                self._orphaned(name, minted_version)
 
     async def _live_session(self) -> Session:
         """Each caller waits for one timeout at most, however many others wait."""

@@ -35,8 +35,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -269,6 +271,56 @@ abstract class Conformance {
     String minted = mintAndRefuseTheFirst(request -> request.getActivate().getWithdraw());
     assertThat(client.quit()).isZero();
     assertAbsent(minted);
+  }
+
+  @Test
+  void claimsAnUnknownMintAgainIfItsHoldEndsBeforeTheDelete() {
+    String minted = mintAndLoseEveryHoldUntil(_ -> {});
+    assertThat(client.quit()).isZero();
+    assertAbsent(minted);
+  }
+
+  @Test
+  void keepsAnUnknownMintThatSomebodyElseHasSaved() {
+    String minted =
+        mintAndLoseEveryHoldUntil(
+            found -> {
+              try (Owned taken = rival.activate("inventory", found, Claim.TAKE)) {
+                taken.write("theirs".getBytes(UTF_8));
+              }
+            });
+    assertThat(client.quit()).isZero();
+    assertThat(rival.look("inventory", minted).getState().toStringUtf8()).isEqualTo("theirs");
+  }
+
+  /** The mint's session ends. The next one's deletes are stale, until one was and this has run. */
+  private String mintAndLoseEveryHoldUntil(Consumer<String> meanwhile) {
+    var minted = new AtomicReference<String>();
+    var spoiling = new AtomicBoolean(true);
+    var deletes = new AtomicInteger();
+    tap.filter(
+        call -> {
+          if (call.request().hasMint() && call.response().hasGrant()) {
+            minted.set(call.response().getGrant().getId());
+            return refuseForAMinute(call, ErrorCode.UNKNOWN);
+          }
+          if (call.request().getActivate().getWithdraw()) {
+            return refuse(call, ErrorCode.SESSION_EXPIRED);
+          }
+          if (call.request().hasDelete()) {
+            deletes.incrementAndGet();
+          }
+          var answer = call.response().toBuilder();
+          if (answer.hasGrant() && spoiling.get()) {
+            answer.getGrantBuilder().setEpoch(answer.getGrant().getEpoch() - 1);
+          }
+          return answer.build();
+        });
+    assertThat(client.ask("mint inventory coins")).isEqualTo("error UNKNOWN");
+    until(() -> assertThat(deletes).hasPositiveValue());
+    meanwhile.accept(minted.get());
+    spoiling.set(false);
+    return minted.get();
   }
 
   /** Gives the id, which the game never learns. */

@@ -312,6 +312,9 @@ class TlsTest {
     var erasure = Map.of("session", session, "epoch", epoch, "erase", true);
     assertThatThrownBy(() -> owner.post(object + "delete", erasure, Map.class))
         .hasMessageContaining("may not erase");
+    assertThatThrownBy(
+            () -> owner.post(object + "erase", Map.of("session", session, "request", 9), Map.class))
+        .hasMessageContaining("may not erase");
     owner.post(object + "delete", Map.of("session", session, "epoch", epoch), Map.class);
   }
 
