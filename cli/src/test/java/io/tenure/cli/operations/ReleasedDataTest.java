@@ -12,6 +12,11 @@ import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import io.tenure.cli.certs.Authority;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Identity.Kind;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +133,41 @@ class ReleasedDataTest {
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
       assertEachTransferWasMadeOnce(lab);
+    }
+  }
+
+  @Test
+  void anUpgradedGroupAcceptsUnboundCertificatesUntilTheyAreReissued() throws IOException {
+    unpack(FIXTURES.resolve("0.4.1.zip"));
+    Path certs = folder.resolve("certs");
+    var life = Duration.ofDays(90);
+    String shared =
+        Authority.create(certs, life)
+            .issue(new Identity(Kind.HOST, "all"), List.of("127.0.0.1"), Instant.now().plus(life))
+            .text();
+    for (String cluster : CLUSTERS) {
+      Files.writeString(certs.resolve("host-" + cluster + "-h1.pem"), shared);
+    }
+    try (Lab lab = up(TOPOLOGY + "tls: true")) {
+      var operator = new Terminal(lab.host("use/h1"));
+      String tls = " --tls " + lab.host("use/h1").tls();
+      String reissue = "certs reissue --dir " + certs + tls;
+      assertThat(operator.run("status" + tls)).contains("tenure certs reissue");
+      for (String cluster : CLUSTERS) {
+        until(() -> assertThat(operator.refused(reissue)).contains(cluster + "/h1.pem"));
+        Files.move(
+            certs.resolve("reissued/" + cluster + "/h1.pem"),
+            certs.resolve("host-" + cluster + "-h1.pem"),
+            StandardCopyOption.ATOMIC_MOVE);
+      }
+      until(() -> operator.run(reissue));
+
+      assertThat(operator.run("status" + tls)).doesNotContain("reissue");
+      Path old = Files.writeString(certs.resolve("old.pem"), shared);
+      for (LabHost host : lab.hosts()) {
+        until(() -> assertThat(new Terminal(host).refused("status --tls " + old)).contains("bound to no host"));
+      }
+      until(() -> operator.run("config retire jpn --wait" + tls));
     }
   }
 
