@@ -40,6 +40,7 @@ import io.tenure.host.net.Loop;
 import io.tenure.host.net.ProtocolDetector;
 import io.tenure.host.net.TcpNetwork;
 import io.tenure.host.status.HttpAddresses;
+import io.tenure.host.tls.Binding;
 import io.tenure.host.tls.CertificateWatch;
 import io.tenure.host.tls.LimitedGateway;
 import io.tenure.host.tls.LoggedGateway;
@@ -280,6 +281,8 @@ public final class Host implements AutoCloseable {
     var node = new Node(ports, spec.settings(), spec.tags(), spec.join());
     if (spec.group() != null) {
       node.messenger().nameGroup(spec.group());
+    } else if (spec.needsGroup()) {
+      node.messenger().namedGroup().require();
     }
 
     Function<Side, Gateway> gateways =
@@ -296,6 +299,9 @@ public final class Host implements AutoCloseable {
     new TopRoutes(new ClusterTop(node, spotlight)).addTo(router);
     ServiceLoader.load(RouteSet.class)
         .forEach(routes -> routes.addTo(router.on(routes.side()), node));
+    if (guard instanceof TlsGuard tls) {
+      Binding.enforce(node, tls, router);
+    }
     OpenApi.serve(router, control);
     HttpAddresses.serve(node, router, advertisedHttpUrl());
     router.get("/v1/counters", Role.OPERATOR, _ -> Async.of(counters.snapshot()));
