@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
@@ -58,6 +59,12 @@ public final class TlsGuard implements Guard {
    */
   private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "secp521r1", "x448"};
 
+  /**
+   * By then a host has left the links that it opened under a replaced certificate. Cutting those
+   * would look like the death of every host at once.
+   */
+  private static final long LINKS_RENEWED_NANOS = TimeUnit.SECONDS.toNanos(75);
+
   private static final AttributeKey<Holder> HOLDER = AttributeKey.valueOf("holder");
 
   private static final AttributeKey<X509Certificate> SHOWN = AttributeKey.valueOf("shown");
@@ -70,6 +77,8 @@ public final class TlsGuard implements Guard {
 
   /** A host with no configuration has yet to hear whether its group still has unbound ones. */
   private volatile boolean refusesUnbound;
+
+  private volatile long refusingSinceNanos;
 
   public TlsGuard(CertificateFile file, Probe probe, int processors) {
     this.file = file;
@@ -101,8 +110,11 @@ public final class TlsGuard implements Guard {
     return HostNames.of(file.current().certificate());
   }
 
-  /** Open connections are closed at their next review. */
+  /** New connections at once, and open ones after {@link #LINKS_RENEWED_NANOS}. */
   public void refuseUnbound(boolean refuses) {
+    if (!refusesUnbound) {
+      refusingSinceNanos = System.nanoTime();
+    }
     refusesUnbound = refuses;
   }
 
@@ -224,7 +236,9 @@ public final class TlsGuard implements Guard {
   void closeUnvouched() {
     for (Channel connection : secured) {
       Holder holder = connection.attr(HOLDER).get();
-      if (review(connection, holder) && isShutOut(holder)) {
+      if (review(connection, holder)
+          && isShutOut(holder)
+          && System.nanoTime() - refusingSinceNanos > LINKS_RENEWED_NANOS) {
         connection.close();
       }
     }
