@@ -4,19 +4,19 @@ import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.cli.certs.Authority;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
 import io.tenure.client.Tenure;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Identity.Kind;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import io.tenure.cli.certs.Authority;
-import io.tenure.protocol.tls.Identity;
-import io.tenure.protocol.tls.Identity.Kind;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +165,10 @@ class ReleasedDataTest {
       assertThat(operator.run("status" + tls)).doesNotContain("reissue");
       Path old = Files.writeString(certs.resolve("old.pem"), shared);
       for (LabHost host : lab.hosts()) {
-        until(() -> assertThat(new Terminal(host).refused("status --tls " + old)).contains("bound to no host"));
+        until(
+            () ->
+                assertThat(new Terminal(host).refused("status --tls " + old))
+                    .contains("bound to no host"));
       }
       until(() -> operator.run("config retire jpn --wait" + tls));
     }
