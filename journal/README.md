@@ -144,6 +144,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [csharp-and-openapi](csharp-and-openapi.md) | C# is a layer over that library; the API's description is made from its routes |
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
+| [erasing-in-one-call](erasing-in-one-call.md) | An erasure is a claim, and ends once the directory knows |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 | [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
 

@@ -1,6 +1,6 @@
-# `--keep-older` makes traders `LOST` though it has their copies
+# `--keep-older` made traders `LOST` though it had their copies
 
-**Open.** Found by a model tester, twice on real hosts.
+Found by a model tester, twice on real hosts.
 
 **How it showed.** A snapshot of a caught atomic writes of three `survive: rack` objects. They finished, each first object moved to b, and a was put back. 22 of 32 partners were then `LOST`, as of "an atomic write whose first object was lost", though every first object was served. No command named them. An export has both states of each.
 
@@ -15,6 +15,28 @@ Both doubled an item where the present code doubles none, so neither was kept. T
 
 The tester proposed to apply the part only if the decider was never lost or put back. That was not built: the decider is such a one in the first row's failure.
 
-**Not tried.** A part could list the write's other objects, and be applied once each is sure or has applied it. That needs a new field, a new step, and a record of the tickets that were applied.
+Both went wrong because each part decided alone.
 
-**Tests.** `KeptTraderTest.soAreThoseThatWereOnlySureOfIt` is expected to fail. `noItemIsDoubledIfOnlyOneOfThemWasSure` refuses both attempts.
+## The fix
+
+Each part of a write of three or more has its siblings' names, its era, and the version that the write gives the decider. If the decider lacks the ticket and an era has begun since:
+
+| The part | Does |
+|---|---|
+| Is not sure | Asks every sibling. It becomes sure if any is, and else drops the write |
+| Is sure | Makes every sibling sure, and then applies the write |
+| Is sure, and the decider has an earlier version than the write's | Is in doubt, as before. The decider may have its old items |
+
+A part that is sure stays so until all are, so one that hears "no" from all will never meet a sure one. Only the old decider could upset that, and the era shuts it out: a sibling pins its shard's configuration before it answers. No record of applied tickets is needed, though this entry once expected one.
+
+| Not taken | Why |
+|---|---|
+| Asking the siblings after every "no", with no era | A write is mostly dropped because a sibling was out of reach, and the others would then wait for that one |
+| Applying only if the decider is served, and leaving a lost one's parts as before | The answer changes with time: lost, begun again, saved past the version. One part would undo the write early, and another apply it late |
+| Siblings in backups and exports | An era means nothing in another group, and 0.4.1 refuses a line with a field that it does not know. Restored parts keep the old rule |
+
+**What else changes.** If the decider is lost, the others now all apply or all undo the write, and none is `LOST`. But beside a decider that went back, a part that was not sure is now in doubt with its sibling, where it used to be served as it was.
+
+**Cost.** Up to six names in each prepared part, for as long as it is prepared. A write of two has none, and no write has another step unless an era begins under it.
+
+**Tests.** `KeptTraderTest`, and `AtomicWriteTest.ifTheDeciderIsLost…`, `partsAreInDoubt…` and `besideTheLastRelease…`.

@@ -10,5 +10,14 @@
 
 **Tests.** The native `LateGrants`, `GivingUpTest.aGrantThatArrivesAsItsMintIsCancelled…`, `RepeatTest.andThoughTheNextSessionEnds…`, and Python's `test_and_if_that_one_ends_during_the_delete`.
 
-**Still open,** with nothing built: `stale-delete-leaves-mint`. The deletion stops at `STALE_EPOCH`, so the object stays if its cluster's standing ends between the grant and the delete. `LeaseTest.anUnwantedMintIsDeleted…` shows that.
-The same code means that somebody has taken the object and may have saved it, and then another try would destroy that.
+## It also stopped at `STALE_EPOCH`
+
+So the object stayed if its cluster's standing ended between the grant and the delete. The same code can mean that somebody has taken the object and saved it, and another try would destroy that. The other tries already could: a deletion in the next session removed whatever it was granted.
+
+**Fix.** The version tells the two apart, and the client knows that of its mint: 1 with a state, and else 0. So it claims the object again after `STALE_EPOCH` too, and in every case releases one that has a later version.
+
+**Not taken.** A call that deletes with no hold, if the epoch is still the mint's. [That entry](erasing-in-one-call.md#options) says why. This fix needs nothing of the hosts.
+
+**Cost.** The claim waits, so somebody who has found the object is told that it is wanted. If they let go without saving, it is deleted.
+
+**Tests.** `LeaseTest.anUnwantedMintIsDeleted…` and `anUnwantedMintThatItsTakerHasSavedIsKept`. For every client on real hosts, the conformance suite's `claimsAnUnknownMintAgain…` and `keepsAnUnknownMintThatSomebodyElseHasSaved`.

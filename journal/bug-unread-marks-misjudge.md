@@ -9,10 +9,12 @@
 
 **Cause.** A closed group cannot be read. The command took that as if it had found names erased before the backup, and none since.
 
-**Fix.** It does not try to read a closed group. It says which kind of object would be left out, and needs `--force`, on hosts of any release. It no longer demands `--revive-erased` there, so erased names can stay erased.
+**The fix of 0.4.1.** It does not try to read a closed group. It says which kind of object would be left out, and needs `--force`, on hosts of any release. It no longer demands `--revive-erased` there, so erased names can stay erased.
 
-**What is left.** It cannot name those objects, and only counts them afterwards. Naming them needs hosts to serve tombstones while closed, which was not tried. From reading: if an open group passes the check of its shards and then cannot be read, `--archive --revive-erased` still only warns.
+That could not name the objects, and an open group that could not be read still only warned.
 
-**Cost.** None. It saves about 15 s of retries while the group is closed.
+**The fix of 0.5.0.** A restore never lowers a record's mark, and nothing moves while it runs. So hosts list the marked records of a closed group, and the command judges it as it does an open one. Marks that cannot be read need `--force`.
 
-**Tests.** `NamesakesTest.butTheirUnfinishedRestoreCanBeReplaced`, and the end of `ErasureTest.noRestoreBringsBackAMintedIdOrANameInAnyGroup`. `NamesakesTest.andThoseThatItWouldLeaveOutAreNamed` is expected to fail.
+**Cost.** A closed group now asks for `--revive-erased` where an open one does, and no longer for `--force` if nothing would be left out.
+
+**Tests.** In `NamesakesTest`: `aClosedGroupNamesThose…`, `anUnfinishedRestoreIsReplacedWithoutForce…` and `aRestoreNeedsForceIfTheErasuresCannotBeRead`. And the end of `ErasureTest.noRestoreBringsBackAMintedIdOrANameInAnyGroup`.
