@@ -39,12 +39,13 @@ public final class DrainCommand implements Subcommand, Callable<Integer> {
     HostClient client = host.client();
     String path = target.under("/v1/drains");
     DrainProgress first = client.post(path, Map.of(), DrainProgress.class);
-    DrainProgress last = (waiting && first.stall() == null) ? await(client, path, first) : first;
+    DrainProgress last =
+        (waiting && first.stall() == null) ? await(client, path, first, out) : first;
     out.print(last, () -> LayoutText.drain(last));
     return (last.stall() == null && last.draining()) ? 0 : CommandFailure.REFUSED;
   }
 
-  private DrainProgress await(HostClient client, String path, DrainProgress first)
+  static DrainProgress await(HostClient client, String path, DrainProgress first, Output out)
       throws InterruptedException {
     DrainProgress now = first;
     String shown = "";

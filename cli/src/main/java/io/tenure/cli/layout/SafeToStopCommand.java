@@ -3,11 +3,15 @@ package io.tenure.cli.layout;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
+import io.tenure.cli.Patience;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.layout.StopCheck;
+import io.tenure.protocol.wire.ErrorCode;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code tenure safe-to-stop}. */
 @Command(
@@ -16,13 +20,51 @@ import picocli.CommandLine.Mixin;
         "Says whether a host or rack can stop now, with data safe and writes going on. Exits 1 if not.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SafeToStopCommand implements Subcommand, Callable<Integer> {
+  private static final Duration POLL = Duration.ofSeconds(1);
+
   @Mixin TargetArgument target;
   @Mixin HostOption host;
   @Mixin Output out;
 
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "Ask again for so long, until the answer is yes.")
+  Duration limit = Duration.ZERO;
+
   @Override
-  public Integer call() {
-    StopCheck check = host.client().get(target.under("/v1/safe-to-stop"), StopCheck.class);
+  public Integer call() throws InterruptedException {
+    var patience = new Patience(limit);
+    String shown = "";
+    while (patience.left().isPositive()) {
+      String obstacle;
+      try {
+        StopCheck check = ask();
+        if (check.safe()) {
+          return report(check);
+        }
+        obstacle = text(check);
+      } catch (CommandFailure failure) {
+        // As in an election.
+        if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.UNKNOWN) {
+          throw failure;
+        }
+        obstacle = String.valueOf(failure.getMessage());
+      }
+      if (!obstacle.equals(shown)) {
+        out.progress(obstacle);
+        shown = obstacle;
+      }
+      Thread.sleep(POLL);
+    }
+    return report(ask());
+  }
+
+  private StopCheck ask() {
+    return host.client().get(target.under("/v1/safe-to-stop"), StopCheck.class);
+  }
+
+  private int report(StopCheck check) {
     out.print(check, () -> text(check));
     return check.safe() ? 0 : CommandFailure.REFUSED;
   }

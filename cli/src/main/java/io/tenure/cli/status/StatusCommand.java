@@ -27,7 +27,9 @@ public final class StatusCommand implements Subcommand, Runnable {
   @Mixin HostOption host;
   @Mixin Output output;
 
-  @Option(names = "--all", description = "List every host and class, the healthy ones too.")
+  @Option(
+      names = "--all",
+      description = "List every host and class, and retired clusters that are switched off.")
   boolean all;
 
   @Option(

@@ -25,12 +25,14 @@ final class StatusText {
     if (status.problem() != null) {
       text.append(status.problem()).append('\n');
     }
-    if (!status.clusters().isEmpty()) {
-      text.append('\n').append(overview(status.clusters()));
+    List<Status.Cluster> shown =
+        status.clusters().stream().filter(each -> all || !isSwitchedOff(each, status)).toList();
+    if (!shown.isEmpty()) {
+      text.append('\n').append(overview(shown));
     }
-    status
-        .clusters()
-        .forEach(cluster -> text.append(section(cluster.name(), details(cluster, all))));
+    List<String> names = shown.stream().map(Status.Cluster::name).toList();
+    List<String> safe = status.safeToSwitchOff().stream().filter(names::contains).toList();
+    shown.forEach(cluster -> text.append(section(cluster.name(), details(cluster, all))));
     List<GroupStatus.Handover> moving =
         status.unfinished().stream().filter(list -> !status.stranded().contains(list)).toList();
     return text.append(section("The change waits for", list(status.lagging(), all)))
@@ -38,8 +40,15 @@ final class StatusText {
         .append(section("Stranded", stranded(status, all)))
         .append(section("Would not yet survive a cluster's loss", list(status.unprotected(), all)))
         .append(section("Would survive a cluster's loss", list(status.protectedClasses(), all)))
-        .append(section("Safe to switch off", list(status.safeToSwitchOff(), all)))
+        .append(section("Safe to switch off", list(safe, all)))
         .toString();
+  }
+
+  /** The host still lists it, since an erasure must know that its disks were not reached. */
+  private static boolean isSwitchedOff(Status.Cluster cluster, Status status) {
+    return cluster.dark()
+        && List.of("retired", "abandoned").contains(cluster.state())
+        && status.safeToSwitchOff().contains(cluster.name());
   }
 
   private static String headline(Status status) {

@@ -28,6 +28,7 @@ import io.tenure.core.wire.LeastRelease;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.RosterCommand;
 import io.tenure.core.wire.RosterHost;
+import io.tenure.core.wire.RosterNames;
 import io.tenure.core.wire.RosterResult;
 import io.tenure.core.wire.RosterSnapshot;
 import io.tenure.core.work.Timings;
@@ -127,6 +128,7 @@ public final class ClusterController implements Controller {
   private final HostWatch hostWatch;
   private final Formation formation;
   private final ClusterRecovery recovery;
+  private final Function<RosterCommand, Async<RosterResult>> changeRoster;
   private final RebuildMachine rebuild = new RebuildMachine();
   private final Function<PendingRebuild, Async<PendingRebuild>> noteRebuild;
   private Supplier<RebuildFacts> rebuildFacts = () -> RebuildFacts.NONE;
@@ -179,7 +181,7 @@ public final class ClusterController implements Controller {
     link.onBeat(electorate::view);
     link.onBeat(this::confirmIfCaughtUp);
     forwarder = new Forwarder(ports.scheduler(), messenger, identity, link, machines);
-    var changeRoster =
+    changeRoster =
         register(
             RosterMachine.NAME,
             roster,
@@ -431,6 +433,12 @@ public final class ClusterController implements Controller {
    */
   public Async<Formed> init(@Nullable Integer shards) {
     return formation.init(shards);
+  }
+
+  /** Takes hosts that hold nothing off the roster. Their disks are refused from then on. */
+  public Async<?> remove(List<String> hosts) {
+    var names = RosterNames.newBuilder().addAllNames(hosts);
+    return changeRoster.apply(RosterCommand.newBuilder().setLose(names).build());
   }
 
   /** Changes nothing. */

@@ -119,10 +119,6 @@ public final class Contacts {
     return failedAtNanos.containsKey(contact);
   }
 
-  boolean anyDark() {
-    return !dark.isEmpty();
-  }
-
   private List<Address> dealt(long cluster) {
     return dealt.getOrDefault(cluster, List.of());
   }

@@ -97,6 +97,8 @@ public final class Envoy {
     controller.onUpgrade(this::review);
     knowledge.onNews(news -> review());
     seeds.onMeeting(this::review);
+    gossip.onCall(
+        cluster -> links.values().forEach(link -> link.hasCalled |= link.name.equals(cluster)));
     ports.scheduler().every(settings.gossipInterval().toNanos(), this::callAll);
     review();
   }
@@ -222,6 +224,7 @@ public final class Envoy {
     private long hostsHash;
     private int misses;
     private boolean refused;
+    private boolean hasCalled;
 
     Link(ClusterCard card) {
       id = card.getId();
@@ -234,7 +237,10 @@ public final class Envoy {
     }
 
     void call() {
-      calls.call(id, this::compare).whenDone(this::answered, silent -> missed());
+      if (!dark() || hasCalled || !gossip.isSwitchedOff(id)) {
+        hasCalled = false;
+        calls.call(id, this::compare).whenDone(this::answered, silent -> missed());
+      }
     }
 
     private Async<GossipReply> compare(Address door) {

@@ -3,6 +3,7 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Handovers;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
@@ -21,6 +22,7 @@ import io.tenure.core.wire.GossipReply;
 import io.tenure.core.wire.HostList;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class Gossip {
   private final Coalesced forwardCards;
 
   private Consumer<Configuration> firstSight = configuration -> {};
+  private Consumer<String> calledBy = cluster -> {};
   private GossipNews.Builder unsent = GossipNews.newBuilder();
   private @Nullable Peer ahead;
   private boolean pulling;
@@ -77,7 +80,7 @@ public final class Gossip {
     forwardNow = new Coalesced(ports.scheduler(), 0, this::forward);
     forwardCards = new Coalesced(ports.scheduler(), CARD_BATCH_NANOS, this::forward);
 
-    messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, (from, digest) -> answer(digest));
+    messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, this::answer);
     messenger.on(GossipNews.class, Messenger.Scope.GROUP, (from, news) -> receive(news));
     messenger.screenOtherClusters(
         packet ->
@@ -105,13 +108,33 @@ public final class Gossip {
     firstSight = listener;
   }
 
+  /** Told the cluster of each host that compares its digest with this one's. */
+  void onCall(Consumer<String> listener) {
+    calledBy = listener;
+  }
+
+  /**
+   * Whether a cluster is retired, needless and dark, and so is not dialled. If it comes back, it
+   * calls the joined ones. While one of those is dark too, this host's version may be outdated.
+   */
+  boolean isSwitchedOff(long cluster) {
+    if (!contacts.seemsDark(cluster)
+        || held.get().getSeatsList().stream().noneMatch(seat -> seat.getClusterId() == cluster)) {
+      return false;
+    }
+    Set<Long> needed = Handovers.needed(held.get(), knowledge.facts()::finished);
+    return needed.contains(controller.clusterId())
+        && needed.stream().noneMatch(contacts::seemsDark);
+  }
+
   /** Spreads news of which this host is the source. */
   public void publish(GossipNews news) {
     absorb(news);
     if (settings.forwardOnReceipt()) {
       for (ClusterCard card : knowledge.cards().all()) {
         if (card.getId() != controller.clusterId()
-            && knowledge.cards().whyRefused(card.getId()) == null) {
+            && knowledge.cards().whyRefused(card.getId()) == null
+            && !isSwitchedOff(card.getId())) {
           GossipNews addressed = news.toBuilder().setTo(card.getId()).build();
           contacts.doors(card.getId()).stream()
               .limit(DOORS_TOLD)
@@ -164,12 +187,13 @@ public final class Gossip {
     }
   }
 
-  private Async<GossipReply> answer(GossipDigest theirs) {
+  private Async<GossipReply> answer(Peer from, GossipDigest theirs) {
     long cluster = controller.clusterId();
     if (cluster == 0 || (theirs.getTo() != 0 && theirs.getTo() != cluster)) {
       ports.probe().count("gossip_misaddressed");
       throw new Refusal(ErrorCode.FORBIDDEN, ports.self() + " is not of that cluster");
     }
+    calledBy.accept(from.cluster());
     var reply =
         GossipReply.newBuilder()
             .setFrom(cluster)

@@ -104,9 +104,14 @@ public final class Seeds {
 
   private void search() {
     begin();
-    if (introducing && contacts.anyDark()) {
+    if (introducing && missesACluster()) {
       call(seeds.get(ports.random().nextInt(seeds.size())));
     }
+  }
+
+  private boolean missesACluster() {
+    return knowledge.cards().all().stream()
+        .anyMatch(card -> contacts.seemsDark(card.getId()) && !gossip.isSwitchedOff(card.getId()));
   }
 
   private void call(Address seed) {

@@ -5,9 +5,12 @@ import io.tenure.core.layout.DrainProgress;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.StopCheck;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
 
 /** Drains and repair, in the cluster of the host that is asked. */
 public final class LayoutRoutes implements RouteSet {
@@ -28,9 +31,13 @@ public final class LayoutRoutes implements RouteSet {
         .delete(drain, Role.OPERATOR, call -> layout.undrain(call.path("target")))
         .describe("undrain", DrainProgress.class, "Ends a drain");
     router
+        .delete("/v1/hosts/{target}", Role.OPERATOR, call -> remove(node, call.path("target")))
+        .describe(
+            "removeHosts", DrainProgress.class, "Takes a drained host or rack off the roster");
+    router
         .get(
             "/v1/safe-to-stop/{target}",
-            Role.OPERATOR,
+            Role.ANYONE,
             call -> layout.safeToStop(call.path("target")))
         .describe("safeToStop", StopCheck.class, "Says whether a host or rack can stop now");
     router
@@ -49,5 +56,20 @@ public final class LayoutRoutes implements RouteSet {
             Rate.class,
             (_, rate) -> layout.throttle(rate.bytesPerSecond()))
         .describe("throttleRepair", LayoutStatus.RepairPace.class, "Limits the rate of repair");
+  }
+
+  private static Async<DrainProgress> remove(Node node, String target) {
+    return node.layout()
+        .drainProgress(target)
+        .then(
+            drain -> {
+              if (!drain.draining() || drain.replicasLeft() > 0 || drain.stall() != null) {
+                throw new Refusal(
+                    ErrorCode.CONFLICT,
+                    "%s is not drained, so no host was removed; `tenure remove` drains it first"
+                        .formatted(drain.target()));
+              }
+              return node.controller().remove(drain.hosts()).map(_ -> drain);
+            });
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.host.status;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupStatus;
+import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Seat;
@@ -126,7 +127,7 @@ public final class Reporter {
                     cluster.hosts(),
                     cluster.hostsUpToDate(),
                     cluster.roundTripMs(),
-                    Stream.of(cluster.notes(), inside.notes(), unbound)
+                    Stream.of(cluster.notes(), inside.notes(), unbound, tooFewShards(inside))
                         .flatMap(List::stream)
                         .toList(),
                     inside.controller().leader(),
@@ -134,6 +135,20 @@ public final class Reporter {
                     inside.controller().hosts(),
                     inside.layout(),
                     inside.handover()));
+  }
+
+  /** A shard has one primary, which takes all its calls. */
+  private static List<String> tooFewShards(Inside inside) {
+    int hosts = inside.controller().hosts().size();
+    LayoutStatus layout = inside.layout();
+    int shards =
+        layout == null || layout.classes().isEmpty() ? hosts : layout.classes().getFirst().shards();
+    return shards >= hosts
+        ? List.of()
+        : List.of(
+            ("has too few shards: with %d in each class, no class can use more than %1$d of its %d hosts as"
+                    + " primaries. To use all, add a new cluster, and retire this one with that as its heir")
+                .formatted(shards, hosts));
   }
 
   private Async<Inside> inside(GroupStatus.Cluster cluster) {
