@@ -49,7 +49,7 @@ class RevokedTest {
   @Test
   void anOlderReleasesAuthorityIsNotTrustedWithoutItsRevocations() throws IOException {
     trustToo(RELEASED);
-    assertThat(certs(next, "host", "h1")).isNotZero();
+    assertThat(certs(next, "host", "eu/h1")).isNotZero();
     Files.copy(RELEASED.resolve("revoked.pem"), next.resolve("revoked-before.pem"));
     assertThat(read(made(next, "host")).revocations()).hasSize(1);
     assertThat(read(made(next, "game-server")).revocations()).as("it may be a host's").hasSize(1);
@@ -109,8 +109,8 @@ class RevokedTest {
 
   private Path made(Path folder, String role) {
     String name = "n" + files++;
-    assertThat(certs(folder, role, name)).isZero();
-    return folder.resolve(role + "-" + name + ".pem");
+    assertThat(certs(folder, role, "eu/" + name)).isZero();
+    return folder.resolve(role + "-eu-" + name + ".pem");
   }
 
   private static Credentials read(Path file) throws IOException {
