@@ -433,6 +433,9 @@ class TlsTest {
   void aRenewalBindsARunningHostsCertificateAndThatIsRenewedInTurn() throws Exception {
     Path own = unbound("own");
     try (Host host = group.start(folder, "jpn", "h9", List.of(), own)) {
+      var operator = new HostClient(host.httpUrl(), file("operator-ann"), Duration.ofSeconds(30));
+      assertThatThrownBy(() -> operator.post("/v1/cluster/init", Map.of(), Map.class))
+          .hasMessageContaining("bound to no host");
       for (int renewal = 0; renewal < 2; renewal++) {
         tenure("certs", "host", "jpn/h9", "--dir", folder, "--out", file("bound"));
         X509Certificate bound = CertificateFile.open(file("bound")).current().certificate();
@@ -441,6 +444,19 @@ class TlsTest {
         LocalGroup.until(() -> assertThat(served(host)).isEqualTo(bound));
       }
     }
+  }
+
+  @Test
+  void aNewGroupRefusesAnUnboundCertificateFromTheStart() throws Exception {
+    unbound("any");
+    try (Socket socket = connect("any", Endpoints.resolve(group.hosts.getFirst().address()))) {
+      socket.getOutputStream().write("TNH1".getBytes(US_ASCII));
+      var in = new DataInputStream(socket.getInputStream());
+      assertThat(LinkHello.parseFrom(in.readNBytes(in.readInt())).getRefusal())
+          .contains("bound to no host", "tenure certs host CLUSTER/HOST");
+    }
+    assertThat(tenure("certs", "host", "all", "--dir", folder).output()).contains("CLUSTER/HOST");
+    assertThat(file("host-all")).doesNotExist();
   }
 
   private static Path unbound(String name) throws IOException {
