@@ -97,6 +97,7 @@ public final class SimNetwork {
   private final List<Cut> narrows = new ArrayList<>();
   private final List<Predicate<Flight>> filters = new ArrayList<>();
   private final List<Jam> jams = new ArrayList<>();
+  private boolean certified;
   private Consumer<Flight> watcher = flight -> {};
 
   private double loss;
@@ -271,6 +272,11 @@ public final class SimNetwork {
     }
   }
 
+  /** As with TLS: a packet reaches no other host than the one that it is meant for. */
+  public void certify() {
+    certified = true;
+  }
+
   private void arrive(SimProcess sender, Machine<?> to, Address address, Packet packet) {
     if (isCut(sender.machine(), to) || !to.powered()) {
       return;
@@ -278,6 +284,10 @@ public final class SimNetwork {
     SimProcess process = to.process();
     if (process == null) {
       refuse(to, address, sender);
+      return;
+    }
+    if (certified && !address.isMeantFor(process.self().address().meantFor())) {
+      world.count("packet_dropped_for_other_host");
       return;
     }
     SimProcess thread = process.thread(Side.of(packet));
