@@ -124,6 +124,15 @@ class PosingTest {
   }
 
   @Test
+  void aHostThatClaimsAnothersPortBreaksNoLinkToIt() throws Exception {
+    h1.call(h2.self.address(), null, PROBE).join();
+    loop.execute(() -> h1.messenger.onDisconnect(_ -> events.add("disconnected")));
+    new End("eu/h3", "eu", "h3", h2.self.address()).send(h1, 0, says("hello"));
+
+    assertThat(events.take()).isEqualTo("eu/h3: hello");
+  }
+
+  @Test
   void aHostThatHasTakenOverAnothersPortGetsOnlyItsOwnPackets() throws Exception {
     Address formerHost = h3.self.address().of("eu", "h2");
     Address otherCluster = h3.self.address().of("us", "");

@@ -142,6 +142,20 @@ public final class TcpNetwork implements Network {
                 || wasMetAt(called, Optional.of(host))));
   }
 
+  /** The link's certified host, if there is only its own word that it listens at the address. */
+  private Optional<String> claimant(Link link, Address address) {
+    return link.dialled() || wasMetAt(address, link.certified())
+        ? Optional.empty()
+        : link.certified();
+  }
+
+  /** Such a link is not given up on the claimant's word, but only once it fails. */
+  private static boolean isOfAnother(Link link, Optional<String> claimant) {
+    return claimant.isPresent()
+        && link.certified().isPresent()
+        && !link.certified().equals(claimant);
+  }
+
   private boolean wasMetAt(Address address, Optional<String> host) {
     return reached.getOrDefault(address, Set.of()).contains(host);
   }
@@ -166,8 +180,7 @@ public final class TcpNetwork implements Network {
 
   private @Nullable Link linkWithRoom(Address to, Way way) {
     Link link = routes(way).get(to);
-    if (link != null && !link.mayCarry(to) && !link.dialled() && !wasMetAt(to, link.certified())) {
-      // Its host only says that it listens there.
+    if (link != null && !link.mayCarry(to) && claimant(link, to).isPresent()) {
       link.leave();
       link = null;
     }
@@ -208,17 +221,24 @@ public final class TcpNetwork implements Network {
    * is one to the same process. That is the address dialled, which need not be the one advertised.
    */
   void offer(Link link, Address address, Peer peer) {
-    boolean restarted = meet(address, peer);
+    Optional<String> claimant = claimant(link, address);
+    boolean restarted = meet(address, peer, claimant);
     for (TcpNetwork other : siblings) {
       other.loop.post(
           () -> {
-            if (other.meet(address, peer)) {
+            if (other.meet(address, peer, claimant)) {
               other.receiver().disconnected(address);
             }
           });
     }
     routes(link.way())
-        .merge(address, link, (route, _) -> link.redials() == 0 && isAgreed(link) ? link : route);
+        .merge(
+            address,
+            link,
+            (route, _) ->
+                link.redials() == 0 && isAgreed(link) && !isOfAnother(route, claimant)
+                    ? link
+                    : route);
     if (restarted) {
       loop.guard(() -> receiver().disconnected(address));
     }
@@ -228,7 +248,8 @@ public final class TcpNetwork implements Network {
   void moveTo(Link spare) {
     Address address = Objects.requireNonNull(spare.address());
     Link route = routes(spare.way()).getOrDefault(address, spare);
-    if (route.redials() == spare.redials() && route != spare && !isAgreed(spare)) {
+    if (isOfAnother(route, claimant(spare, address))
+        || (route.redials() == spare.redials() && route != spare && !isAgreed(spare))) {
       return;
     }
     routes(spare.way()).put(address, spare);
@@ -283,11 +304,11 @@ public final class TcpNetwork implements Network {
   }
 
   /** Drops the links to an earlier process at that address, and says whether there were any. */
-  private boolean meet(Address address, Peer peer) {
+  private boolean meet(Address address, Peer peer, Optional<String> claimant) {
     boolean restarted = false;
     for (Map<Address, Link> routes : ways.values()) {
       Link earlier = routes.get(address);
-      if (earlier == null) {
+      if (earlier == null || isOfAnother(earlier, claimant)) {
         continue;
       }
       Peer known = earlier.peer();
