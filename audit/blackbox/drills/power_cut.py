@@ -1,6 +1,7 @@
 """A loaded cluster loses power twenty times, and with it what its hosts had not synced."""
 
 import re
+import shutil
 import time
 from collections import Counter
 from functools import partial
@@ -17,6 +18,7 @@ from ..stage import Stage
 
 HOME, WITNESS = "use", "can"  # It takes another cluster to say that disks were put back.
 SLOW = "h3"
+MEMORY = "memory"  # What the machines keep until they reboot.
 CUTS = 20
 SAVERS = 24
 GAPS = (0.001, 0.005, 0.02, 0.1)  # Seconds between the disks' stalls, just before a cut.
@@ -63,7 +65,12 @@ class PowerCut(Stage):
         together(self._read_log, self.lab.hosts)
 
     def _preload(self) -> None:
-        self.lab.prefix = ["env", f"LD_PRELOAD={power.build(self.lab.folder)}"]
+        self.lab.prefix = [
+            "env",
+            f"LD_PRELOAD={power.build(self.lab.folder)}",
+            f"RUNTIME_DIRECTORY={self.lab.folder / MEMORY}",
+            "TENURE_MACHINE=audit",
+        ]
         self._watch()
 
     def _watch(self) -> None:
@@ -85,6 +92,7 @@ class PowerCut(Stage):
                 power.stall(host.data)
                 time.sleep(gap)
             self.lab.kill(self._hosts)
+        shutil.rmtree(self.lab.folder / MEMORY)
         saves = sum(holding.version for holding in holdings) - versions
         self.expect("CUT_IS_UNDER_LOAD", saves, "nothing was saved")
         return sum((power.cut(host.data, self._dice) for host in self._hosts), Counter())

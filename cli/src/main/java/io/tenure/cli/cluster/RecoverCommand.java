@@ -1,14 +1,20 @@
 package io.tenure.cli.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.core.controller.ClusterController.RecoveryPlan;
 import io.tenure.core.controller.RebuildFacts;
 import io.tenure.host.api.ClusterRoutes;
+import io.tenure.host.status.Status;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,8 +63,13 @@ final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--current",
-      description = "After every host has restarted: no disk was put back from a snapshot or copy.")
+      description = "After a reboot or a move: these are the very disks that it last ran on.")
   boolean current;
+
+  @Option(
+      names = "--all-clusters",
+      description = "With --current: say so of every cluster that waits.")
+  boolean allClusters;
 
   @Option(
       names = "--keep-older",
@@ -79,6 +90,18 @@ final class RecoverCommand implements Runnable {
   boolean putBack;
 
   @Option(
+      names = "--above-era",
+      paramLabel = "N",
+      description = "With --put-back: the group has never been in a later era than this.")
+  @Nullable Integer aboveEra;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "PLACE",
+      description = "With --put-back: take that era from this archive, which was not put back.")
+  @Nullable String archive;
+
+  @Option(
       names = "--resume-without",
       paramLabel = "HOST",
       split = ",",
@@ -95,6 +118,10 @@ final class RecoverCommand implements Runnable {
         > 1) {
       throw CommandFailure.refused(
           "nothing was changed; give --keep-older, --ignore-silent, --current or --resume-without by itself, when `tenure status` or this command names it");
+    }
+    if ((allClusters && !current) || ((aboveEra != null || archive != null) && !putBack)) {
+      throw CommandFailure.badInput(
+          "--all-clusters goes with --current, and --above-era and --archive with --put-back");
     }
     if (!resumeWithout.isEmpty()) {
       ClusterRoutes.Resume done =
@@ -127,7 +154,9 @@ final class RecoverCommand implements Runnable {
       return;
     }
     if (confirms) {
-      var body = new ClusterRoutes.Recover(lose, rebuild, gather, unchanged, switchedOff, putBack);
+      var body =
+          new ClusterRoutes.Recover(
+              lose, rebuild, gather, unchanged, switchedOff, putBack, highestEra());
       RecoveryPlan done = host.client().post(PATH, body, RecoveryPlan.class);
       out.print(done, () -> outcome(done));
       return;
@@ -150,7 +179,36 @@ final class RecoverCommand implements Runnable {
     }
   }
 
+  private @Nullable Integer highestEra() {
+    if (archive == null) {
+      return aboveEra;
+    }
+    try {
+      int archived =
+          ServiceLoader.load(ArchivedEras.class)
+              .findFirst()
+              .orElseThrow(
+                  () -> CommandFailure.refused("--archive needs archive.jar; use bin/tenure"))
+              .highest(archive, host.client().get("/v1/status", Status.class).group());
+      return aboveEra == null ? archived : Math.max(aboveEra, archived);
+    } catch (IOException unread) {
+      throw CommandFailure.refused(
+          "cannot read %s; mend that, or give --above-era instead: %s".formatted(archive, unread));
+    }
+  }
+
   private void declareCurrent() {
+    if (allClusters) {
+      ClusterRoutes.Told told =
+          host.client()
+              .post("/v1/clusters/current", new ClusterRoutes.Consent(), ClusterRoutes.Told.class);
+      out.print(
+          told,
+          () ->
+              "Going on from their disks: %s. `tenure status` shows any that is still dark."
+                  .formatted(list(told.clusters())));
+      return;
+    }
     ClusterRoutes.Current taken =
         host.client()
             .post("/v1/cluster/current", new ClusterRoutes.Consent(), ClusterRoutes.Current.class);
@@ -188,8 +246,15 @@ final class RecoverCommand implements Runnable {
     out.print(
         kept,
         () ->
-            "accepted as version %d: %s\nShards whose standbys have later copies, or that have no copy at all, stay lost until `tenure config give-up`.\n%s"
-                .formatted(kept.version(), kept.summary(), RebuildText.NEW_NAMES));
+            "accepted as version %d: %s\n%sShards with no copy at all stay lost until `tenure config give-up`.\n%s"
+                .formatted(
+                    kept.version(),
+                    kept.summary(),
+                    Stream.ofNullable(kept.lost())
+                        .flatMap(List::stream)
+                        .map(each -> "may be lost: " + each + "\n")
+                        .collect(joining()),
+                    RebuildText.NEW_NAMES));
   }
 
   private void ignoreSilent() {

@@ -2,6 +2,8 @@ package io.tenure.cli.host;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.core.Settings;
 import java.nio.file.Path;
@@ -15,7 +17,10 @@ public record SettingsFile(
     @Nullable Duration hostLease,
     @Nullable Duration standing,
     @Nullable Duration isolationLimit,
-    @Nullable Boolean forwardOnReceipt) {
+    @Nullable Boolean forwardOnReceipt,
+    // A lab writes this file, and may then start a release that lacks the key.
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonAlias("cold_start")
+        Settings.@Nullable ColdStart coldStart) {
 
   /** Settings that do not fit together are reported at their place in the file. */
   public static Settings resolve(@Nullable SettingsFile given, Path file) {
@@ -33,6 +38,7 @@ public record SettingsFile(
         requireNonNullElse(hostLease, defaults.hostLease()),
         requireNonNullElse(standing, defaults.standing()),
         requireNonNullElse(isolationLimit, defaults.isolationLimit()),
-        requireNonNullElse(forwardOnReceipt, defaults.forwardOnReceipt()));
+        requireNonNullElse(forwardOnReceipt, defaults.forwardOnReceipt()),
+        requireNonNullElse(coldStart, defaults.coldStart()));
   }
 }

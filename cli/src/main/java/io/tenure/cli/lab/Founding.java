@@ -6,8 +6,10 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Patience;
 import io.tenure.cli.cluster.Forming;
+import io.tenure.core.controller.ClusterController.RecoveryPlan;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.layout.LayoutStatus.ClassStatus;
+import io.tenure.host.api.ClusterRoutes;
 import io.tenure.host.api.config.ChangeBodies;
 import io.tenure.host.api.config.ConfigDocument;
 import io.tenure.host.status.Status;
@@ -31,9 +33,46 @@ record Founding(
     List<LabHost> hosts,
     Predicate<LabHost> alive,
     Patience patience,
-    Consumer<String> progress) {
+    Consumer<String> progress,
+    Disks disks) {
+
+  /** What the lab's folder held. */
+  enum Disks {
+    BLANK,
+    /**
+     * A cluster that waits has then had its disks changed, which is for the lab's user to judge.
+     */
+    OF_THIS_BOOT,
+    /** Every cluster then waits, and the lab says for its user that the disks are current. */
+    REBOOTED_OR_MOVED
+  }
+
+  private static final class LeftToUser extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    LeftToUser(String question) {
+      super(question);
+    }
+  }
+
+  Founding(
+      Topology topology,
+      List<LabHost> hosts,
+      Predicate<LabHost> alive,
+      Patience patience,
+      Consumer<String> progress) {
+    this(topology, hosts, alive, patience, progress, Disks.BLANK);
+  }
 
   void run() {
+    try {
+      found();
+    } catch (LeftToUser waiting) {
+      progress.accept(String.valueOf(waiting.getMessage()));
+    }
+  }
+
+  private void found() {
     List<LabHost> firsts = hosts.stream().filter(host -> host.name().equals("h1")).toList();
     progress.accept("Forming the clusters");
     firsts.parallelStream().forEach(host -> await(host, () -> formCluster(host)));
@@ -128,8 +167,25 @@ record Founding(
               throw CommandFailure.refused(each.id() + " has stopped; see " + each.log());
             }
           }
+          if (disks != Disks.BLANK) {
+            hosts.stream()
+                .filter(each -> each.name().equals("h1"))
+                .forEach(each -> refusalOr(() -> endWait(each)));
+          }
           return host.id() + ": " + found;
         });
+  }
+
+  private @Nullable String endWait(LabHost host) {
+    String question = client(host).get("/v1/cluster/recover", RecoveryPlan.class).coldStart();
+    if (question != null && disks == Disks.OF_THIS_BOOT) {
+      throw new LeftToUser(question);
+    } else if (question != null) {
+      progress.accept(
+          "Saying `cluster recover --current --all-clusters`, as the lab has rebooted or moved");
+      client(host).post("/v1/clusters/current", new ClusterRoutes.Consent(), Map.class);
+    }
+    return null;
   }
 
   private static @Nullable String refusalOr(Supplier<@Nullable String> obstacle) {

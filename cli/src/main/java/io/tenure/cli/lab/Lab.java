@@ -60,10 +60,12 @@ public final class Lab implements AutoCloseable {
               + "; end it with `tenure lab down`, or use another --dir");
     }
     var patience = new Patience(timeout);
+    Founding.Disks disks = lab.folder.disks();
     try {
       progress.accept("Starting " + plan.local().size() + " hosts in " + lab.folder);
       List<LabHost> hosts = lab.launch(lab.folder.prepare(plan, owner), patience);
-      new Founding(plan.topology(), hosts, HostProcess::isAlive, patience, progress).run();
+      new Founding(plan.topology(), hosts, HostProcess::isAlive, patience, progress, disks).run();
+      lab.folder.noteBoot();
       return lab;
     } catch (RuntimeException failed) {
       if (lab.folder.exists()) {

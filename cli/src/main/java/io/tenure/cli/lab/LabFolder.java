@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.cli.host.HostFile;
+import io.tenure.host.disk.Boot;
 import io.tenure.host.lab.Cut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,6 +84,31 @@ final class LabFolder {
           changed.forEach(host -> hosts.put(host.id(), host));
           StrictFile.write(hostsFile(), hosts.values());
         });
+  }
+
+  Founding.Disks disks() {
+    if (!Files.exists(path.resolve("hosts"))) {
+      return Founding.Disks.BLANK;
+    }
+    return Files.exists(bootFile()) && StrictFile.read(bootFile(), String.class).equals(boot())
+        ? Founding.Disks.OF_THIS_BOOT
+        : Founding.Disks.REBOOTED_OR_MOVED;
+  }
+
+  void noteBoot() {
+    StrictFile.write(bootFile(), boot());
+  }
+
+  private Path bootFile() {
+    return path.resolve("boot.json");
+  }
+
+  private String boot() {
+    try {
+      return Boot.nameOf(path) + " " + path;
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
   }
 
   State state() {

@@ -27,19 +27,26 @@ class PutBackTest {
   Path folder;
 
   @Test
-  void oneOfTwoClustersThatRestartsAloneAsksAnOperator() throws IOException {
+  void aClusterWhoseFolderIsACopyAsksAnOperatorThoughARestartDoesNot() throws IOException {
     try (Lab lab = start("use: {hosts: 1}, deu: {hosts: 1}", "use, deu")) {
       var operator = new Terminal(lab.host("use/h1"));
       var players = new Players(lab, "use");
+      Path data = Path.of(lab.host("use/h1").data());
       players.save("inventory", "ann", "sword");
-      assertThat(operator.refused("cluster recover --current")).contains("does not wait");
+      assertThat(operator.refused("cluster recover --current")).contains("nothing waits");
       lab.kill("deu/h1");
       lab.kill("use/h1");
       lab.start("use/h1");
+      until(() -> assertThat(players.load("inventory", "ann")).isEqualTo("sword"));
 
-      until(() -> assertThat(operator.run("status")).contains("until deu answers"));
+      lab.kill("use/h1");
+      copy(Files.move(data, folder.resolve("original")), data);
+      lab.start("use/h1");
+
+      until(() -> assertThat(operator.run("status")).contains("cluster recover --current"));
       assertThat(operator.refused("cluster recover"))
           .contains("version 1", "Last work on its disks", "very disks", "--current");
+      assertThat(operator.refused("cluster recover --gather")).contains("in doubt");
       assertThat(operator.run("cluster recover --current")).contains("grants again");
 
       assertThat(players.load("inventory", "ann")).isEqualTo("sword");
@@ -66,11 +73,14 @@ class PutBackTest {
       Files.move(folder.resolve("snapshot"), data);
       lab.start("use/h1");
 
-      until(() -> operator.run("cluster recover"));
-      operator.run("cluster recover --gather");
+      until(() -> assertThat(operator.refused("cluster recover")).contains("--put-back"));
+      assertThat(operator.refused("cluster recover --put-back")).contains("--above-era");
+      assertThat(operator.refused("cluster recover --put-back --above-era 511")).contains("510");
+      operator.run("cluster recover --put-back --above-era 7");
+      until(() -> operator.run("cluster recover --keep-older"));
 
       until(() -> assertThat(players.load("inventory", "ann")).isEqualTo("sword"));
-      assertThat(nextEpoch(players)).isGreaterThan(forgotten);
+      assertThat(nextEpoch(players)).isGreaterThan(forgotten).isGreaterThan(8L << 54);
     }
   }
 

@@ -73,10 +73,12 @@ public interface Group {
   String whyInactive();
 
   /**
-   * Completes once half of the joined clusters have said, since this cluster last started cold,
-   * that they remember no later work of it than its disks have. Until then its records may be old
-   * ones.
+   * Why this host cannot be sure that its cluster's disks are the latest, as a clause; null if it
+   * is. Until then its records and sessions may be old ones.
    */
+  @Nullable String doubtAboutDisks();
+
+  /** Completes once there is no such doubt, or is soon refused with it. */
   Async<Done> disksChecked();
 
   /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
@@ -91,7 +93,7 @@ public interface Group {
   /** The classes whose owners need standing, for a lease to list. */
   List<ObjectClass> standingClasses();
 
-  /** Until the isolation limit past the last standing; 0 unless that vouches for the disks. */
+  /** Until the isolation limit past the last standing; 0 while the disks are in doubt. */
   long savingLeftNanos();
 
   /** Whether that has not run out, and some owner's lease may still rest on this host's. */

@@ -50,6 +50,7 @@ public final class GroupMember implements Group {
   private final TermWitnesses witnesses;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
+  private final OperatorsWord word;
   private final Standing standing;
   private final Protections protections;
   private final LeaseGrantor grantor;
@@ -96,14 +97,16 @@ public final class GroupMember implements Group {
     rollbacks = new Rollbacks(parts, acceptor);
     var gathered = new GatheredLeases(parts);
     lease = new HostLease(parts, roster, acceptor, contacts, rollbacks, gathered);
-    var soleVoters = new SoleVoters(parts);
-    coldStart = new ColdStart(parts, lease, rollbacks, soleVoters);
-    acceptor.serve(coldStart::mayBeCopy);
+    coldStart = new ColdStart(parts, lease, rollbacks);
+    word = new OperatorsWord(parts, lease, rollbacks, coldStart);
+    acceptor.serve(coldStart::checked);
     var finisher = new Finisher(parts, acceptor, proposer);
-    standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart, soleVoters);
+    standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease, coldStart);
-    lapsed = new LapsedStanding(parts, acceptor, otherEras);
-    grantor = new LeaseGrantor(parts, roster, acceptor, standing.lease(), partings, lapsed, envoy);
+    lapsed = new LapsedStanding(parts, acceptor, otherEras, coldStart);
+    grantor =
+        new LeaseGrantor(
+            parts, roster, acceptor, standing.lease(), partings, lapsed, envoy, coldStart);
     gathered.serve(grantor::renewAll);
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor =
@@ -127,7 +130,6 @@ public final class GroupMember implements Group {
         held,
         seat(),
         lease.deadlines(),
-        coldStart.needsOthers(configuration()),
         protections.knownFromNanos(),
         reach);
   }
@@ -205,8 +207,8 @@ public final class GroupMember implements Group {
     return Async.attempt(relearning::ignoreSilent);
   }
 
-  public ColdStart coldStart() {
-    return coldStart;
+  public OperatorsWord coldStart() {
+    return word;
   }
 
   /** On a voter: some shard of this cluster has committed. */
@@ -290,7 +292,12 @@ public final class GroupMember implements Group {
 
   @Override
   public Async<Done> disksChecked() {
-    return coldStart.disksChecked();
+    return coldStart.checked();
+  }
+
+  @Override
+  public @Nullable String doubtAboutDisks() {
+    return lease.disks().doubt();
   }
 
   @Override
@@ -378,12 +385,11 @@ public final class GroupMember implements Group {
   }
 
   private void tick() {
-    coldStart.tick();
     if (parts.controller().leading()) {
       acceptor.keepUp();
       relearning.review();
       standing.renew();
-      rollbacks.tick(lease.vouchesForDisks());
+      rollbacks.tick(coldStart.isOpen());
       partings.tick();
       lapsed.review();
       witnesses.review();

@@ -182,7 +182,7 @@ final class GroupSurveyor {
             .filter(reply -> reply.getVersion() + (reply.getHoldsVote() ? 1 : 0) <= version)
             .toList();
     long sure = agreeing.stream().filter(reply -> !reply.getColdStart()).count();
-    return (agreeing.size() == voters.size() || 2 * sure >= voters.size())
+    return 2 * sure >= voters.size()
         && (version == 0 || replies.values().stream().allMatch(r -> r.getVersion() <= version));
   }
 
@@ -242,7 +242,8 @@ final class GroupSurveyor {
         .setMayHaveForgotten(mayHaveForgotten(configuration))
         .setHoldsVote(acceptor.state().hasVote())
         .setAbstains(acceptor.abstains())
-        .setColdStart(coldStart.needsOthers(configuration))
+        .setColdStart(!coldStart.isOpen())
+        .setDoubt(coldStart.settled().isDone() ? coldStart.doubt() : "")
         .setHasStanding(seat != null && standing.leftNanos(seat.getId(), parts.nowNanos()) > 0);
   }
 

@@ -29,7 +29,6 @@ public final class GroupView {
   private final Held held;
   private final @Nullable Seat seat;
   private final LeaseDeadlines leases;
-  private final boolean startedCold;
   private final Map<Integer, Long> protectionKnownNanos;
   private final Reach reach;
 
@@ -39,7 +38,6 @@ public final class GroupView {
       Held held,
       @Nullable Seat seat,
       LeaseDeadlines leases,
-      boolean startedCold,
       Map<Integer, Long> protectionKnownNanos,
       Reach reach) {
     this.cluster = cluster;
@@ -47,7 +45,6 @@ public final class GroupView {
     this.held = held;
     this.seat = seat;
     this.leases = leases;
-    this.startedCold = startedCold;
     this.protectionKnownNanos = protectionKnownNanos;
     this.reach = reach;
   }
@@ -96,10 +93,7 @@ public final class GroupView {
 
   /** Why this host is not {@link #active}, as a clause about it. */
   public String whyInactive(long nowNanos) {
-    // A host with no lease has yet to hear whether the others have standing.
-    return startedCold && leases.isHeld(nowNanos)
-        ? ColdStart.reason(configuration(), cluster)
-        : leases.whyInactive(seat, nowNanos);
+    return leases.whyInactive(seat, nowNanos);
   }
 
   /**
@@ -110,9 +104,9 @@ public final class GroupView {
     return leases.maySave(nowNanos);
   }
 
-  /** Whether standing has shown that this cluster's disks were not put back. */
-  public boolean vouchesForDisks() {
-    return leases.vouchesForDisks();
+  /** See {@link Group#doubtAboutDisks}. */
+  public @Nullable String doubtAboutDisks() {
+    return leases.doubt();
   }
 
   /** Whether a retired seat's owners' extra time is known to be over, in its own cluster too. */

@@ -53,7 +53,7 @@ final class HostLease {
 
   private final Set<Integer> partedSeats = new HashSet<>();
   private final PastStanding pastStanding;
-  private final Continuity continuity;
+  private final DiskConfirmation disks;
   private Scheduler.@Nullable Timer next;
   private @Nullable Seat seat;
   private long seatedFor;
@@ -80,7 +80,7 @@ final class HostLease {
     this.parts = parts;
     this.acceptor = acceptor;
     this.contacts = contacts;
-    continuity = new Continuity(parts, roster);
+    disks = new DiskConfirmation(parts);
     pastStanding =
         new PastStanding(
             parts,
@@ -89,8 +89,8 @@ final class HostLease {
             ownersStanding,
             parting,
             partedSeats::contains,
-            continuity,
-            this::deadlinesMoved);
+            disks,
+            () -> listener.run());
     leaseNanos = parts.settings().hostLease().toNanos();
     periodNanos = leaseNanos / Timings.RENEWALS_PER_LEASE;
     endNanos = parts.nowNanos();
@@ -126,20 +126,12 @@ final class HostLease {
     return endNanos - parts.nowNanos() > 0;
   }
 
-  /** Whether what it knows of standing shows that the cluster's disks were not put back. */
+  DiskConfirmation disks() {
+    return disks;
+  }
+
   boolean vouchesForDisks() {
-    return standingRuns() || continuity.isUnbroken();
-  }
-
-  private boolean standingRuns() {
-    return owningLeftNanos(ownersStanding.latest().seat()) > 0;
-  }
-
-  private void deadlinesMoved() {
-    if (standingRuns()) {
-      continuity.standingRuns();
-    }
-    listener.run();
+    return disks.doubt() == null;
   }
 
   long standingLeftNanos(int seat) {
@@ -204,7 +196,7 @@ final class HostLease {
         standing.seat(),
         now + standingLeftNanos(standing.seat()),
         now + Math.min(savingLeftNanos(), sessionsLeft),
-        vouchesForDisks(),
+        disks.doubt(),
         Set.copyOf(partedSeats));
   }
 
@@ -237,6 +229,10 @@ final class HostLease {
     Address leader = parts.controller().leader();
     if (leader == null) {
       return;
+    }
+    if (parts.controller().leading() && !vouchesForDisks()) {
+      // Its own lease waits for a verdict, which voters of 0.4.1 can help only this way.
+      pastStanding.learn();
     }
     long version = parts.held().version();
     var request =
@@ -273,11 +269,13 @@ final class HostLease {
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;
     }
-    continuity.leaderAnswered(sentNanos);
-    deadlinesMoved();
+    disks.leaderAnswered(reply, sentNanos);
+    listener.run();
     pastStanding.learn();
     logChange();
-    wentWell = version == parts.held().version() && (active() || seat() == null);
+    wentWell =
+        version == parts.held().version()
+            && (active() || (seat() == null && !disks.clusterWaits()));
     if (wentWell) {
       retryNanos = FIRST_RETRY_NANOS * 2;
       // The leader's word on when to ask is out of date once another request has left. It is

@@ -28,7 +28,7 @@ final class LapsedStanding {
   private final Set<Integer> seats = new TreeSet<>();
   private long leadingSinceNanos;
 
-  LapsedStanding(Parts parts, VersionAcceptor acceptor, OtherEras askers) {
+  LapsedStanding(Parts parts, VersionAcceptor acceptor, OtherEras askers, ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.askers = askers;
@@ -38,7 +38,10 @@ final class LapsedStanding {
     parts
         .calls()
         .serveAtLeader(
-            SilenceRequest.class, SilenceReply.class, SilenceRequest::getTo, this::answer);
+            SilenceRequest.class,
+            SilenceReply.class,
+            SilenceRequest::getTo,
+            request -> coldStart.checked().then(_ -> answer(request)));
   }
 
   /** The seats that have records to hand over, and of which this leader has found that. */

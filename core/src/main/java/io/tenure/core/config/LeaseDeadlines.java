@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostNanos its lease from the controller
  * @param standingSeat the seat whose standing came with that; 0 if none has
  * @param savingNanos see {@link GroupView#maySave}
- * @param vouchesForDisks see {@link GroupView#vouchesForDisks}
+ * @param doubt see {@link Group#doubtAboutDisks}
  * @param partedSeats retired seats whose owners' extra time is known to be over
  */
 record LeaseDeadlines(
@@ -18,7 +18,7 @@ record LeaseDeadlines(
     int standingSeat,
     long standingNanos,
     long savingNanos,
-    boolean vouchesForDisks,
+    @Nullable String doubt,
     Set<Integer> partedSeats) {
 
   boolean isHeld(long nowNanos) {
@@ -27,16 +27,20 @@ record LeaseDeadlines(
 
   boolean active(@Nullable Seat seat, long nowNanos) {
     return seat != null
+        && doubt == null
         && seat.getId() == standingSeat
         && isHeld(nowNanos)
         && standingNanos - nowNanos > 0;
   }
 
   boolean maySave(long nowNanos) {
-    return vouchesForDisks && savingNanos - nowNanos > 0;
+    return doubt == null && savingNanos - nowNanos > 0;
   }
 
   String whyInactive(@Nullable Seat seat, long nowNanos) {
+    if (doubt != null && isHeld(nowNanos)) {
+      return doubt;
+    }
     if (seat == null) {
       return "its cluster is not joined";
     }

@@ -35,6 +35,7 @@ final class LeaseGrantor {
   private final PartingLeases partings;
   private final LapsedStanding lapsed;
   private final Envoy envoy;
+  private final ColdStart coldStart;
   private final Map<Peer, Given> given = new LinkedHashMap<>();
   private long leadingSinceNanos;
 
@@ -45,7 +46,9 @@ final class LeaseGrantor {
       SeatLease standing,
       PartingLeases partings,
       LapsedStanding lapsed,
-      Envoy envoy) {
+      Envoy envoy,
+      ColdStart coldStart) {
+    this.coldStart = coldStart;
     this.parts = parts;
     this.roster = roster;
     this.acceptor = acceptor;
@@ -65,7 +68,7 @@ final class LeaseGrantor {
 
   /** Whether leases from an earlier leader, of which this one knows nothing, may still run. */
   boolean isNew() {
-    return parts.nowNanos() - leadingSinceNanos < outwaitNanos();
+    return parts.nowNanos() - leadingSinceNanos < outwaitNanos() || !coldStart.isOpen();
   }
 
   /** The hosts with a lease from this leader that have not shown it the version. */
@@ -115,7 +118,7 @@ final class LeaseGrantor {
     if (parts.ports().release().refuses(parts.controller().leastRelease())) {
       throw new Refusal(ErrorCode.UNAVAILABLE, "the cluster has yet to finish its upgrade");
     }
-    return parts.controller().confirmLeadership();
+    return coldStart.settled().then(_ -> parts.controller().confirmLeadership());
   }
 
   private HostLeaseReply renew(Peer from, HostLeaseRequest request, Peer bearer) {
@@ -123,7 +126,7 @@ final class LeaseGrantor {
     if (host == null || host.peer().incarnation() != from.incarnation()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, from + " is not on the roster");
     }
-    var reply = HostLeaseReply.newBuilder();
+    var reply = HostLeaseReply.newBuilder().setDoubt(coldStart.doubt());
     if (request.getOutlookRevision() != envoy.outlookRevision()) {
       reply.setOutlook(envoy.outlookFor(from.name()));
     }
@@ -142,7 +145,7 @@ final class LeaseGrantor {
         .addAllPartedSeats(partings.parted())
         .addAllPartedSeats(lapsed.seats())
         .setSeat(standing.seat())
-        .setStandingLeftNanos(standing.leftNanos(standing.seat(), now))
+        .setStandingLeftNanos(coldStart.isOpen() ? standing.leftNanos(standing.seat(), now) : 0)
         .setSoonerNanos(soonerNanos(bearer, now))
         .build();
   }

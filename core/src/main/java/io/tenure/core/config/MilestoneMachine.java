@@ -44,6 +44,11 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
     return own.getIdleUntil() == position;
   }
 
+  /** Whether this cluster has had that one's own reports in that era, and forgotten none since. */
+  boolean follows(String cluster, long era) {
+    return own.getFollowedOrDefault(cluster, 0) == era;
+  }
+
   Milestones others() {
     return others;
   }
@@ -51,6 +56,7 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
   @Override
   public Empty apply(long position, MilestoneCommand command) {
     command.getOthersList().forEach(others::add);
+    own = own.toBuilder().putAllFollowed(command.getFollowedMap()).build();
     if (command.hasTimestampMs()) {
       own = own.toBuilder().setPosition(position).setTimestampMs(command.getTimestampMs()).build();
     }
@@ -87,7 +93,9 @@ final class MilestoneMachine implements StateMachine<MilestoneCommand, Empty, Mi
   }
 
   @Override
-  public void recovered(long position) {}
+  public void recovered(long position) {
+    own = own.toBuilder().clearFollowed().build();
+  }
 
   @Override
   public Release since() {

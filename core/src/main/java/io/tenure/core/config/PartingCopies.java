@@ -42,13 +42,10 @@ final class PartingCopies {
             askedAgainAtTheNextTick -> {});
   }
 
-  /**
-   * On the seat's own leader. It ends a cold start, as standing would. So the disks are checked
-   * first, and as many clusters must answer as for a renewal.
-   */
+  /** On the seat's own leader. As many clusters must answer as for a renewal. */
   Async<Done> recall(Configuration configuration, Seat seat) {
     return coldStart
-        .disksChecked()
+        .checked()
         .then(
             _ -> {
               long sent = parts.nowNanos();

@@ -45,7 +45,10 @@ final class PartingLeases {
     parts
         .calls()
         .serveAtLeader(
-            PartingRequest.class, PartingReply.class, PartingRequest::getTo, this::answer);
+            PartingRequest.class,
+            PartingReply.class,
+            PartingRequest::getTo,
+            request -> coldStart.checked().then(_ -> answer(request)));
   }
 
   /** What this host has won as the leader of a retired cluster, and has not run out. */

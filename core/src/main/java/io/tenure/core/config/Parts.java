@@ -12,7 +12,6 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
-import io.tenure.core.wire.VoterView;
 import java.util.List;
 
 /** What the protocols of this package all stand on. */
@@ -31,12 +30,6 @@ record Parts(
 
   Scheduler scheduler() {
     return ports.scheduler();
-  }
-
-  /** That of this host's folder, if its cluster has one voter; else 0. */
-  long soleLock() {
-    VoterView view = controller.electorate().view();
-    return view != null && view.getVotersCount() == 1 ? ports.disk().lock() : 0;
   }
 
   long nowNanos() {

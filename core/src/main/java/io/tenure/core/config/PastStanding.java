@@ -2,6 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Parting;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.PastStandingReply;
@@ -31,7 +32,7 @@ final class PastStanding {
   private final SeatLeases parting;
   private final IntPredicate hasParted;
   private final Runnable learned;
-  private final Continuity continuity;
+  private final DiskConfirmation disks;
   private long asked;
 
   PastStanding(
@@ -41,9 +42,9 @@ final class PastStanding {
       SeatLeases standing,
       SeatLeases parting,
       IntPredicate hasParted,
-      Continuity continuity,
+      DiskConfirmation disks,
       Runnable learned) {
-    this.continuity = continuity;
+    this.disks = disks;
     this.learned = learned;
     this.parts = parts;
     this.roster = roster;
@@ -61,7 +62,7 @@ final class PastStanding {
 
   /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    if (!continuity.isUnbroken() && parts.everJoined()) {
+    if ((standing.latest().seat() == 0 || !disks.cameWithLastLease()) && parts.everJoined()) {
       // Any host can say when the standing ended, but only a voter that it still counts.
       ask(
           PastStandingRequest.getDefaultInstance(),
@@ -98,12 +99,12 @@ final class PastStanding {
   }
 
   private void adopt(PastStandingReply reply, long sentNanos) {
-    // The answer ends a cold start, which it must not if its sender has seen a later log.
+    // A host that ran on may have seen a later log than the voters have.
     if (reply.getSeat() != 0 && !rollbacks.isBehind(reply.getEra(), reply.getPosition())) {
       standing.extend(reply.getSeat(), sentNanos - reply.getOverForNanos());
       parting.extend(reply.getSeat(), sentNanos + reply.getPartingLeftNanos());
       if (!reply.getUnsure()) {
-        continuity.standingRuns();
+        disks.confirm(sentNanos);
       }
       learned.run();
     }
@@ -112,9 +113,13 @@ final class PastStanding {
   private PastStandingReply answer(PastStandingRequest request) {
     SeatLease known = request.getSeat() == 0 ? standing.latest() : standing.of(request.getSeat());
     long now = parts.nowNanos();
+    boolean vouches =
+        !parts.controller().clusterRuns(Release.V0_5)
+            && parts.controller().electorate().hearsLeader()
+            && disks.doubt() == null;
     return PastStandingReply.newBuilder()
         .setSeat(known.seat())
-        .setUnsure(!continuity.mayVouchToOthers())
+        .setUnsure(!vouches)
         .setEra(parts.controller().era())
         .setPosition(rollbacks.position())
         .setOverForNanos(known.overForNanos(now))

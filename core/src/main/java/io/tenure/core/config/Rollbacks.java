@@ -1,16 +1,21 @@
 package io.tenure.core.config;
 
 import com.google.protobuf.Empty;
+import io.tenure.core.Settings;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Milestone;
 import io.tenure.core.wire.MilestoneCommand;
 import io.tenure.core.wire.MilestoneState;
-import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteCommand;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,7 +32,11 @@ final class Rollbacks {
   /** Added to a milestone's position, so that no log's end can stand in for one. */
   private static final long PAST_EVERY_LOG = 1L << 62;
 
+  /** A cluster's last report. Only a sole voter of 0.4.1 names its lock. */
+  private record Report(long era, long lock, long atNanos) {}
+
   private final Parts parts;
+  private final Map<String, Report> reports = new TreeMap<>();
   private final VersionAcceptor acceptor;
   private final MilestoneMachine logged = new MilestoneMachine();
   private final Milestones heard = new Milestones();
@@ -74,20 +83,26 @@ final class Rollbacks {
   }
 
   /** Asks a cluster for standing. Refused if it has heard of a later milestone than this host. */
-  Async<StandingReply> report(Seat seat, long version) {
+  Async<StandingReply> report(long cluster, long version) {
+    return send(StandingRequest.newBuilder().setTo(cluster).setVersion(version));
+  }
+
+  /** The same from disks that are in doubt. It is not noted, and see {@link #isContradicted}. */
+  Async<StandingReply> inquire(long cluster) {
+    return send(StandingRequest.newBuilder().setTo(cluster).setInquiry(true));
+  }
+
+  private Async<StandingReply> send(StandingRequest.Builder question) {
     var request =
-        StandingRequest.newBuilder()
-            .setTo(seat.getClusterId())
-            .setVersion(version)
+        question
             .setEra(parts.controller().era())
             .setPosition(position())
             .setRun(logged.run())
             .addAllHeard(known().furthest())
-            .setSoleLock(parts.soleLock())
             .build();
     return parts
         .calls()
-        .renew(seat.getClusterId(), request, StandingReply.class)
+        .renew(request.getTo(), request, StandingReply.class)
         .map(
             reply -> {
               var theirs = new ArrayList<>(reply.getRememberedList());
@@ -97,11 +112,8 @@ final class Rollbacks {
                       .setPosition(reply.getFurthest())
                       .build());
               theirs.forEach(remembered::add);
-              if (theirs.stream().anyMatch(this::isBehind)) {
-                throw Round.objection(seat, "has heard of later commits");
-              }
-              if (reply.getHasTwin()) {
-                throw SoleVoters.twinAt(seat);
+              if (theirs.stream().anyMatch(this::isBehind) && !request.getInquiry()) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, "another cluster remembers later work");
               }
               return reply;
             });
@@ -121,15 +133,48 @@ final class Rollbacks {
             .setPosition(request.getPosition())
             .setRun(request.getRun())
             .build();
-    // Its only witness may be dark when a cluster starts again, so they tell each other.
-    Stream.concat(Stream.of(reported), request.getHeardList().stream())
-        .filter(each -> !each.getCluster().equals(parts.ports().self().cluster()))
-        .forEach(heard::add);
+    if (!request.getInquiry()) {
+      // Its only witness may be dark when a cluster starts again, so they tell each other.
+      Stream.concat(Stream.of(reported), request.getHeardList().stream())
+          .filter(each -> !each.getCluster().equals(parts.ports().self().cluster()))
+          .forEach(heard::add);
+      if (!hasTwin(request)) {
+        reports.put(
+            request.getCluster(),
+            new Report(request.getEra(), request.getSoleLock(), parts.nowNanos()));
+      }
+    }
     List<Milestone> its = known().beside(reported);
     return StandingReply.newBuilder()
         .addAllRemembered(its)
         .setFurthest(its.isEmpty() ? 0 : its.getLast().getPosition())
         .build();
+  }
+
+  /**
+   * Whether knowing of no later milestone says anything of the asker's disks. It does not while
+   * another leader of that cluster still reports, as the asker is then a copy.
+   */
+  boolean canVouchFor(StandingRequest inquiry) {
+    Report last = reports.get(inquiry.getCluster());
+    return (last == null || ageNanos(last) > parts.renewalNanos() * 3 / 2)
+        && (logged.follows(inquiry.getCluster(), inquiry.getEra())
+            || (last != null && last.era() == inquiry.getEra()));
+  }
+
+  /** A sole voter of 0.4.1 has no other check that it is not running beside its original. */
+  boolean hasTwin(StandingRequest request) {
+    Report last = reports.get(request.getCluster());
+    return request.getSoleLock() != 0
+        && last != null
+        && last.era() == request.getEra()
+        && last.lock() != 0
+        && last.lock() != request.getSoleLock()
+        && ageNanos(last) < Settings.outwaitNanos(parts.settings().standing());
+  }
+
+  private long ageNanos(Report report) {
+    return parts.nowNanos() - report.atNanos();
   }
 
   private Milestones known() {
@@ -140,8 +185,8 @@ final class Rollbacks {
   /**
    * On the leader, at a renewal: logs all that is new in one entry, just in time for the next.
    *
-   * @param checked whether the cluster is known to have had standing. Until then it may have been
-   *     put back, and a milestone would hide that
+   * @param checked whether the disks are known to be the latest. A milestone would hide that they
+   *     are not
    */
   void tick(boolean checked) {
     parts.scheduler().after(parts.renewalNanos() * 7 / 8, () -> log(checked));
@@ -154,9 +199,18 @@ final class Rollbacks {
     var command = MilestoneCommand.newBuilder();
 
     heard.all().stream().filter(logged.others()::lacks).forEach(command::addOthers);
+    reports.forEach(
+        (cluster, last) -> {
+          if (parts.controller().clusterRuns(Release.V0_5)
+              && ageNanos(last) < 2 * parts.renewalNanos()
+              && !cluster.equals(parts.ports().self().cluster())
+              && !logged.follows(cluster, last.era())) {
+            command.putFollowed(cluster, last.era());
+          }
+        });
 
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
-    if (worked && checked && !parts.witnesses(acceptor.configuration()).isEmpty()) {
+    if (worked && checked) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
       ownRun =
@@ -165,7 +219,7 @@ final class Rollbacks {
               : parts.ports().self().incarnation() + parts.controller().position();
       command.setRun(ownRun);
     }
-    if (command.hasTimestampMs() || command.getOthersCount() > 0) {
+    if (command.hasTimestampMs() || command.getOthersCount() + command.getFollowedCount() > 0) {
       committing = commit.apply(command.build());
       committing.whenDone(_ -> {}, _ -> shardsCommitted |= command.hasTimestampMs());
     }

@@ -15,11 +15,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** One ballot of Paxos for the version after a base. */
 final class Round {
@@ -32,7 +32,6 @@ final class Round {
   private final ConfigBallot ballot;
   private final Supplier<Async<Done>> lastCheck;
   private final Async<Configuration> chosen = new Async<>();
-  private final Set<String> moved = new TreeSet<>();
   private long outbidBy;
   private boolean askedForVotes;
 
@@ -96,21 +95,20 @@ final class Round {
     return Async.first(seats.size() / 2 + 1, seats.stream().map(answer).toList());
   }
 
-  private Async<List<VoteAnswer>> quorum(
+  /** Its refusal has every cluster's reason so far, as any one of them may name the way out. */
+  private static Async<List<VoteAnswer>> quorum(
       List<Seat> electors, Function<Seat, Async<VoteAnswer>> answer) {
-    return Quorum.of(
-            electors.size() / 2 + 1,
-            electors.stream().map(answer).toList(),
-            given -> given.getOutcome() == VoteAnswer.Outcome.AGREED_MAYBE_BY_COPY)
-        .recover(tooFew -> Async.refused(moved.isEmpty() ? tooFew : withWayOut(tooFew)));
-  }
-
-  private Refusal withWayOut(Refusal tooFew) {
-    return new Refusal(
-        tooFew.code(),
-        ("%s. The only voter of %s has rebooted or moved, and may be a copy, so more clusters must"
-                + " answer. If they stay dark, run `tenure cluster recover` there")
-            .formatted(tooFew.reason(), String.join(" and of ", moved)));
+    List<Async<VoteAnswer>> answers = electors.stream().map(answer).toList();
+    return Async.first(electors.size() / 2 + 1, answers)
+        .recover(
+            tooFew -> {
+              var reasons =
+                  answers.stream()
+                      .map(Async::refusal)
+                      .filter(Objects::nonNull)
+                      .map(Refusal::reason);
+              throw new Refusal(tooFew.code(), reasons.collect(Collectors.joining("; ")), 1_000);
+            });
   }
 
   /** The clusters joined in the base; for the first configuration, the founder alone. */
@@ -158,10 +156,8 @@ final class Round {
   private Async<VoteAnswer> agreed(Seat seat, VoteAnswer answer) {
     return switch (answer.getOutcome()) {
       case AGREED -> Async.of(answer);
-      case AGREED_MAYBE_BY_COPY -> {
-        moved.add(seat.getCluster());
-        yield Async.of(answer);
-      }
+      case AGREED_MAYBE_BY_COPY ->
+          throw objection(seat, "may be a copy; run `tenure cluster recover` there");
       case OUTBID -> {
         outbidBy = Math.max(outbidBy, answer.getPromised().getRound());
         // Waiting for a dark cluster to make up the majority would only delay the next round.

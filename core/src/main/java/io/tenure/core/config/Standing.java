@@ -9,10 +9,7 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.wire.VoteState;
-import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A cluster's lease on its version, from half of that version's clusters. A majority chose the next
@@ -20,7 +17,6 @@ import org.slf4j.LoggerFactory;
  * lease of the next being chosen.
  */
 final class Standing {
-  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
   private static final int QUICK_RETRIES = 3;
 
@@ -43,8 +39,7 @@ final class Standing {
       Finisher finisher,
       OtherEras otherEras,
       Rollbacks rollbacks,
-      ColdStart coldStart,
-      SoleVoters soleVoters) {
+      ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.finisher = finisher;
@@ -65,12 +60,9 @@ final class Standing {
                 otherEras.heard(request.getCluster(), request.getEra());
               }
               StandingReply remembered = rollbacks.note(request);
-              return soleVoters
-                  .admit(request)
-                  .then(admitted -> admitted ? answer(request) : Async.of(HAS_TWIN))
-                  .map(reply -> reply.toBuilder().mergeFrom(remembered).build());
+              return answer(request).map(reply -> reply.toBuilder().mergeFrom(remembered).build());
             });
-    parts.controller().onLeadership(() -> ask(QUICK_RETRIES));
+    coldStart.onOpen(() -> ask(QUICK_RETRIES));
     acceptor.onChange(
         () -> {
           if (acceptor.configuration().getVersion() > askedVersion) {
@@ -86,36 +78,29 @@ final class Standing {
 
   void renew() {
     ask(0);
-    Configuration configuration = acceptor.configuration();
-    boolean retired = parts.everJoined() && Seats.of(configuration, parts.clusterId()) == null;
-    // A retired cluster needs no standing, but its owners still save, and its disks may be put
-    // back.
-    if (retired && parts.controller().leading()) {
-      for (Seat seat : Seats.joined(configuration)) {
-        var _ = rollbacks.report(seat, NO_STANDING);
-      }
+    Witnesses witnesses = Witnesses.of(parts);
+    // No standing passes between these, but their disks may be put back all the same.
+    if (coldStart.isOpen()
+        && (witnesses.areSpares() || Seats.of(parts.held().get(), parts.clusterId()) == null)) {
+      witnesses.names().keySet().forEach(cluster -> rollbacks.report(cluster, NO_STANDING));
     }
   }
 
   private void ask(int retries) {
     Configuration configuration = acceptor.configuration();
     Seat own = Seats.of(configuration, parts.clusterId());
-    if (own == null || !parts.controller().leading()) {
+    if (own == null || !coldStart.isOpen()) {
       return;
     }
     askedVersion = configuration.getVersion();
     long end = parts.nowNanos() + LeaseSettings.standing(configuration).toNanos();
     List<Async<StandingReply>> grants =
         Seats.joined(configuration).stream().map(seat -> ask(seat, askedVersion)).toList();
-    coldStart
-        .vouched(configuration, grants)
+    Async.first((grants.size() + 1) / 2, grants)
         .whenDone(
             enough -> lease.extend(own.getId(), end),
             tooFew -> {
               parts.count("standing_refused");
-              if (tooFew.code() == ErrorCode.CONFLICT) {
-                LOG.warn("no standing: {}", tooFew.reason());
-              }
               if (retries > 0) {
                 parts.scheduler().after(RETRY_NANOS, () -> ask(retries - 1));
               }
@@ -124,10 +109,10 @@ final class Standing {
 
   private Async<StandingReply> ask(Seat seat, long version) {
     return rollbacks
-        .report(seat, version)
+        .report(seat.getClusterId(), version)
         .map(
             reply -> {
-              if (reply.getGranted() || reply.getGrantedMaybeByCopy()) {
+              if (reply.getGranted()) {
                 return reply;
               }
               if (reply.hasAccepted()) {
@@ -140,8 +125,16 @@ final class Standing {
 
   /** A cluster that is merely behind catches up first, so a new member need not ask twice. */
   private Async<StandingReply> answer(StandingRequest request) {
-    return acceptor
-        .reach(request.getVersion())
+    if (request.getInquiry()) {
+      boolean vouches = coldStart.isOpen() && rollbacks.canVouchFor(request);
+      return Async.of(StandingReply.newBuilder().setVouches(vouches).build());
+    }
+    if (rollbacks.hasTwin(request)) {
+      return Async.of(HAS_TWIN);
+    }
+    return coldStart
+        .settled()
+        .then(_ -> acceptor.reach(request.getVersion()))
         .map(
             reached -> {
               VoteState state = acceptor.state();
@@ -150,13 +143,10 @@ final class Standing {
               if (version == request.getVersion() && state.hasVote()) {
                 return reply.setAccepted(state.getVote().getValue()).build();
               }
-              boolean grants =
-                  version == request.getVersion()
-                      && !acceptor.abstains()
-                      && coldStart.mayVouchFor(request.getCluster());
-              return coldStart.mayBeCopy()
-                  ? reply.setGrantedMaybeByCopy(grants).build()
-                  : reply.setGranted(grants).build();
+              return reply
+                  .setGranted(
+                      version == request.getVersion() && !acceptor.abstains() && coldStart.isOpen())
+                  .build();
             });
   }
 }

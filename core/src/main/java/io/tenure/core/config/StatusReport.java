@@ -169,8 +169,10 @@ final class StatusReport {
     if (answers && Seats.of(configuration, id) != null && !reply.getHasStanding()) {
       notes.add("has no standing, so it grants nothing");
     }
-    if (reply.getColdStart()) {
-      notes.add("waits, as " + ColdStart.reason(configuration, name));
+    if (!reply.getDoubt().isEmpty()) {
+      notes.add("waits, as " + reply.getDoubt());
+    } else if (reply.getColdStart()) {
+      notes.add("has restarted, and asks other clusters about its disks");
     }
     if (answers
         && configuration.hasLeases()

@@ -6,7 +6,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.SavingTerms;
 import io.tenure.core.wire.Seat;
-import io.tenure.core.wire.Unreached;
 import io.tenure.core.wire.WitnessRequest;
 import io.tenure.core.wire.Witnessed;
 import java.time.Duration;
@@ -57,9 +56,6 @@ public final class TermWitnesses {
     var none = SavingTerms.getDefaultInstance();
     commit =
         parts.controller().register("witness", machine, none, none, Witnessed.getDefaultInstance());
-    var nobody = Unreached.getDefaultInstance();
-    var _ =
-        parts.controller().register("unreached", new UnreachedMachine(), nobody, nobody, nobody);
     tell = new Coalesced(parts.scheduler(), GATHER_NANOS, this::review);
     parts
         .calls()

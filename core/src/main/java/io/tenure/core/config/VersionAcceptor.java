@@ -14,8 +14,8 @@ import io.tenure.core.wire.VoteState;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,22 +62,18 @@ final class VersionAcceptor {
     parts.controller().onLeadership(this::keepUp);
   }
 
-  void serve(BooleanSupplier mayBeCopy) {
+  /** Disks that are in doubt may lack a vote, so they cast none. They may learn an outcome. */
+  void serve(Supplier<Async<Done>> disksChecked) {
     parts
         .messenger()
         .serve(
             VoteCommand.class,
             Messenger.Scope.GROUP,
-            (_, ask) ->
-                (ask.hasPrepare() || ask.hasAccept()) && mayBeCopy.getAsBoolean()
-                    ? answer(ask).map(VersionAcceptor::maybeByCopy)
-                    : answer(ask));
-  }
-
-  private static VoteAnswer maybeByCopy(VoteAnswer answer) {
-    return answer.getOutcome() == VoteAnswer.Outcome.AGREED
-        ? answer.toBuilder().setOutcome(VoteAnswer.Outcome.AGREED_MAYBE_BY_COPY).build()
-        : answer;
+            (_, ask) -> {
+              parts.calls().requireAddressedHere(ask.getTo());
+              return (ask.hasPrepare() || ask.hasAccept() ? disksChecked.get() : Async.DONE)
+                  .then(_ -> answer(ask));
+            });
   }
 
   VoteState state() {
@@ -140,7 +136,6 @@ final class VersionAcceptor {
   }
 
   private Async<VoteAnswer> answer(VoteCommand command) {
-    parts.calls().requireAddressedHere(command.getTo());
     Configuration value = command.getAccept().getValue();
     // A spare cluster may still run the old release, and would misread the configuration's lists.
     if (Gate.wasPassedBy(value)) {

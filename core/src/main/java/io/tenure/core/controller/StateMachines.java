@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ final class StateMachines implements Machine {
   private static final long RECOVERY_SKIP = 1L << 28;
 
   private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Stored logs and images name these state machines, which no longer exist. */
+  private static final Set<String> RETIRED = Set.of("unreached", "sole-voters");
 
   private record Registered<C extends Message, S extends Message>(
       StateMachine<C, ?, S> machine, Parser<C> commands, Parser<S> snapshots) {
@@ -146,7 +150,11 @@ final class StateMachines implements Machine {
     ControlBatch batch = entry.getBatch();
     var results = new ArrayList<ByteString>(batch.getCommandsCount());
     for (ControlCommand command : batch.getCommandsList()) {
-      results.add(named(command.getMachine()).apply(++position, command.getBody()));
+      position++;
+      results.add(
+          RETIRED.contains(command.getMachine())
+              ? ByteString.EMPTY
+              : named(command.getMachine()).apply(position, command.getBody()));
     }
     if (batch.getNewTerm() != 0) {
       term = batch.getNewTerm();
@@ -198,7 +206,9 @@ final class StateMachines implements Machine {
       position = image.getPosition();
       shardCount = image.getShardCount();
       recent.restartAfter(index);
-      image.getSnapshotsList().forEach(part -> named(part.getMachine()).restore(part.getBody()));
+      image.getSnapshotsList().stream()
+          .filter(part -> !RETIRED.contains(part.getMachine()))
+          .forEach(part -> named(part.getMachine()).restore(part.getBody()));
       advanced();
     }
     image.getTailList().forEach(this::apply);

@@ -206,11 +206,7 @@ public final class Aftermath {
         .addAllPartialTables(partialTables(pending));
     var change =
         new ConfigChange.Rebuilt(
-            cluster,
-            controller.shardCount(),
-            facts.build(),
-            stillDoubted(),
-            pending.getRolledBack());
+            cluster, controller.shardCount(), facts.build(), stillDoubted(), pending.getAboveEra());
     return group
         .operator()
         .change(new ChangeRequest(change, base.getVersion(), "", "cluster recover", false));

@@ -138,11 +138,10 @@ public final class ConfigView {
 
   /** See {@link Control#checkDisks}. */
   public Async<Done> disksChecked() {
-    if (group().vouchesForDisks()) {
-      diskCheck = null;
+    if (group().doubtAboutDisks() == null) {
       return Async.DONE;
     }
-    if (diskCheck == null || diskCheck.refusal() != null) {
+    if (diskCheck == null || diskCheck.isDone()) {
       diskCheck = control.checkDisks();
     }
     return diskCheck;

@@ -97,10 +97,9 @@ public final class ServedShards {
     if (configView.view().leftBehind()) {
       throw Refusals.unavailable("this host's cluster is being rebuilt, or was rebuilt without it");
     }
-    if (!configView.disksChecked().succeeded()) {
-      throw Refusals.unavailable(
-          "%s has restarted, and waits for other clusters to confirm that its cluster's disks were not put back. If they stay dark, and its hosts run on the very disks that they last ran on, run `tenure cluster recover --current` there"
-              .formatted(ports.self()));
+    String doubt = configView.group().doubtAboutDisks();
+    if (doubt != null) {
+      throw Refusals.unavailable("%s serves nothing, as %s".formatted(ports.self(), doubt));
     }
     if (served.leastVersion() > configView.version()) {
       configView.control().catchUpWithGroup(served.leastVersion());

@@ -381,7 +381,7 @@ public final class ClusterSessions implements Sessions {
   private void requireRenewable(SessionRenewal renewal) {
     long session = renewal.getSession();
     // Disks from an earlier time lack the sessions that were opened since.
-    if (live(session) == null && seatOf(session) != null && !disksAreChecked()) {
+    if (live(session) == null && seatOf(session) != null && group.doubtAboutDisks() != null) {
       throw isolated();
     }
     if (live(session) == null
@@ -395,12 +395,6 @@ public final class ClusterSessions implements Sessions {
     if (group.savingLeftNanos() <= 0) {
       throw isolated();
     }
-  }
-
-  /** Only a leader asks. A rebuild must outwait the last question from the controller before. */
-  private boolean disksAreChecked() {
-    return group.savingLeftNanos() > 0
-        || (controller.leading() && group.disksChecked().succeeded());
   }
 
   /** No lease outlasts the isolation limit, after which the cluster may be abandoned. */
@@ -455,10 +449,13 @@ public final class ClusterSessions implements Sessions {
         "session " + session + " has ended, or is not this cluster's; open a new one");
   }
 
-  private static Refusal isolated() {
+  private Refusal isolated() {
+    String doubt = group.doubtAboutDisks();
     return new Refusal(
         ErrorCode.UNAVAILABLE,
-        "this host gives no lease until its cluster is in touch with the others");
+        doubt != null
+            ? "this host gives no lease, as " + doubt
+            : "this host gives no lease until its cluster is in touch with the others");
   }
 
   private static Refusal tooManySessions() {

@@ -230,9 +230,13 @@ public final class LogStore implements Store {
     var recovery =
         new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
-    // Damage that the marks show is dealt with below, and says nothing of the rest of the disk.
-    long onceReached = Math.max(highWater.address(), mark == null ? 0 : mark.end());
-    ports.disk().bootMemory().opened(BootMemory.Log.STORE, Math.max(end, onceReached));
+    BootMemory memory = ports.disk().bootMemory();
+    if (marksLost && recovery.replicas().isEmpty()) {
+      // A log that is gone cannot pass for the latest, and says nothing of the rest of the disk.
+      memory.mayShrinkTo(BootMemory.Log.STORE, 0);
+    }
+    // Nor does damage that the marks show.
+    memory.opened(BootMemory.Log.STORE, Math.max(end, mark == null ? 0 : mark.end()));
     boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
     Async<Done> noted = lost ? noteLoss.get() : Async.DONE;
     writer.startAfter(log.resumeAfter(end).then(_ -> noted));

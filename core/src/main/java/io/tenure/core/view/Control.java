@@ -35,7 +35,7 @@ public interface Control {
   /** See {@link Group#isLatest}. */
   Async<Boolean> isLatest(long version);
 
-  /** See {@link Group#disksChecked}. It is needless once the view knows of standing. */
+  /** See {@link Group#disksChecked}. It is needless once the view has no doubt. */
   Async<Done> checkDisks();
 
   /** Reports whether a call through a contact was answered, so that a silent one is passed over. */

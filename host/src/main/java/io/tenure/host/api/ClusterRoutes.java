@@ -1,18 +1,24 @@
 package io.tenure.host.api;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
-import io.tenure.core.config.ColdStart;
+import io.tenure.core.config.OperatorsWord;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.layout.RebuildQuestions;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +39,8 @@ public final class ClusterRoutes implements RouteSet {
       @JsonInclude(NON_DEFAULT) boolean gather,
       @JsonInclude(NON_DEFAULT) boolean unchanged,
       @JsonInclude(NON_DEFAULT) boolean switchedOff,
-      @JsonInclude(NON_DEFAULT) boolean putBack) {
+      @JsonInclude(NON_DEFAULT) boolean putBack,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer aboveEra) {
     private RecoveryOption[] options() {
       return Stream.of(RecoveryOption.values())
           .filter(
@@ -58,9 +65,9 @@ public final class ClusterRoutes implements RouteSet {
    * The answer to {@code POST /v1/cluster/keep-older} or {@code unchanged}: the configuration that
    * says so.
    */
-  public record Kept(long version, String summary) {
+  public record Kept(long version, String summary, @Nullable List<String> lost) {
     private static Kept of(ChangeOutcome outcome) {
-      return new Kept(outcome.configuration().getVersion(), outcome.summary());
+      return new Kept(outcome.configuration().getVersion(), outcome.summary(), outcome.lost());
     }
   }
 
@@ -70,10 +77,13 @@ public final class ClusterRoutes implements RouteSet {
   /** The answer to {@code POST /v1/cluster/current}: the configuration that it goes on with. */
   public record Current(long version) {}
 
+  /** The answer to {@code POST /v1/clusters/current}: those that were waiting. */
+  public record Told(List<String> clusters) {}
+
   @Override
   public void addTo(Router router, Node node) {
     ClusterController controller = node.controller();
-    ColdStart coldStart = node.group().coldStart();
+    OperatorsWord coldStart = node.group().coldStart();
     router
         .get("/v1/cluster", Role.OPERATOR, call -> Async.of(controller.status()))
         .describe(
@@ -99,10 +109,14 @@ public final class ClusterRoutes implements RouteSet {
             Role.OPERATOR,
             Recover.class,
             (call, body) ->
-                (body.gather() || (body.putBack() && !body.rebuild() && controller.leader() != null)
-                        ? node.aftermath().salvage().requireGroupInReach()
-                        : Async.DONE)
-                    .then(_ -> controller.recover(body.lost(), body.rebuild(), body.options())))
+                check(node, body)
+                    .then(
+                        _ ->
+                            controller.recover(
+                                body.lost(),
+                                body.rebuild(),
+                                requireNonNullElse(body.aboveEra(), 0),
+                                body.options())))
         .describe(
             "recover",
             ClusterController.RecoveryPlan.class,
@@ -155,5 +169,34 @@ public final class ClusterRoutes implements RouteSet {
                     .map(_ -> new Current(node.group().configuration().getVersion())))
         .describe(
             "confirmCurrent", Current.class, "Says that this cluster's disks were not put back");
+    router
+        .post(
+            "/v1/clusters/current",
+            Role.OPERATOR,
+            Consent.class,
+            (call, body) -> coldStart.declareAllCurrent().map(Told::new))
+        .describe("confirmAllCurrent", Told.class, "Says the same of every cluster that waits");
+  }
+
+  private static Async<Done> check(Node node, Recover body) {
+    OperatorsWord coldStart = node.group().coldStart();
+    Integer era = body.aboveEra();
+    // Each cluster that is put back begins one.
+    int most =
+        Epochs.eraOf(Epochs.generationOf(Long.MAX_VALUE))
+            - Seats.joined(node.group().configuration()).size();
+    if (era != null && (!body.putBack() || era < 0 || era > most)) {
+      throw new Refusal(
+          ErrorCode.INVALID, "--above-era goes with --put-back, and must be from 0 to " + most);
+    }
+    if (body.gather() && !body.putBack() && coldStart.isAwaited()) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "nothing was changed, as the cluster's disks are in doubt; first see `tenure cluster recover`");
+    }
+    boolean gathers =
+        body.gather() || (body.putBack() && !body.rebuild() && node.controller().leader() != null);
+    return (gathers ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
+        .then(_ -> body.putBack() && era == null ? coldStart.requireEraKnown() : Async.DONE);
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.OperatorsWord;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
@@ -60,6 +61,7 @@ public final class SimGroup {
       new ConfigurationWatch(hosts, () -> world().probe("controller_recovered") > 0);
   private final ControllerWatch controllers = new ControllerWatch();
   private final DropWatch drops = new DropWatch(this);
+  private final Attendant attendant = new Attendant(this);
   private final List<ClientSocket> sockets = new ArrayList<>();
   private boolean comparesMaps = true;
   private boolean checksDrops;
@@ -210,6 +212,19 @@ public final class SimGroup {
     seedsWidely = true;
   }
 
+  /** Says {@code cluster recover --current}, true or not, if the cluster has come to wait. */
+  public void declareCurrentIfAsked(String cluster) {
+    OperatorsWord word = node(cluster).group().coldStart();
+    if (word.isAwaited()) {
+      world.await(word.declareCurrent());
+    }
+  }
+
+  /** From now on no {@link Attendant} ends the wait after a power cut. */
+  public void dismissAttendant() {
+    attendant.dismiss();
+  }
+
   /** For timing large groups, where comparing every host's map at each change takes hours. */
   public void skipComparingMaps() {
     comparesMaps = false;
@@ -340,6 +355,7 @@ public final class SimGroup {
       drops.watch(host, node);
     }
     node.start();
+    attendant.started(host);
     configurations.saw(host, node.group().configuration());
     return node;
   }

@@ -253,6 +253,9 @@ class DecidingTest {
     rig.world.runFor(ofSeconds(12));
     assertThat(rig.noneActive("c")).as("a grants c no standing").isTrue();
     rig.hosts("b").forEach(Machine::start);
+    // A rebuilt cluster is no witness of what came before.
+    rig.world.runFor(ofSeconds(5));
+    rig.world.await(rig.group("b").coldStart().declareCurrent());
     rig.converge();
     assertThat(rig.group("c").configuration().getVersion()).isEqualTo(2);
   }

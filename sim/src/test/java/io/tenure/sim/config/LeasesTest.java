@@ -258,6 +258,7 @@ class LeasesTest {
     rig.hosts("bcd").forEach(Machine::start);
     assertThat(rig.noneActive("bcd")).isTrue();
     assertThat(rig.group("b").settled()).isTrue();
+    rig.world.after(ofSeconds(4), () -> rig.group("b").coldStart().declareAllCurrent());
     assertThat(rig.timeUntil(() -> rig.allActive("bcd"))).isLessThan(ofSeconds(8));
   }
 

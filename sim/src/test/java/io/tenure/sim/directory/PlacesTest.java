@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Directory slots that change hands. The homes proposed here are mere numbers. */
 class PlacesTest {
@@ -291,9 +290,8 @@ class PlacesTest {
   @CsvSource({
     "ab, KILL",
     "abc, KILL",
-    "ab, POWER_CUT_AND_WAIT",
-    "abc, POWER_CUT_AND_WAIT",
-    "ab, POWER_CUT"
+    "ab, POWER_CUT",
+    "abc, POWER_CUT",
   })
   void aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd(
       String keepers, Rig.Crash crash) {
@@ -310,30 +308,13 @@ class PlacesTest {
     rig.awaitRest("a");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "power-cut-holds-sole-voters: each first outwaits its last run",
-      withExceptions = Refusal.class)
-  void norIsItTenSecondsAfterAPowerCutOfThreeKeepers() {
-    aVoteCastAfterAListsEndIsNotStuckWhenEveryHostForgetsThatEnd("abc", Rig.Crash.POWER_CUT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "power-cut-holds-sole-voters: each first outwaits its last run",
-      withExceptions = Refusal.class)
-  void aGroupOfFourKeepersIsRemindedTenSecondsAfterAPowerCut() {
-    aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd("abcd", Rig.Crash.POWER_CUT);
-  }
-
   /** Of four, with one silent, the old list has no quorum without the keeper that closed it. */
   @ParameterizedTest
   @CsvSource({
     "ab, KILL",
     "abcd, KILL",
-    "ab, POWER_CUT_AND_WAIT",
-    "abcd, POWER_CUT_AND_WAIT",
-    "ab, POWER_CUT"
+    "ab, POWER_CUT",
+    "abcd, POWER_CUT",
   })
   void aKeeperThatHasClosedAListRemindsAGroupThatForgotItsEnd(String keepers, Rig.Crash crash) {
     var rig = new Rig(keepers, "z");

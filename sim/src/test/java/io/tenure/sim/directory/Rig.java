@@ -139,9 +139,7 @@ final class Rig {
 
   enum Crash {
     KILL,
-    POWER_CUT,
-    /** Each host is a sole voter, and is given the time to outwait its last run. */
-    POWER_CUT_AND_WAIT
+    POWER_CUT
   }
 
   /** Every host loses what gossip has brought it, as in a crash before it is saved. */
@@ -149,9 +147,6 @@ final class Rig {
     group.hosts().forEach(crash == Crash.KILL ? Machine::kill : Machine::powerOff);
     group.hosts().forEach(host -> assertThat(host.disk().corrupt("gossip")).isTrue());
     group.hosts().forEach(Machine::start);
-    if (crash == Crash.POWER_CUT_AND_WAIT) {
-      world.runFor(Duration.ofNanos(Settings.outwaitNanos(Settings.DEFAULTS.standing())));
-    }
     run(10);
   }
 

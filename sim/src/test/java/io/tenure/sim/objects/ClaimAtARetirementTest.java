@@ -71,7 +71,9 @@ class ClaimAtARetirementTest {
             .cutOneWay(stage.group.hosts("a"), List.of(stage.client("a").machine()));
     var mint = stage.client("a").mint("inventory");
     stage.run(1);
-    String next = earlier.id().replaceFirst("2$", "3");
+    int number = earlier.id().lastIndexOf('-') + 1;
+    String next =
+        earlier.id().substring(0, number) + (Long.parseLong(earlier.id().substring(number)) + 1);
     stage.await(stage.client("b").look("inventory", next));
     stage.retire("b", "a", "b");
     stage.run(1);

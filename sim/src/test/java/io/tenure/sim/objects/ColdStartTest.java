@@ -3,9 +3,9 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.wire.PastStandingRequest;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -17,6 +17,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -38,6 +39,7 @@ class ColdStartTest {
 
   private void begin(Stage fresh) {
     stage = fresh;
+    stage.group.dismissAttendant();
     hosts = stage.group.hosts("a");
     stage.put("a", "inventory", "p", "sword");
     stage.run(5);
@@ -53,13 +55,6 @@ class ColdStartTest {
     stage.run(5);
     stage.darken("b");
     stage.run(60);
-
-    assertServes();
-  }
-
-  @Test
-  void aPowerCutOfBothClustersNeedsNoOperator() {
-    restart(stage.group.hosts());
 
     assertServes();
   }
@@ -93,42 +88,59 @@ class ColdStartTest {
     restart(hosts);
 
     for (Machine<Node> host : hosts) {
-      assertThat(group(host).whyInactive()).contains("until b answers", "cluster recover");
+      assertThat(group(host).whyInactive()).contains("waits for b", "cluster recover");
       assertThat(stage.world.await(group(host).operator().status()).clusters().getFirst().notes())
-          .anyMatch(note -> note.contains("until b answers"));
+          .anyMatch(note -> note.contains("waits for b"));
       assertThat(group(host).coldStart().question())
-          .contains("version 1, of 20", "--current", "wait for b")
+          .contains("version 1, of 20", "--current", "waits for b")
           .containsPattern("Last work on its disks: +20");
     }
   }
 
   @Test
-  void aHostThatRanOnVouchesForALeaderThatRestarted() {
+  void ownersKeepTheirObjectsIfMostVotersOnlyRestartBesideADarkCluster() {
+    Holding held = stage.hold("a", "inventory", "q");
     stage.darken("b");
     Machine<Node> ranOn = hosts.getLast();
-    // It may neither lead nor be asked, until the others have shown that they wait.
     stage
         .world
         .network()
         .drop(flight -> flight.from().equals(ranOn) && asksForVotes(flight.body()));
-    SimNetwork.Fault unasked =
-        stage.world.network().drop(flight -> flight.body() instanceof PastStandingRequest);
+
     hosts.subList(0, hosts.size() - 1).forEach(Machine::restart);
     stage.run(10);
-    assertThat(ranOn.get().controller().leading()).isFalse();
-    assertThat(hosts.subList(0, hosts.size() - 1)).noneMatch(host -> group(host).active());
 
-    assertThat(group(ranOn).active()).as("on what is left of its own standing").isTrue();
-    unasked.heal();
-    stage.run(5);
+    assertThat(ranOn.get().controller().leading()).isFalse();
     assertServes();
     stage.run(30);
-
     assertServes();
+    stage.await(stage.client("a").write(held, "shield"));
   }
 
   @Test
-  void onceItsStandingIsOverThatTakesAnOperatorsWord() {
+  void aHostThatRanOnStopsThoughItsStandingRunsIfMostVotersArePutBackAtOnce() {
+    begin(new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b")));
+    stage.darken("b");
+    Machine<Node> ranOn = hosts.getLast();
+    List<Machine<Node>> others = hosts.subList(0, 2);
+    SimNetwork.Fault away = stage.group.isolate(List.of(ranOn));
+    List<SimDisk.Snapshot> images = images(others);
+    stage.run(5);
+    others.forEach(Machine::powerOff);
+    restore(others, images);
+
+    away.heal();
+    others.forEach(Machine::start);
+
+    assertThat(
+            stage.world.runWithin(
+                Duration.ofSeconds(30),
+                () -> hosts.stream().anyMatch(host -> group(host).active())))
+        .isFalse();
+  }
+
+  @Test
+  void ifMostVotersRebootAHostThatRanOnWaitsForAnOperatorToo() {
     stage.darken("b");
     Machine<Node> ranOn = hosts.getLast();
     stage
@@ -147,7 +159,7 @@ class ColdStartTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butNotForVotersThatWerePutBackBehindIt(boolean copied) {
+  void aHostThatRanOnDoesNotVouchForVotersThatWerePutBackBehindIt(boolean copied) {
     byCopying = copied;
     Machine<Node> ranOn = stage.group.addHost("a", Map.of("rack", "r1")).start();
     stage.run(10);

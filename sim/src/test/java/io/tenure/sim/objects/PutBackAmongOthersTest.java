@@ -97,10 +97,10 @@ class PutBackAmongOthersTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aDarkClusterDoesNotHoldUpOneThatOnlyLostPower(long seed) {
+  void aDarkClusterDoesNotHoldUpOneWhoseProcessesOnlyRestarted(long seed) {
     Stage stage = stage(seed);
     stage.darken("b");
-    stage.group.hosts("c").forEach(Machine::powerOff);
+    stage.group.hosts("c").forEach(Machine::kill);
     stage.group.hosts("c").forEach(Machine::start);
     stage.run(6);
 
@@ -162,6 +162,9 @@ class PutBackAmongOthersTest {
     stage.group.hosts("a").forEach(Machine::start);
     hosts.forEach(Machine::start);
     stage.run(15);
+    assertThat(hosts).noneMatch(host -> host.get().group().active());
+    // If the disks were put back, this word is wrong.
+    stage.await(stage.group.node("c").group().coldStart().declareAllCurrent());
     for (int i = 0; i < 10; i++) {
       stage.await(stage.client("c").mint("inventory"));
       stage.run(2);
@@ -182,6 +185,7 @@ class PutBackAmongOthersTest {
   private static Stage stage(long seed) {
     var stage = new Stage(new World(seed), 3, List.of("a", "b", "c"));
     stage.group.skipComparingMaps();
+    stage.group.dismissAttendant();
     stage.put("c", "inventory", "p", "old");
     stage.run(5);
     return stage;

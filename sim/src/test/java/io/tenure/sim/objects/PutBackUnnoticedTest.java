@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Node;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.record.Epochs;
 import io.tenure.protocol.wire.ErrorCode;
@@ -22,8 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk of a group is put back, so only its operator knows. */
 class PutBackUnnoticedTest {
@@ -50,32 +51,43 @@ class PutBackUnnoticedTest {
     assertThat(stage.get("b", className, "p")).isEqualTo("old");
   }
 
-  @Test
-  void noEraThatWasBegunSinceIsUsedAgain() {
-    assertEpochsRiseAfterUndoing(RecoveryOption.GATHER);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "put-back-reuses-era: the same disks skip the same eras",
-      withExceptions = AssertionError.class)
-  void evenIfTheSnapshotWasPutBackBefore() {
-    assertEpochsRiseAfterUndoing(RecoveryOption.PUT_BACK);
-  }
-
   /** Two worlds of one seed stand for the two histories, as no configuration may go back in one. */
-  private static void assertEpochsRiseAfterUndoing(RecoveryOption undone) {
+  @ParameterizedTest
+  @EnumSource(names = {"GATHER", "PUT_BACK"})
+  void noEraThatWasBegunSinceIsUsedAgain(RecoveryOption undone) {
     Stage first = withOldState(List.of("a"), "inventory");
-    first.await(first.group.node("a").controller().recover(List.of(), false, undone));
+    first.await(first.group.node("a").controller().recover(List.of(), false, 20, undone));
     first.run(40);
-    first.await(first.group.node("a").aftermath().questions().keepOlder("test"));
-    first.run(10);
+    int forgotten = first.group.configurations().latest().getEra();
     Stage second = withOldState(List.of("a"), "inventory");
+    Node node = second.group.node("a");
+    assertThat(second.refusal(node.group().coldStart().requireEraKnown()))
+        .isEqualTo(ErrorCode.CONFLICT);
 
-    recover(second, "a");
+    second.await(node.controller().recover(List.of(), false, forgotten, RecoveryOption.PUT_BACK));
+    second.run(40);
+    PuttingBack.keepOlder(second, "a");
 
     assertThat(Epochs.generationOf(second.hold("a", "inventory", "a").epoch()))
-        .isGreaterThan(Epochs.generationOfEra(first.group.configurations().latest().getEra() + 1));
+        .isGreaterThan(Epochs.generationOfEra(forgotten + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOperatorIsAskedForTheEraUnlessAClusterThatWasNotPutBackKnowsIt(boolean both) {
+    Stage stage = withOldState(List.of("a", "b"), "inventory");
+    undo(
+        stage,
+        both ? List.of("a", "b") : List.of("a"),
+        () -> {
+          stage.put("a", "inventory", "a", "new");
+          stage.run(5);
+        });
+
+    var check = stage.group.node("a").group().coldStart().requireEraKnown();
+    stage.run(10);
+
+    assertThat(check.succeeded()).isEqualTo(!both);
   }
 
   @Test
@@ -84,7 +96,7 @@ class PutBackUnnoticedTest {
   }
 
   @Test
-  void aForgottenMintsIdIsNotMintedAgainIfGamesAreLetInBeforeTheWord() {
+  void aForgottenMintsIdIsNotMintedAgainAfterAWrongWord() {
     assertThat(mintsBesideAnUndoing(false)).containsOnly("sword");
   }
 
@@ -115,6 +127,8 @@ class PutBackUnnoticedTest {
     stage.run(30);
     if (byTheRunbook) {
       recover(stage, "a");
+    } else {
+      stage.group.declareCurrentIfAsked("a");
     }
     SimClient other = stage.group.client("a");
     while (stage.await(other.session()) < forgotten.get()) {
@@ -157,7 +171,7 @@ class PutBackUnnoticedTest {
     stage.run(5);
     undo(stage, () -> savedSince.forEach(id -> stage.put("a", className, id, "sword")));
 
-    clusters.forEach(cluster -> recover(stage, cluster));
+    PuttingBack.recover(stage, clusters);
     stage.run(90);
     return stage;
   }

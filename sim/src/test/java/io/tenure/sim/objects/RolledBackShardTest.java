@@ -79,6 +79,7 @@ class RolledBackShardTest {
     }
     group.hosts().forEach(Machine::start);
     world.runFor(Duration.ofSeconds(30));
+    group.declareCurrentIfAsked("a");
 
     assertThatThrownBy(this::granted).hasMessageContainingAll("LOST", "give-up");
   }
@@ -186,6 +187,8 @@ class RolledBackShardTest {
     }
     hosts.forEach(Machine::start);
     world.runFor(Duration.ofSeconds(20));
+    // If they are most of the voters, it takes a wrong word to get as far as the shard.
+    group.declareCurrentIfAsked("a");
   }
 
   private void save(String state) {

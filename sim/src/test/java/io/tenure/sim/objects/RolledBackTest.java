@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster b's only disk is put back to when an object's state was "old". */
 class RolledBackTest {
@@ -83,10 +82,6 @@ class RolledBackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "rolled-back-disks: a cluster put back before any other heard of its commits is believed",
-      withExceptions = AssertionError.class)
   void anOlderStateIsNotGranted() {
     save("b", "new");
     putBack(copy);

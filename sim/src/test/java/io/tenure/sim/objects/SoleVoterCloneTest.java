@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of cluster b's only host is copied to another machine. */
 class SoleVoterCloneTest {
@@ -35,6 +34,7 @@ class SoleVoterCloneTest {
         clusters == 1 ? List.of("b") : List.of("a", "b", "c", "d").subList(0, clusters);
     names.forEach(name -> group.addCluster(name, 1, 1));
     group.skipComparingMaps();
+    group.dismissAttendant();
     group.init(2);
     group.found(names, List.of(new ClassSpec("inventory", 1, false, List.of())));
     world.runFor(ofSeconds(10));
@@ -43,7 +43,7 @@ class SoleVoterCloneTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void theCopyGrantsOnlyOnceTheOriginalHasStopped(int clusters) {
+  void theCopyGrantsOnlyOnAnOperatorsWord(int clusters) {
     Machine<Node> original = start(clusters);
     Machine<Node> copy = group.cloneOf(original);
     world.network().cut(List.of(original), List.of(copy));
@@ -56,7 +56,9 @@ class SoleVoterCloneTest {
         .isFalse();
 
     original.powerOff();
-    world.runUntil(ofSeconds(30), () -> copy.get().group().active());
+    assertThat(world.pollWithin(ofSeconds(30), () -> serves(copy))).isFalse();
+    world.await(copy.get().group().coldStart().declareCurrent());
+    assertThat(serves(copy)).isTrue();
   }
 
   @Test
@@ -121,7 +123,7 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  void quickRebootsOfTwoStopNoThird() {
+  void rebootsOfTwoStopNoThirdIfOneGetsTheWordInTime() {
     List<Machine<Node>> rebooted = List.of(start(3), group.host("a/h1"));
     Machine<Node> third = group.host("c/h1");
     world.runUntil(ofSeconds(10), () -> serves(third));
@@ -129,8 +131,11 @@ class SoleVoterCloneTest {
     rebooted.forEach(Machine::powerOff);
     world.runFor(ofSeconds(3));
     rebooted.forEach(Machine::start);
+    assertThat(world.runWithin(ofSeconds(10), () -> !serves(third))).isFalse();
+    var _ = rebooted.getFirst().get().group().coldStart().declareCurrent();
 
     assertThat(world.runWithin(ofSeconds(40), () -> !serves(third))).isFalse();
+    assertThat(rebooted).allMatch(SoleVoterCloneTest::serves);
   }
 
   @Test
@@ -142,7 +147,7 @@ class SoleVoterCloneTest {
     host.start();
     world.runFor(ofSeconds(30));
     assertThatThrownBy(() -> group.change("c", retire))
-        .hasMessageContainingAll("only voter of b", "tenure cluster recover");
+        .hasMessageContainingAll("voters of b", "tenure cluster recover");
 
     world.await(host.get().group().coldStart().declareCurrent());
     group.change("c", retire);
@@ -168,6 +173,7 @@ class SoleVoterCloneTest {
     unheard.heal();
 
     group.hosts().forEach(Machine::start);
+    sayThatAllAreCurrent();
 
     world.runUntil(
         ofSeconds(40),
@@ -244,20 +250,17 @@ class SoleVoterCloneTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void aHostThatRebootsWithTheOtherClusterServesAfterOneStanding(int clusters) {
+  void hostsThatRebootTogetherServeOnOneCommand(int clusters) {
     start(clusters);
     group.hosts().forEach(Machine::powerOff);
     group.hosts().forEach(Machine::start);
+    sayThatAllAreCurrent();
 
-    world.runUntil(
-        ofSeconds(30), () -> group.hosts().stream().allMatch(SoleVoterCloneTest::serves));
+    world.runUntil(ofSeconds(5), () -> group.hosts().stream().allMatch(SoleVoterCloneTest::serves));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cloned-sole-voter: an original that is cut off looks like one that has moved",
-      withExceptions = AssertionError.class)
-  void norDoesACopyServeBesideAnOriginalThatIsCutOff() {
+  void aCopyDoesNotServeBesideAnOriginalThatIsCutOff() {
     Machine<Node> original = start(2);
     Machine<Node> copy = group.cloneOf(original);
     world.network().cut(List.of(original), List.of(copy, group.host("a/h1")));
@@ -268,10 +271,7 @@ class SoleVoterCloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cloned-sole-voter: in a group of one, nobody hears both",
-      withExceptions = AssertionError.class)
-  void norInAGroupOfOne() {
+  void aCopyDoesNotServeInAGroupOfOne() {
     Machine<Node> original = start(1);
     Machine<Node> copy = group.cloneOf(original);
     world.network().cut(List.of(original), List.of(copy));
@@ -306,6 +306,11 @@ class SoleVoterCloneTest {
     copyIsHeardFirst.heal();
     world.runFor(ofSeconds(1));
     return List.of(original, copy);
+  }
+
+  private void sayThatAllAreCurrent() {
+    world.runFor(ofSeconds(3));
+    world.await(group.node("a").group().coldStart().declareAllCurrent());
   }
 
   private static boolean serves(Machine<Node> host) {

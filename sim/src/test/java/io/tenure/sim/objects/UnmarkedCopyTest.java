@@ -14,7 +14,6 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters a and b retire the cut-off c. Earlier copies of their hosts then start beside c. */
 class UnmarkedCopyTest {
@@ -22,11 +21,8 @@ class UnmarkedCopyTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
 
   @Test
-  @ExpectedToFail(
-      value = "unmarked-copy-votes: a quorum allows for one copy",
-      withExceptions = AssertionError.class)
   void copiesOfTwoClustersDoNotVote() {
-    List<Machine<Node>> originals = start(1, Release.V0_4_1);
+    List<Machine<Node>> originals = start(1, Release.CURRENT);
     List<Machine<Node>> copies = copy(originals);
     retireC(originals, copies);
 
@@ -34,15 +30,12 @@ class UnmarkedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unmarked-copy-votes: release 0.4.0 logged no lock",
-      withExceptions = AssertionError.class)
-  void norDoesACopyFromBeforeTheUpgrade() {
-    List<Machine<Node>> originals = start(1, Release.V0_4);
+  void aCopyFromBeforeTheUpgradeDoesNotVote() {
+    List<Machine<Node>> originals = start(1, Release.OLDEST_PEER);
     List<Machine<Node>> copies = copy(group.hosts("a"));
-    copies.forEach(copy -> copy.install(Release.V0_4_1));
+    copies.forEach(copy -> copy.install(Release.CURRENT));
     for (String name : List.of("a/h1", "b/h1", "c/h1")) {
-      group.host(name).install(Release.V0_4_1);
+      group.host(name).install(Release.CURRENT);
       group.host(name).restart();
       world.runFor(ofSeconds(15));
     }
@@ -52,11 +45,8 @@ class UnmarkedCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unmarked-copy-votes: only a sole voter's lock is logged",
-      withExceptions = AssertionError.class)
-  void norDoCopiesOfBothVotersOfACluster() {
-    List<Machine<Node>> originals = start(2, Release.V0_4_1);
+  void copiesOfBothVotersOfAClusterDoNotVote() {
+    List<Machine<Node>> originals = start(2, Release.CURRENT);
     List<Machine<Node>> copies = copy(group.hosts("a"));
     retireC(originals, copies);
     // The simulator's seeds name only the first addresses.

@@ -13,6 +13,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ class PlantedFaultTest {
       hosts.get(index).disk().restore(backups.get(index));
       hosts.get(index).start();
     }
+    world.runFor(Duration.ofSeconds(5));
+    group.declareCurrentIfAsked("use");
     activate(group.client("use"));
     assertThatThrownBy(group::check).hasMessageStartingWith("OWNER_SEES_EVERYTHING");
   }

@@ -61,11 +61,6 @@ final class Abandonment {
     next.setEra(next.getEra() + 1);
   }
 
-  /** It leaves most of those that remain, since a recovery needs more. */
-  static void skipEras(Configuration.Builder next, int wanted) {
-    next.setEra(next.getEra() + Math.min(wanted, (LAST_ERA - next.getEra()) / 4));
-  }
-
   /** A rebuilt cluster may be joined under the name, and is not what is meant. */
   private static List<Seat> retiredSeats(Configuration.Builder next, String name) {
     List<Seat> named =

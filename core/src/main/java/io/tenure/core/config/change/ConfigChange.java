@@ -82,10 +82,11 @@ public sealed interface ConfigChange {
    *
    * @param facts all but the version
    * @param stillDoubted the tables with a shard that an earlier rebuild has left in doubt
-   * @param putBack its disks are from an earlier time
+   * @param aboveEra its disks are from an earlier time, since when the group may have reached that
+   *     era
    */
   record Rebuilt(
-      String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted, boolean putBack)
+      String cluster, int shardCount, Rebuild facts, List<Integer> stillDoubted, int aboveEra)
       implements ConfigChange {
     @Override
     public List<String> clusters() {

@@ -20,9 +20,6 @@ import java.util.stream.Stream;
 
 /** The changes that follow {@code cluster recover --rebuild}. {@link Rebuilds} reads them. */
 final class Rebuilding {
-  /** A group that is put back whole may have begun so many since its snapshot, and reuses none. */
-  private static final int FORGOTTEN_ERAS = 16;
-
   private Rebuilding() {}
 
   /**
@@ -37,14 +34,11 @@ final class Rebuilding {
     }
     List<Integer> all = IntStream.range(0, change.shardCount()).boxed().toList();
     var directory = new TreeMap<>(Map.of(ChainId.DIRECTORY, all));
+    next.setEra(Math.max(next.getEra(), change.aboveEra()));
     GivingUp.record(
         next,
         new ConfigChange.GiveUp(
             change.cluster(), facts.getClusterId(), change.shardCount(), directory));
-    if (change.putBack()) {
-      // Each cluster skips its share, since any one that was not put back knows the true era.
-      Abandonment.skipEras(next, Math.ceilDiv(FORGOTTEN_ERAS, Seats.joined(next).size()));
-    }
     Rebuild.Builder recorded = facts.toBuilder().setVersion(next.getVersion());
     if (facts.getSpreadTablesCount() > 0 && mayHaveStoodIn(next, facts.getClusterId())) {
       doubtEveryEntry(next);
