@@ -67,6 +67,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [one-view](one-view.md) | Code that serves shards reads one immutable view of its cluster |
 | [commit-machine](commit-machine.md) | The commit rule is one pure machine, and backups are sent the log's own frames |
 | [pulse](pulse.md) | What no claim waits for leaves at common moments, and a save keeps its three rounds |
+| [cold-starts](cold-starts.md) | A cluster whose voters have mostly rebooted waits for witnesses, or for an operator |
 | [voters-that-forget](voters-that-forget.md) | A restarted voter trusts nothing on its disk until it has asked the others |
 | [sessions](sessions.md) | Renewals stay out of the log, and a lapse is final |
 | [replacing-a-member](replacing-a-member.md) | A shard writes to all members, and a substitute counts at once |

@@ -43,3 +43,7 @@ The command shows the version on the disks and the time of their last milestone,
 **What is left.** A wrong `--current`. Disks from when the cluster was the only one joined. A host that ran on, but was out of touch from the moment of the snapshot, vouches for the voters that were put back to it.
 
 **Tests.** `RolledBackTest.aVoteThatItForgotStopsIt…` and `norIsAnOlderConfigurationActedOn`, `ColdStartTest`, and `PutBackTest` on real processes.
+
+## In 0.5.0
+
+The rule for groups of two, and `Continuity`, gave way to [one rule for cold starts](cold-starts.md).

@@ -38,3 +38,7 @@ So whatever keeps the first two promises serves twice in run 3.
 | Three or more | It grants for one standing, and its `survive: rack` owners save until the isolation limit | The copy outwaits the standing, so they never both grant, and protected objects are safe. An owner of a `survive: rack` object can still save at the original |
 
 Refusing both runs is possible, but gives up run 2. Every power cut would close a one-host cluster until an operator spoke, or in a larger group for 66 minutes.
+
+## In 0.5.0
+
+The argument above took a copy to be the same as its original after a reboot. Its hardware differs, and run 2 may ask a witness. So [one rule for cold starts](cold-starts.md) replaced `SoleVoters`, and both expected failures pass. The argument still holds for a copy with the same hardware ids.

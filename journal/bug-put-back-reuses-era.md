@@ -1,6 +1,6 @@
 # A group that was put back used an era again
 
-**Narrowed.** **Found by** a model tester, on real hosts.
+**Found by** a model tester, on real hosts.
 
 **How it showed.** A whole group was put back to before a restore. Its grants then had lower epochs than before, so the feed's reader dropped later saves, and a moment lacked a live player.
 
@@ -22,3 +22,15 @@ Only a clock or chance could differ, and nine bits can hold neither.
 After a week, put-backs a day apart still share an era, and each uses 70 of the 511. It was not kept.
 
 **Tests.** `PutBackUnnoticedTest.noEraThatWasBegunSince…`. `evenIfTheSnapshotWasPutBackBefore` is expected to fail.
+
+## In 0.5.0
+
+No guess can work, as the disks are the same both times, so the skip is gone. `--put-back` is refused unless [witnesses](cold-starts.md) that were not put back answer, and then their configuration has the era.
+Otherwise it needs `--archive`, whose files name their eras, or `--above-era`, as etcd's restore has `--bump-revision`. A put-back now uses one era for each cluster, from 17 for a lone one.
+
+A cluster that is open does not count its witnesses here. After a wrong `--current` in a whole group they would all vouch, for what they had heard since.
+Our first version threw away the answer of a witness that remembered later work, and so asked for the era in just the case where it was best known. Its test found that.
+
+**What is left.** A number that is too low, or an archive that had not yet seen the last era.
+
+**Tests.** `PutBackUnnoticedTest.noEraThatWasBegunSince…` and `theOperatorIsAskedForTheEra…`. `audit/reboots.py put_back` puts one snapshot back twice on real hosts.

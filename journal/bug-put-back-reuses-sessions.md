@@ -18,4 +18,4 @@ Two sessions with one id and a million requests each share a number once in two 
 
 **Cost.** A minted id is about 14 characters longer, and a request number takes 8 bytes in a claim and in a head, from 1 to 3. Callers that count from 1, as older clients do, keep the risk among themselves.
 
-**Tests.** `PutBackUnnoticedTest.theUndoingOfAForgottenMint…`, by the runbook and without it.
+**Tests.** `PutBackUnnoticedTest.theUndoingOfAForgottenMint…` and `aForgottenMintsIdIsNotMintedAgain…`.

@@ -21,3 +21,7 @@ A remembered milestone that lies past its run's end, or in an unknown run, stops
 **What is left.** A lone cluster, and work that no cluster in reach has heard of: [both look like a power cut](bug-K6-rolled-back-disks.md#what-is-left). Older states are granted until the witness returns.
 
 **Tests.** `PutBackAmongOthersTest.aClusterThatMissedTheSave…` and `theOnlyWitness…`, which also runs without the put-back.
+
+## In 0.5.0
+
+What was left above fell to [one rule for cold starts](cold-starts.md). A lone cluster waits, and so does one whose witness is dark. A put-back with no reboot shows by itself. `RolledBackTest.anOlderStateIsNotGranted` passes unchanged.

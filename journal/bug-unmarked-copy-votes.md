@@ -1,6 +1,6 @@
 # Three kinds of copy still vote
 
-**Open. Found by** a model tester, on real hosts, as what [another fix](bug-copy-votes.md) left. 0.4.0 has no guard at all.
+**Found by** a model tester, on real hosts, as what [another fix](bug-copy-votes.md) left. 0.4.0 has no guard at all.
 
 **How it showed.** Clusters a and b retired the cut-off c. Earlier copies started beside c, whose operator retired b with their votes. One version had two values, and a protected object two owners that both saved. Each kind showed in 2 runs of 2.
 
@@ -17,3 +17,7 @@ From reading, it would help only in groups of five or more, and never counting m
 It had no run on seeds or real hosts, and it marks every one-host cluster at its upgrade. From reading, hosts of 0.4.0 ignore its grants until it has standing, and beside a dark cluster it needs `cluster recover --current`.
 
 Nothing was built for copies of two voters.
+
+## In 0.5.0
+
+All three tests pass under [one rule for cold starts](cold-starts.md). A copy casts no vote at all, so marked votes and their quorum are gone. The endless wait that we had feared, of clusters that reboot in the middle of a vote, takes one command to end.
