@@ -50,7 +50,7 @@ Real hosts: three clusters of one, whose archivers store every 3 s, 1 s and 0.2 
 The first script kept the same four objects throughout, and showed no disorder in 0.4.1 after the step back: each object's last change from before the step held all later ones up. It needed new objects.
 
 **Cost.** The first change after a move has about 20 more bytes in its head, and other saves compare two numbers. An archiver lists the class once in 10 s for each series, and a footer has an entry for each series.
-A restore's lines, and a change whose position is unknown, wait for the next barrier. An object's last state after a gap can wait for two.
+A restore's lines, and a change whose position is unknown, wait for the next barrier. At first so did every change after one in a gap, however old the gap; now a barrier past the gap will do. An object's last state after a gap can wait for two.
 
 ## Moments
 

@@ -7,6 +7,7 @@ import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
 import io.tenure.core.record.Epochs;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,11 @@ final class Precedence {
    */
   record Unread(Series.Name name, Coverage read, long earliestMs) {}
 
+  private record Told(Gap gap, String series) {}
+
   private final List<Unread> unread;
   private final Map<Long, Long> positions;
-  private final List<Gap> gaps;
+  private final List<Told> gaps = new ArrayList<>();
 
   /** By cluster that is waited for, the latest files of each whole set of parts. */
   private final Map<String, List<List<Coverage>>> stored = new HashMap<>();
@@ -49,7 +52,9 @@ final class Precedence {
   Precedence(Timeline listed, Set<String> awaited, Map<Long, Long> positions, List<Unread> unread) {
     this.unread = unread;
     this.positions = positions;
-    gaps = listed.closedGaps();
+    for (Series.Name name : listed.names()) {
+      listed.of(name).gaps().forEach(gap -> gaps.add(new Told(gap, name.toString())));
+    }
     awaited.forEach(cluster -> stored.put(cluster, listed.wholeSets(cluster)));
   }
 
@@ -81,32 +86,30 @@ final class Precedence {
    * loss, which begins an era: the one before it may have had others after it.
    */
   private boolean awaitsAny(Change change, Series.Name series, String key) {
-    boolean isUntraced = change.kind().equals(Change.RESTORE) || followsGap(change);
+    boolean isRestore = change.kind().equals(Change.RESTORE);
     int era = Epochs.eraOf(change.generation());
-    if (!isUntraced && era == 0) {
+    List<Told> crossed = gaps.stream().filter(told -> mayFollow(change, told.gap())).toList();
+    if (!isRestore && era == 0 && crossed.isEmpty()) {
       return false;
     }
     long timeMs = Math.max(change.timeMs(), change.previousMs());
     Predicate<Coverage> suffice =
         files ->
-            (!isUntraced && files.drainedEra() >= era)
-                || files.hasAllBefore(key, change.batch(), timeMs);
+            files.hasAllBefore(key, change.batch(), timeMs)
+                || (!isRestore
+                    && Math.max(0, files.drainedEra()) >= era
+                    && crossed.stream()
+                        .allMatch(told -> files.hasBarrierPast(told.series(), told.gap().batch())));
     return unreadHas(series, other -> !suffice.test(other.read()))
         || stored.keySet().stream()
             .anyMatch(cluster -> !cluster.equals(series.cluster()) && !hasStored(cluster, suffice));
   }
 
   /** The change that told of a move may be missing, or made while history was off. */
-  private boolean followsGap(Change change) {
-    if (change.previousMs() == 0) {
-      return !change.kind().equals(Change.CREATE)
-          && gaps.stream().anyMatch(gap -> gap.fromMs() > 0);
-    }
-    return gaps.stream()
-        .anyMatch(
-            gap ->
-                gap.cluster().equals(change.previousCluster())
-                    && gap.contains(change.previousMs()));
+  private static boolean mayFollow(Change change, Gap gap) {
+    return change.previousMs() == 0
+        ? gap.fromMs() > 0 && !change.kind().equals(Change.CREATE)
+        : gap.cluster().equals(change.previousCluster()) && gap.contains(change.previousMs());
   }
 
   private boolean hasStored(String cluster, Predicate<Coverage> suffice) {

@@ -155,6 +155,17 @@ class FeedOrderTest {
   }
 
   @Test
+  void aGapThatEveryClusterHasPassedHoldsNothingUp() throws IOException {
+    b.save("ann");
+    b.lapse();
+    b.store();
+    drainAll();
+    b.save("ann");
+    b.store();
+    assertThat(read()).containsExactly("gap in b", "ann 2");
+  }
+
+  @Test
   void theFirstChangeAfterHistoryWasOffWaitsForThoseBefore() throws IOException {
     a.save("ann");
     lastChanges.put("ann", FeedEntry.newBuilder().setSequence(2).build());

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -54,6 +55,10 @@ public final class Timeline {
             Stream.of(batch), of(name).runs().keySet().stream().map(first -> first - 1))
         .filter(last -> last <= batch && runOf(name, last) == run)
         .reduce(0L, Math::max);
+  }
+
+  public Set<Series.Name> names() {
+    return Collections.unmodifiableSet(bySeries.keySet());
   }
 
   public Coverage of(Series.Name name) {
