@@ -71,6 +71,7 @@ final class Puller implements Chore.Step {
   private Coverage last = Coverage.NOTHING;
   private Map<Long, Long> run = Map.of();
   private long lastBatch;
+  private long triedBatch;
   private long latestChangeMs;
   private boolean hasRival;
   private final List<Change> batch = new ArrayList<>();
@@ -286,12 +287,18 @@ final class Puller implements Chore.Step {
     long number = lastBatch + 1;
     long nowNanos = System.nanoTime();
     Coverage coverage = coverage(at, number);
-    hasRival = !archive.append(name, number, batch, coverage);
+    // A try that failed may have made the file all the same.
+    boolean isRepeat = triedBatch == number;
+    triedBatch = number;
+    boolean isStored = archive.append(name, number, batch, coverage);
+    hasRival = !isStored && !isRepeat;
     latestChangeMs = batch.stream().mapToLong(Change::timeMs).max().orElse(latestChangeMs);
     batch.clear();
     batchBytes = 0;
     if (hasRival) {
       log.accept(name + ": another archiver has it, so this one stands by");
+    }
+    if (!isStored) {
       cursors = null;
       asked.clear();
       return false;

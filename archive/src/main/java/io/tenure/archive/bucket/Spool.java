@@ -4,16 +4,17 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A temporary file that loses its name as it is opened, so that a killed process leaves no state
@@ -35,16 +36,28 @@ public record Spool(FileChannel file) implements Closeable {
     };
   }
 
-  /** From the beginning. */
-  InputStream input() {
-    try {
-      return new BufferedInputStream(Channels.newInputStream(file.position(0))) {
-        @Override
-        public void close() {}
-      };
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+  /** From the beginning, whatever other streams do. It adds what it reads to the count. */
+  InputStream input(AtomicLong count) {
+    return Channels.newInputStream(
+        new ReadableByteChannel() {
+          private long position;
+
+          @Override
+          public int read(ByteBuffer into) throws IOException {
+            int bytes = file.read(into, position);
+            position += Math.max(0, bytes);
+            count.addAndGet(Math.max(0, bytes));
+            return bytes;
+          }
+
+          @Override
+          public boolean isOpen() {
+            return file.isOpen();
+          }
+
+          @Override
+          public void close() {}
+        });
   }
 
   @Override
