@@ -39,4 +39,13 @@ A part that is sure stays so until all are, so one that hears "no" from all will
 
 **Cost.** Up to six names in each prepared part, for as long as it is prepared. A write of two has none, and no write has another step unless an era begins under it.
 
+**On real hosts,** a snapshot was taken amid 60 staggered trades on a disk that syncs in 60 ms, and the steps above followed. One run each:
+
+| | Whole | From before the write in both partners | Objects `LOST` |
+|---|---|---|---|
+| 0.4.1 | 42 | 11 | 14 |
+| With the fix | 50 | 10 | 0 |
+
+The first test of the siblings' questions passed with them removed. Its two parts shared a shard and so a host, and it catches that now that they are in two clusters.
+
 **Tests.** `KeptTraderTest`, and `AtomicWriteTest.ifTheDeciderIsLost…`, `partsAreInDoubt…` and `besideTheLastRelease…`.

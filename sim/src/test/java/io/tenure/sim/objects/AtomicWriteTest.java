@@ -349,13 +349,13 @@ class AtomicWriteTest {
         .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
-  /** Ann decides a write of three, and is lost once the others have moved to b. */
+  /** Ann decides a write of three, and is lost once the others have moved to b and c. */
   private void loseTheDecider(SimNetwork.Fault unheard) {
     decideOnly(part(ann, 2, "bow"), part(bob, 2, "cap"), part(cat, 2, "axe"));
     stage.run(1);
     for (Holding each : List.of(bob, cat)) {
       stage.await(client.release(each));
-      stage.client("b").prefetch(RACK, each.id(), false);
+      stage.client(each.equals(bob) ? "b" : "c").prefetch(RACK, each.id(), false);
     }
     stage.run(2);
     stage.darken("a");
