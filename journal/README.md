@@ -28,6 +28,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [reserving-minted-ids](reserving-minted-ids.md) | A standby learns of an id before it is minted, so that minting is local |
 | [deciding-a-configuration](deciding-a-configuration.md) | The clusters vote on each version, and grant only under a lease from the others |
 | [a-group-from-a-file](a-group-from-a-file.md) | `apply` keeps no state, tries every step first, and retires only what the file marks |
+| [shrinking](shrinking.md) | A drained host is struck off while it runs, and a retired cluster is dialled only once it has called |
 | [forwarding-on-receipt](forwarding-on-receipt.md) | News is passed on at once, to a few fixed peers |
 | [settling-by-leases](settling-by-leases.md) | A version is settled by the leases given, not by the roster |
 | [voting-after-recovery](voting-after-recovery.md) | A recovered controller learns its forgotten vote from the other clusters |
@@ -132,6 +133,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |
 | [dense-log](dense-log.md) | Compaction keeps pace with the clients, and other threads read for it |
 | [sender-thread](sender-thread.md) | A busy host leaves socket writes to another thread; sending less often gained nothing |
+| [hosts-as-pods](hosts-as-pods.md) | One StatefulSet, racks from the pod's zone label, and a hook that waits for `safe-to-stop` |
 | [explaining-a-slow-call](explaining-a-slow-call.md) | Shared waits report themselves when long, and a slow call is matched with them afterwards |
 
 ## Clients

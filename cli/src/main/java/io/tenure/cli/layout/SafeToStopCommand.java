@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
 public final class SafeToStopCommand implements Subcommand, Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(1);
 
+  /** Outlasts an election. A host that was removed, or has no cluster, never has an answer. */
+  private static final Duration WITHOUT_ANSWER = Duration.ofSeconds(15);
+
   @Mixin TargetArgument target;
   @Mixin HostOption host;
   @Mixin Output out;
@@ -35,6 +38,7 @@ public final class SafeToStopCommand implements Subcommand, Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     var patience = new Patience(limit);
+    var silence = new Patience(WITHOUT_ANSWER);
     String shown = "";
     while (patience.left().isPositive()) {
       String obstacle;
@@ -44,9 +48,11 @@ public final class SafeToStopCommand implements Subcommand, Callable<Integer> {
           return report(check);
         }
         obstacle = text(check);
+        silence.restart();
       } catch (CommandFailure failure) {
-        // As in an election.
-        if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.UNKNOWN) {
+        boolean passing =
+            failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.UNKNOWN;
+        if (!passing || silence.left().isNegative()) {
           throw failure;
         }
         obstacle = String.valueOf(failure.getMessage());
