@@ -28,7 +28,12 @@ let pointerX;
 const troubles = new Map();
 
 async function askStatus() {
-  status = /** @type {Status} */ (await get("v1/status"));
+  const whole = /** @type {Status} */ (await get("v1/status"));
+  // Those that were safe to switch off, and now are off, need nobody's eye.
+  const clusters = whole.clusters.filter(
+    ({ name, dark }) => !dark || !whole.safeToSwitchOff.includes(name),
+  );
+  status = { ...whole, clusters };
   show("source", [`Seen from ${status.host} at ${clock(Date.now())}`]);
   if ((history.at(-1)?.version ?? 0) !== status.version) {
     const [past, listing] = await Promise.all([get("v1/config/history"), get("v1/classes")]);

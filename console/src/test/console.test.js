@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { after, afterEach, before, test } from "node:test";
 import { LARGE } from "./large.js";
+import { startPrometheus } from "./prometheus.js";
 import { Lab, ROOT, launchBrowser, newPage } from "./rig.js";
 
 const DESK = "use/h1";
@@ -15,14 +17,18 @@ const lab = new Lab();
 const browser = await launchBrowser();
 const { page, faults, shows } = await newPage(browser);
 let request = 0;
+/** @type {Awaited<ReturnType<typeof startPrometheus>> | undefined} */
+let prometheus;
 
 before(async () => {
   lab.up();
+  prometheus = await startPrometheus(lab.dir, lab.urls());
   await page.goto(lab.url(DESK));
 });
 afterEach(() => assert.deepEqual(faults.splice(0), []));
 after(async () => {
   await browser.close();
+  await prometheus?.stop();
   lab.down();
 });
 
@@ -187,12 +193,45 @@ test("has every metric that the alerts and the manual name", async () => {
   await shows("attention", "h4 is set aside");
   lab.run("heal");
   await page.locator("#attention", { hasText: "set aside" }).waitFor({ state: "hidden" });
+  // So does a broken path's.
+  lab.run("cut", "use/h2", "use/h3");
+  for (const end = Date.now() + 60_000; Date.now() < end && !text.includes("path_broken{");) {
+    const session = await openSession(DESK, "");
+    await Promise.all(Array.from({ length: 16 }, () => activate(DESK, session, `new-${request}`)));
+    text += (await Promise.all([...hosts, "use/h4"].map(scrape))).join("\n");
+  }
+  lab.run("heal");
   for (const file of ["deploy/alerts.yml", "docs/monitoring.md"]) {
     const names = readFileSync(join(ROOT, file), "utf8").match(/\b(tenure|process)_\w*[a-z]\b/g);
     assert.ok(names);
     const withoutTls = names.filter((name) => !name.startsWith("tenure_certificate"));
     withoutTls.forEach((name) => assert.ok(text.includes(`\n${name}`), `${name} in ${file}`));
   }
+});
+
+test("has a Grafana dashboard, each of whose queries draws a line with a whole legend", async () => {
+  /** @type {{ panels: { title: string, targets?: { expr: string, legendFormat: string }[] }[] }} */
+  const { panels } = JSON.parse(readFileSync(join(ROOT, "deploy/dashboard.json"), "utf8"));
+  let undrawn = panels.flatMap(({ targets }) => targets ?? []);
+  assert.ok(undrawn.length > 20);
+  for (const end = Date.now() + 60_000; Date.now() < end && undrawn.length > 0;) {
+    const [session, rival] = [await openSession(DESK, ""), await openSession(DESK, "")];
+    const id = `new-${request}`;
+    const { epoch } = await activate(DESK, session, id);
+    await activate(DESK, rival, id);
+    const save = { session, epoch, version: 1, state: "" };
+    await lab.post(DESK, `/v1/objects/inventory/${id}/write`, save);
+    await setTimeout(300);
+    for (const target of [...undrawn]) {
+      const query = target.expr.replaceAll("$cluster", "use").replaceAll("$__rate_interval", "5s");
+      const lines = (await prometheus?.series(query)) ?? [];
+      for (const [, label] of target.legendFormat.matchAll(/{{(\w+)}}/g)) {
+        lines.forEach((labels) => assert.ok(labels[label], `${label} of ${query}`));
+      }
+      if (lines.length > 0) undrawn = undrawn.filter((each) => each !== target);
+    }
+  }
+  assert.deepEqual(undrawn, []);
 });
 
 test("shows a dead host, a dark cluster, and then that its own host is gone", async () => {

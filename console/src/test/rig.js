@@ -26,11 +26,18 @@ export class Lab {
     rmSync(this.dir, { recursive: true });
   }
 
+  /** @returns {{ cluster: string, name: string, http: string }[]} */
+  hosts() {
+    return JSON.parse(readFileSync(join(this.dir, "hosts.json"), "utf8"));
+  }
+
+  urls() {
+    return this.hosts().map(({ http }) => http);
+  }
+
   /** @param {string} host as cluster/name @returns {string} */
   url(host) {
-    /** @type {{ cluster: string, name: string, http: string }[]} */
-    const hosts = JSON.parse(readFileSync(join(this.dir, "hosts.json"), "utf8"));
-    return hosts.filter(({ cluster, name }) => `${cluster}/${name}` === host)[0].http;
+    return this.hosts().filter(({ cluster, name }) => `${cluster}/${name}` === host)[0].http;
   }
 
   /** @param {string} host */
