@@ -42,9 +42,13 @@ final class Aftershocks {
     this.operators = operators;
   }
 
+  boolean areAllowed() {
+    return plan.allows(Trouble.OUTAGE) || plan.allows(Trouble.SLOW_HANDOVER);
+  }
+
   /** Shortly before the disaster, or while its survivors are away. */
   void begin(String struck) {
-    if (!plan.allows(Trouble.OUTAGE) && !plan.allows(Trouble.SLOW_HANDOVER)) {
+    if (!areAllowed()) {
       return;
     }
     Duration outage = dice.millis(40_000, 200_000);

@@ -4,6 +4,7 @@ import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 
 import io.tenure.core.Node;
+import io.tenure.core.config.GroupStatus;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RebuildMachine;
 import io.tenure.core.controller.RecoveryOption;
@@ -17,6 +18,7 @@ import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
+import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
@@ -65,6 +67,28 @@ final class Disaster {
     world.runFor(aftershocks.left());
   }
 
+  /**
+   * Once no other operator acts: objects may be held back, since a rebuilt cluster may have sent
+   * them to one that was abandoned. {@code status} says where to give the word.
+   */
+  void releaseWhatIsHeldBack() {
+    if (!plan.allows(Trouble.ABANDON)) {
+      return;
+    }
+    world.runFor(Duration.ofSeconds(15));
+    String joined = ConfigurationWatch.joined(group.configurations().latest()).getFirst();
+    GroupStatus status =
+        world.await(group.persist(() -> group.node(joined).group().operator().status()));
+    for (GroupStatus.Cluster each : status.clusters()) {
+      if (each.notes().stream().anyMatch(note -> note.contains("--keep-older"))) {
+        String cluster = each.name();
+        world.count("operator_keep_older_after_abandonment");
+        long id = group.node(cluster).controller().clusterId();
+        insist(() -> group.change(cluster, new ConfigChange.KeepOlder(cluster, id)));
+      }
+    }
+  }
+
   private void destroyAndRecover(String cluster, Runnable heal) {
     boolean calm = dice.oneIn(2);
     if (calm) {
@@ -89,7 +113,9 @@ final class Disaster {
     long lastVersion = group.configurations().latest().getVersion();
     group.configurations().forgetWhatOnlyTheyHad(lost);
     // No operator changes hosts, tags or classes in a run that has a disaster.
-    boolean unchanged = group.configurations().latest().getVersion() == lastVersion;
+    boolean neverFindsOut = aftershocks.areAllowed() && dice.oneIn(2);
+    boolean unchanged =
+        group.configurations().latest().getVersion() == lastVersion && !neverFindsOut;
     boolean knowsThatYet = unchanged && !dice.oneIn(4);
     RecoveryOption[] words =
         knowsThatYet

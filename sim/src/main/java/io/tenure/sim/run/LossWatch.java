@@ -1,13 +1,17 @@
 package io.tenure.sim.run;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.tenure.check.Call;
+import io.tenure.core.config.change.ChainId;
+import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
-import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.BrokenInvariant;
@@ -15,11 +19,14 @@ import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that only what may have lived in an abandoned cluster, or a shard that was given up, is
@@ -87,7 +94,8 @@ final class LossWatch {
                 call -> claim.ok() ? call.epoch() < claim.epoch() : call.endUs() < claim.startUs())
             .max(Comparator.comparingLong(Call::epoch))
             .orElse(null);
-    if (last == null || (claim.ok() && claim.era() == last.era())) {
+    // A copy that was kept goes on in a later era, with its state.
+    if (last == null || (claim.ok() && (claim.era() == last.era() || claim.version() > 0))) {
       return;
     }
     // A deleted object may be forgotten.
@@ -134,21 +142,36 @@ final class LossWatch {
   }
 
   /**
-   * A tombstone that was kept as an older copy may have been saved over since. That excuses no
-   * answer from before it was kept.
+   * A tombstone that any of its seats or their heirs kept as an older copy may have been saved over
+   * since. That excuses no answer from before it was kept, and none where standbys have made up for
+   * it.
    */
   private boolean leftAnOlderTombstone(Call delete, Call claim) {
     Configuration then = versionsByUs.floorEntry(claim.endUs()).getValue();
-    Rebuild rebuild = Rebuilds.of(then, Ids.seatOf(delete.session()));
-    return rebuild != null
-        && rebuild.getKeptTablesList().stream()
+    Set<Integer> seats = askersAfter(delete).collect(toCollection(HashSet::new));
+    seats.add(Ids.seatOf(delete.session()));
+    return new ChainIndex(then)
+        .all().stream()
+            .filter(chain -> !ChainId.isDirectory(chain) && seats.contains(chain.getSubject()))
             .filter(
-                table ->
-                    Rebuilds.keptAlone(rebuild, table)
-                        || then.getWriteOffsList().stream()
-                            .anyMatch(each -> each.getTable() == table))
+                chain ->
+                    delete
+                        .object()
+                        .startsWith(then.getClasses(chain.getTable() - 1).getName() + "/"))
+            .anyMatch(chain -> isOfOlderCopies(then, chain));
+  }
+
+  private static boolean isOfOlderCopies(Configuration then, ListChain chain) {
+    int table = chain.getTable();
+    boolean lacksStandbys =
+        then.getWriteOffsList().stream()
             .anyMatch(
-                table -> delete.object().startsWith(then.getClasses(table - 1).getName() + "/"));
+                each ->
+                    each.getTable() == table
+                        && each.getSubjectsList().contains(chain.getSubject()));
+    return Rebuilds.along(then, chain).stream()
+        .filter(rebuild -> rebuild.getKeptTablesList().contains(table))
+        .anyMatch(rebuild -> lacksStandbys || !rebuild.getMergedTablesList().contains(table));
   }
 
   /** The last call to succeed under the grant. The object had not left when that was sent. */
@@ -160,14 +183,19 @@ final class LossWatch {
   }
 
   private boolean askedAwayAfter(Call seen) {
+    return askersAfter(seen).anyMatch(seat -> mayBeLostAt(seat, seen.object()));
+  }
+
+  /** The seats that the call's object may have moved to since. */
+  private Stream<Integer> askersAfter(Call seen) {
     List<ObjectClass> classes = group.configurations().latest().getClassesList();
     return requests.stream()
-        .anyMatch(
+        .filter(request -> request.sentUs() > seen.startUs() - UNDER_WAY_US)
+        .filter(
             request ->
-                request.sentUs() > seen.startUs() - UNDER_WAY_US
-                    && seen.object()
-                        .equals(classes.get(request.table() - 1).getName() + "/" + request.id())
-                    && mayBeLostAt(request.forSeat(), seen.object()));
+                seen.object()
+                    .equals(classes.get(request.table() - 1).getName() + "/" + request.id()))
+        .map(Request::forSeat);
   }
 
   /** Whether the seat, or one in its line of heirs, was abandoned or lost the object's shard. */

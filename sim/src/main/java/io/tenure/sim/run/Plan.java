@@ -60,16 +60,12 @@ record Plan(
           Trouble.CLOCKS,
           Trouble.GAME_SERVERS,
           Trouble.MEMBERSHIP,
+          Trouble.ABANDON,
           Trouble.SLOW_HANDOVER);
 
   /** Those of them that take no host out of touch. */
   static final Set<Trouble> HARMLESS =
-      EnumSet.of(
-          Trouble.DUPLICATION,
-          Trouble.CLOCKS,
-          Trouble.GAME_SERVERS,
-          Trouble.MEMBERSHIP,
-          Trouble.SLOW_HANDOVER);
+      EnumSet.of(Trouble.DUPLICATION, Trouble.CLOCKS, Trouble.GAME_SERVERS, Trouble.MEMBERSHIP);
 
   /** What keeps clusters coming and going, with many lists unfinished. */
   private static final Set<Trouble> TURNOVER =
@@ -111,6 +107,9 @@ record Plan(
     if (disaster) {
       troubles.retainAll(BESIDE_DISASTER);
       troubles.add(Trouble.DISASTER);
+      if (!troubles.contains(Trouble.OUTAGE)) {
+        troubles.remove(Trouble.ABANDON);
+      }
     }
     List<String> exposed = all;
     if (dice.oneIn(4) && all.size() > 1 && !turnover) {
@@ -151,7 +150,8 @@ record Plan(
 
   /** Whether anything but a disaster may take a host out of touch. */
   boolean disturbsHosts() {
-    return troubles.stream().anyMatch(each -> each != Trouble.DISASTER && !HARMLESS.contains(each));
+    return troubles.stream()
+        .anyMatch(each -> each.isFault() && each != Trouble.DISASTER && !HARMLESS.contains(each));
   }
 
   private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {

@@ -157,8 +157,10 @@ public final class SeededRun {
     } else {
       archivist.backUpDuring(plan.span());
     }
-    if (plan.allows(Trouble.DISASTER)) {
-      new Disaster(group, dice, plan, operators).strike(dice.pick(plan.exposed()), faults::heal);
+    Disaster disaster =
+        plan.allows(Trouble.DISASTER) ? new Disaster(group, dice, plan, operators) : null;
+    if (disaster != null) {
+      disaster.strike(dice.pick(plan.exposed()), faults::heal);
     }
 
     operators.stop();
@@ -166,6 +168,9 @@ public final class SeededRun {
     load.heal();
     if (market != null) {
       market.heal();
+    }
+    if (disaster != null) {
+      disaster.releaseWhatIsHeldBack();
     }
     if (shardLosses != null) {
       shardLosses.finish();
