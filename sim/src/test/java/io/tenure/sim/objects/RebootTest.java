@@ -370,6 +370,27 @@ class RebootTest {
     assertThat(world.runWithin(ofSeconds(60), () -> member(copy).active())).isFalse();
   }
 
+  /** With no witness, this is the run in which the original was only stopped for a while. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "ab"})
+  void onlyAWitnessStopsAnOriginalThatRestartsAfterItsCopyTookOver(String joined) {
+    start(1, joined, "");
+    Machine<Node> original = hosts.getFirst();
+    original.kill();
+    Machine<Node> copy = group.cloneOf(original);
+    group.swapAddresses(original, copy);
+    copy.start();
+    run(5);
+    world.await(member(copy).coldStart().declareCurrent());
+    run(5);
+    copy.powerOff();
+    group.swapAddresses(original, copy);
+
+    original.start();
+
+    assertThat(world.runWithin(ofSeconds(10), this::anyIsActive)).isEqualTo(joined.equals("a"));
+  }
+
   @Test
   void askingSparesRestartsAndSingleReboots() {
     settings = settings.with(Settings.ColdStart.ASK);
