@@ -75,7 +75,7 @@ class PutBackTest {
 
       until(() -> assertThat(operator.refused("cluster recover")).contains("--put-back"));
       assertThat(operator.refused("cluster recover --put-back")).contains("--above-era");
-      assertThat(operator.refused("cluster recover --put-back --above-era 511")).contains("510");
+      assertThat(operator.badInput("cluster recover --put-back --above-era 511")).contains("510");
       operator.run("cluster recover --put-back --above-era 7");
       until(() -> operator.run("cluster recover --keep-older"));
 

@@ -43,14 +43,15 @@ class LateMessagesTest {
 
   @Test
   void aLateCopyOfAnActivationThatIsOverIsGrantedNothing() {
+    long last = numberOf(stage.await(stage.client("a").mint("inventory")));
     stage.put("a", "inventory", "p", "sword");
     SimClient neighbour = stage.group.client("a");
     stage.await(neighbour.release(stage.await(neighbour.activate("inventory", "p", Claim.FAIL))));
-    assertThat(send(copy(1)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(send(copy(last + 1)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
 
     stage.get("a", "inventory", "p");
     stage.get("b", "inventory", "p");
-    assertThat(send(copy(2)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(send(copy(last + 2)).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
     assertThat(stage.hold("b", "inventory", "p").grant().getRoamed()).isFalse();
   }
 
@@ -106,7 +107,8 @@ class LateMessagesTest {
 
   @Test
   void aLateRepeatOfAMintDoesNotBringItsForgottenObjectBack() {
-    stage.await(stage.client("a").delete(stage.await(stage.client("a").mint("inventory"))));
+    Holding minted = stage.await(stage.client("a").mint("inventory"));
+    stage.await(stage.client("a").delete(minted));
     stage.run(40);
     assertThat(stage.records("a")).isEmpty();
 
@@ -114,7 +116,7 @@ class LateMessagesTest {
         Mint.newBuilder()
             .setClassName("inventory")
             .setSession(stage.await(stage.client("a").session()))
-            .setRequest(1);
+            .setRequest(numberOf(minted));
     assertThat(stage.raw("a", Request.newBuilder().setMint(repeat)).getFailure().getCode())
         .isEqualTo(ErrorCode.INVALID);
   }
@@ -166,6 +168,11 @@ class LateMessagesTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertThat(served).hasValue(1);
+  }
+
+  /** That of the request which minted it. */
+  private static long numberOf(Holding minted) {
+    return Long.parseLong(minted.id().substring(minted.id().lastIndexOf('-') + 1));
   }
 
   private Activate.Builder copy(long request) {
