@@ -131,6 +131,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [idle-hosts](idle-hosts.md) | An idle host's cost follows how often it wakes |
 | [watching-cheaply](watching-cheaply.md) | Monitoring gathers nothing until someone asks |
 | [certificates](certificates.md) | One file for each holder, and refusals after the handshake |
+| [calls-name-their-host](calls-name-their-host.md) | With TLS a packet reaches only the host that it is meant for, and unbound certificates end |
 | [dense-log](dense-log.md) | Compaction keeps pace with the clients, and other threads read for it |
 | [sender-thread](sender-thread.md) | A busy host leaves socket writes to another thread; sending less often gained nothing |
 | [hosts-as-pods](hosts-as-pods.md) | One StatefulSet, racks from the pod's zone label, and a hook that waits for `safe-to-stop` |

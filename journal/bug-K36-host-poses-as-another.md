@@ -17,7 +17,7 @@ Demanding the HMAC by the group's release would have a host trust each sender's 
 **Cost.** Nothing on a direct link. With TLS a relayed packet is some 700 bytes longer, and is hashed at both ends. A host refuses a file that is bound to another.
 A host of 0.4.0 cannot reach an upgraded one through a neighbour with a bound certificate. With TLS, a seed that is no host's own address is not reached through a neighbour.
 
-**What is left.** An unbound certificate poses as before, until it is revoked. Hosts whose certificates share an address can claim each other's, and a thief who also controls the network can answer at another's.
+**What was left.** An unbound certificate posed as before, and hosts whose certificates share an address could claim each other's. [Both are closed since](calls-name-their-host.md).
 A host can still lie in its own name, also about the leases and renewals that it gathers for others. Only another protocol tolerates that.
 
-**Tests.** `PosingTest`, and `TrustTest.norIsOneForAnotherHost`. The two `PosingTest.norCanOne…` show what is left, and are expected to fail.
+**Tests.** `PosingTest`, and `TrustTest.norIsOneForAnotherHost`.

@@ -22,6 +22,21 @@ And a first configuration can reach it through the controller's log, so it check
 
 **Cost.** A client with neither TLS nor the id cannot start while half of its seeds are down, so two seeds are worse than one or three. Its error says what to do.
 
-**What remains.** With neither, a single seed is believed, or several that have mostly passed to one other group. So is any host that is asked for an HTTP session.
+**What remained.** With neither, a single seed was believed, or several that had mostly passed to one other group. So was any host that was asked for an HTTP session.
+In one run the seed is ours, and in the other a stranger's that answers alike, so only refusing both ends it.
 
-**Tests.** `StrangerTest`, `NamedGroupTest`, `LabTest.opensASessionOnlyInTheGroupThatIsNamed`, and `believesASeedThatAnswersAlone…` in the conformance suite.
+**Second fix.** Without TLS, and beyond loopback, the id is required. The objection above falls away, since it is needed only to join a group that exists: forming, founding and `config add` name the very folders and clusters.
+
+| Choice | Why |
+|---|---|
+| Libraries refuse as they are made, by the text of their seeds | The error comes at once, and not after 15 s of dialling. A name that resolves to loopback counts as beyond it, since it can move |
+| Hosts refuse for HTTP only | A library of 0.4.1 that names its group sends no id, and must work during the upgrade |
+| `TENURE_GROUP` | The upgrade then needs no new build of a game. It is read only where the id is required, so it cannot misdirect a test on loopback |
+| No `group=any` | It would be the bug, kept as an option |
+| A wiped host needs it too, though the roster has its name and address | A stranger's roster may have both, for its own host that was there before |
+| The majority of seeds stays | On loopback, labs pass ports to each other |
+
+On real hosts with addresses beyond loopback, a group was founded and a second cluster added with no id. A fourth host waited and said why, and joined once it had the id.
+The Java client and `tenure load` were refused without it, and served with it.
+
+**Tests.** `StrangerTest`, `NamedGroupTest`, `LabTest.opensASessionOnlyInTheGroupThatIsNamed`, and `believesASeedThatAnswersAlone…` and `needsItsGroupBeyondLoopback…` in the conformance suite.

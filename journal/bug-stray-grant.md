@@ -35,9 +35,7 @@ On three hosts, 415,243 activations in 70 s filled 13 generations, and no claim 
 **With no position,** as is usual over HTTP, a withdrawal is stored before it is answered. It goes into the mark that each session already has in each shard for its mints, which keeps the last 256 and is removed when the session has ended.
 An undated claim that is listed there is `STALE_EPOCH`. That costs a commit for each undated withdrawal, and a look-up for each undated claim. A primary of 0.4.0 keeps the list, and ignores it.
 
-**What remains.** An undated copy of a claim that was granted and released is granted again, if another activation and a change of primary have both come between. So is one whose withdrawal has dropped off the list, or came while a replica was short of memory or disk.
-
-`LateClaimTest.norIsOneWithNoPositionThatWasGrantedAndReleased` is expected to fail.
+**What remained.** An undated copy of a claim that was granted and released is granted again, if another activation and a change of primary have both come between. So is one whose withdrawal has dropped off the list, or came while a replica was short of memory or disk.
 
 | Way | Outcome |
 |---|---|
@@ -48,5 +46,14 @@ An undated claim that is listed there is `STALE_EPOCH`. That costs a commit for 
 | Keep each live session's last granted number in the object's head | Not built. It needs no further commit, but a head has room for only a few sessions, and a much-used object has thousands |
 | Store dated withdrawals too | Not built. It helps only a caller that dates its withdrawals and not its claims, and costs all others a commit for each |
 | Refuse every number below those on the list | Not built. A party's claims overtake each other, so sound repeats would be refused after a failover |
+
+**The limit.** Take two runs. In one a claim is granted and released, the primary changes, and a late copy arrives. In the other that claim is only slow. The next primary has the same disk and gets the same bytes.
+So it refuses both or grants both. Refusing, with the position to repeat with, would break every HTTP caller that ignores `position`, the manual's example among them, at its first failover.
+
+So both are granted, and the session is told. A session's id is the position of its opening, and no claim of it is older. If that is before the primary's memory begins, the grant goes into the next renewal as `doubted`, which clients already release unless they hold or await it.
+On four real hosts, after three had been killed in turn, 32 of 32 late copies were granted, and all were listed within 1.3 s. A tester, a model, got 350 of 350.
+
+That costs an undated grant of such a session one notice to the leader, gathered with others, and a dated one nothing. The notice is only in memory: when the tester killed the leader first, none of 50 was listed, and those wait for a rival's claim as before.
+Committing each would put every activation over HTTP into the controller's log. The stored withdrawals stay, since they alone keep a withdrawn claim from leaving an empty object.
 
 **Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.

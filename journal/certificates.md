@@ -19,6 +19,10 @@ Castle is used only to make certificates. Operators get a PKCS #12 copy as well,
 is the subject's `OU`, which any authority can set. Only hosts have `serverAuth`, so a game server cannot
 pose as a host to a client that knows nothing of roles.
 
+A folder of the three was added for cert-manager, which writes nothing else. Kubernetes swaps them with one link, but that can fall between
+two reads, so the folder is read until two readings agree. The JDK reads no PKCS #1 key, and the client may not depend on Bouncy Castle, so such a key
+is wrapped as PKCS #8 under its certificate's own algorithm. Three real hosts took up secrets from `openssl` that changed from RSA to P-256 as they ran.
+
 ## Options for refusing
 
 Demanding a certificate in the handshake is the smaller attack surface. But a load balancer could then not
