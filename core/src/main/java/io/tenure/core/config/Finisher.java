@@ -83,6 +83,8 @@ final class Finisher {
     }
     LOG.info("finishing the vote on configuration {}, whose outcome has not arrived", version);
     parts.count("configuration_vote_finished");
+    // A voter that is still there says so again. One that is gone must not have its vote revived.
+    heard = Configuration.getDefaultInstance();
     proposer.finish(acceptor.configuration(), open).then(proposer::secure).always(again);
   }
 

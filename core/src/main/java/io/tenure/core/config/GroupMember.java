@@ -91,7 +91,6 @@ public final class GroupMember implements Group {
     acceptor = new VersionAcceptor(parts);
     protections = new Protections(parts, acceptor);
     otherEras = new OtherEras(parts);
-    relearning = new Relearning(parts, acceptor, otherEras);
     witnesses = new TermWitnesses(parts);
     var proposer = new VersionProposer(parts, acceptor);
     rollbacks = new Rollbacks(parts, acceptor);
@@ -111,6 +110,8 @@ public final class GroupMember implements Group {
     settlement = new Settlement(parts, acceptor, grantor);
     surveyor =
         new GroupSurveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
+    var orphans = new OrphanedVotes(parts, roster, acceptor, proposer, surveyor);
+    relearning = new Relearning(parts, acceptor, otherEras, orphans);
     denials = new Denials(parts, contacts, lease, surveyor);
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.ClusterIds;
 import io.tenure.core.wire.ConfigBallot;
+import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
@@ -14,12 +15,14 @@ import io.tenure.core.wire.SurveyRequest;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,11 +42,13 @@ final class Relearning {
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final OtherEras otherEras;
+  private final OrphanedVotes orphans;
   private List<String> hearOtherEra = List.of();
   private boolean running;
   private final Set<String> silent = new TreeSet<>();
 
-  Relearning(Parts parts, VersionAcceptor acceptor, OtherEras otherEras) {
+  Relearning(Parts parts, VersionAcceptor acceptor, OtherEras otherEras, OrphanedVotes orphans) {
+    this.orphans = orphans;
     this.otherEras = otherEras;
     this.parts = parts;
     this.acceptor = acceptor;
@@ -77,15 +82,20 @@ final class Relearning {
               + " that were declared lost are only cut off, and must be switched off")
           .formatted(hearOtherEra);
     }
-    return silent.isEmpty()
+    List<String> awaited =
+        silent.isEmpty() ? orphans.awaited(acceptor.configuration()) : List.copyOf(silent);
+    return awaited.isEmpty()
         ? null
         : ("too few clusters remember the last vote, and %s may have heard its outcome but do not"
                 + " answer; start them, or if they are off for good, run `tenure cluster recover"
                 + " --ignore-silent`")
-            .formatted(silent);
+            .formatted(awaited);
   }
 
-  /** An operator's word that the clusters which are silent now are off for good. Names them. */
+  /**
+   * An operator's word that the clusters and hosts which are silent now are off for good. Names
+   * them.
+   */
   Async<List<String>> ignoreSilent() {
     if (!acceptor.abstains()) {
       throw new Refusal(
@@ -100,7 +110,22 @@ final class Relearning {
             others.keySet().stream()
                 .map(id -> survey(id).handle(reply -> answered(off, id), silence -> Async.DONE))
                 .toList())
-        .then(_ -> ignore(base, off));
+        .then(_ -> orphans.silentHosts(base, allBut(base, off.keySet())))
+        .then(
+            hosts -> {
+              hosts.forEach(host -> off.put(OrphanedVotes.idOf(host), host));
+              return ignore(base, off);
+            });
+  }
+
+  /** This cluster, and every other that may have heard of a version after the base. */
+  private List<Long> allBut(Configuration base, Collection<Long> off) {
+    return Stream.of(
+            Stream.of(parts.clusterId()),
+            electors(base).stream().map(Seat::getClusterId),
+            bystanders(base).stream().map(ClusterCard::getId))
+        .flatMap(ids -> ids.filter(id -> !off.contains(id)))
+        .toList();
   }
 
   private static Async<Done> answered(Map<Long, String> off, long cluster) {
@@ -141,7 +166,10 @@ final class Relearning {
   }
 
   private Async<VoteAnswer> fence(Configuration base, List<VoteAnswer> seen) {
-    long highest = seen.stream().mapToLong(each -> each.getPromised().getRound()).max().orElse(0);
+    long highest =
+        seen.stream()
+            .mapToLong(each -> each.getPromised().getRound())
+            .reduce(acceptor.state().getPromised().getRound(), Math::max);
     var ballot =
         ConfigBallot.newBuilder()
             .setRound(highest + SKIPPED_ROUNDS)
@@ -156,9 +184,32 @@ final class Relearning {
                       .map(VoteAnswer::getPromised)
                       .reduce(ballot, (a, b) -> VoteMachine.BALLOTS.compare(a, b) < 0 ? b : a));
               Round.latestVote(answers).ifPresent(found::setVote);
+              return replaceOrphan(base, ballot, found);
+            })
+        .then(
+            found -> {
               parts.count("configuration_vote_relearned");
               return acceptor.commit(VoteCommand.newBuilder().setRelearn(found));
             });
+  }
+
+  /** The replacement is a vote in the fence's own ballot, and so outranks the orphan. */
+  private Async<VoteCommand.Relearn.Builder> replaceOrphan(
+      Configuration base, ConfigBallot ballot, VoteCommand.Relearn.Builder found) {
+    ConfigVote own = acceptor.state().getVote();
+    boolean ownIsLater =
+        VoteMachine.BALLOTS.compare(own.getBallot(), found.getVote().getBallot()) > 0;
+    Configuration voted = (ownIsLater ? own : found.getVote()).getValue();
+    if (voted.getVersion() == 0) {
+      return Async.of(found);
+    }
+    return orphans
+        .settle(base, voted, allBut(base, acceptor.state().getIgnoredList()))
+        .map(
+            value ->
+                value.equals(voted)
+                    ? found
+                    : found.setVote(ConfigVote.newBuilder().setBallot(ballot).setValue(value)));
   }
 
   /**

@@ -12,6 +12,8 @@ import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Runs rounds of Paxos until a version is decided, and hands the decision to gossip. */
@@ -21,6 +23,7 @@ final class VersionProposer {
 
   private final Parts parts;
   private final VersionAcceptor acceptor;
+  private final List<Round> underWay = new ArrayList<>();
 
   VersionProposer(Parts parts, VersionAcceptor acceptor) {
     this.parts = parts;
@@ -41,6 +44,11 @@ final class VersionProposer {
   /** The same for a value that some cluster has voted for, and so was vetted when proposed. */
   Async<Configuration> finish(Configuration base, Configuration voted) {
     return new Attempt(base, voted, false, () -> Async.DONE).start();
+  }
+
+  /** Whether answers that are on their way could yet tell this host that a value is chosen. */
+  boolean isCountingVotes() {
+    return underWay.stream().anyMatch(Round::askedForVotes);
   }
 
   /** Completes once a majority of the configuration's clusters have committed it. */
@@ -88,7 +96,11 @@ final class VersionProposer {
         return Async.of(parts.held().get());
       }
       var round = new Round(parts, base, number, lastCheck);
-      return round.run(value, fresh).handle(this::announce, why -> failed(round, rounds, why));
+      Async<Configuration> decided =
+          round.run(value, fresh).handle(this::announce, why -> failed(round, rounds, why));
+      underWay.add(round);
+      decided.always(() -> underWay.remove(round));
+      return decided;
     }
 
     private Async<Configuration> announce(Configuration chosen) {

@@ -102,7 +102,7 @@ public final class HeldConfiguration {
   }
 
   /** Whether the version, or a later one, is here or on its way to the disk. */
-  boolean received(long version) {
+  public boolean received(long version) {
     return newest.getVersion() >= version;
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.wire.PastChange;
+import io.tenure.core.wire.RollCallReply;
 import io.tenure.core.wire.StandingReply;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Everyone who voted for version 2 is rebuilt from a host that was away. Spare z has heard it. */
 class ForgottenVotesTest {
@@ -75,36 +75,68 @@ class ForgottenVotesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "losing-vote-finished: all that voted for the winner have forgotten it",
-      withExceptions = AssertionError.class)
   void aVoteThatLostIsNotFinishedUnderTheWinnersNumber() {
     Rig rig = Rig.of("abc", "");
     List<Machine<Rig.Host>> survivors = away(rig, "ab");
-    SimNetwork.Fault onlyItsOwn =
-        rig.world
-            .network()
-            .drop(
-                flight ->
-                    ((flight.body() instanceof VoteCommand command && command.hasAccept())
-                            || (flight.body() instanceof StandingReply reply
-                                && reply.hasAccepted()))
-                        && !flight.to().cluster().equals("c"));
-    var _ = Rig.submit(rig.group("c"), sameAgain("abc"));
-    rig.world.runFor(ofSeconds(8));
-    SimNetwork.Fault unheard = rig.isolate("c");
-    onlyItsOwn.heal();
-    rig.world.runFor(ofSeconds(5));
-    rig.change("a", sameAgain("abc"));
-    long winner = rig.group("a").configuration().getHistory(1).getId();
-    rig.hosts("ab").forEach(Machine::powerOff);
-    unheard.heal();
+    long winner = outvoteC(rig);
 
     rebuildFrom(rig, survivors);
     rig.world.runFor(ofSeconds(25));
 
     assertThat(rig.group("c").configuration().getHistoryList())
-        .noneMatch(change -> change.getVersion() == 2 && change.getId() != winner);
+        .noneMatch(change -> change.getVersion() == 2 && change.getId() != winner)
+        .anyMatch(change -> change.getComment().contains("cut short the vote"));
+    rig.change("c", sameAgain("abc"));
+  }
+
+  @Test
+  void aVoteThatLostWaitsForASilentHostUntilItIsSaidToBeOff() {
+    Rig rig = Rig.of("abc", "z");
+    List<Machine<Rig.Host>> survivors = away(rig, "ab");
+    SimNetwork.Fault unheard = rig.isolate("z");
+    outvoteC(rig);
+    unheard.heal();
+    Machine<Rig.Host> silent = rig.follower("z");
+    silent.powerOff();
+    String name = "z/" + silent.name();
+
+    rebuildFrom(rig, survivors);
+    assertThat(rig.group("c").configuration().getVersion()).isEqualTo(1);
+    assertThat(rig.leader("a").get().group().whyAbstaining()).contains(name, "--ignore-silent");
+    assertThat(rig.world.await(rig.group("a").ignoreSilentClusters())).containsExactly(name);
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.group("c").configuration().getHistoryList())
+        .extracting(PastChange::getVersion)
+        .hasSize(2)
+        .doesNotContain(2L);
+  }
+
+  @Test
+  void aVoteThatWonIsNotDroppedWhileItsProposerAloneHasTheOutcome() {
+    Rig rig = Rig.of("abc", "");
+    List<Machine<Rig.Host>> survivors = away(rig, "ab");
+    Machine<Rig.Host> proposer = rig.follower("c");
+    var voting = new AtomicBoolean();
+    SimNetwork.Fault unheard =
+        rig.world
+            .network()
+            .drop(
+                flight -> {
+                  boolean asks = flight.body() instanceof VoteCommand vote && vote.hasAccept();
+                  voting.compareAndSet(false, asks);
+                  boolean passes = asks || flight.body() instanceof RollCallReply;
+                  return voting.get() && !passes && flight.from().equals(proposer);
+                });
+    var _ = Rig.submit(proposer.get().group(), sameAgain("abc"));
+    rig.world.runUntil(() -> proposer.get().group().configuration().getVersion() == 2);
+    PastChange winner = proposer.get().group().configuration().getHistory(1);
+
+    rebuildFrom(rig, survivors);
+    unheard.heal();
+    rig.world.runFor(ofSeconds(25));
+
+    assertThat(rig.group("a").configuration().getHistoryList()).contains(winner);
   }
 
   /** To every controller, this looks just like the vote that lost. */
@@ -144,6 +176,29 @@ class ForgottenVotesTest {
 
     assertThatThrownBy(() -> rig.world.await(rig.group("a").ignoreSilentClusters()))
         .hasMessageContainingAll("[b]", "no majority", "restore a backup");
+  }
+
+  /** Only c votes for one change. Then a and b decide another, whose id this gives, and go off. */
+  private static long outvoteC(Rig rig) {
+    SimNetwork.Fault onlyItsOwn =
+        rig.world
+            .network()
+            .drop(
+                flight ->
+                    ((flight.body() instanceof VoteCommand command && command.hasAccept())
+                            || (flight.body() instanceof StandingReply reply
+                                && reply.hasAccepted()))
+                        && !flight.to().cluster().equals("c"));
+    var _ = Rig.submit(rig.group("c"), sameAgain("abc"));
+    rig.world.runFor(ofSeconds(8));
+    SimNetwork.Fault unheard = rig.isolate("c");
+    onlyItsOwn.heal();
+    rig.world.runFor(ofSeconds(5));
+    rig.change("a", sameAgain("abc"));
+    long winner = rig.group("a").configuration().getHistory(1).getId();
+    rig.hosts("ab").forEach(Machine::powerOff);
+    unheard.heal();
+    return winner;
   }
 
   private static SimNetwork.Fault decideAndForget(Rig rig, String voters) {
