@@ -19,6 +19,6 @@ The vote is still for the place after its base. The configuration lists each gap
 
 **Cost.** Version numbers of ten digits after such a rebuild. Release 0.3.1 cannot vote for them, so the change is refused until the joined clusters that answer are upgraded.
 
-**What is left.** The forgotten changes stay forgotten, and so do the eras that they began. If a cluster holds a vote that lost, and every cluster that voted for the winner has forgotten that, the loser is finished under the same number. `ForgottenVotesTest.aVoteThatLost…` shows it, and is expected to fail.
+**What is left.** The forgotten changes stay forgotten, and so do the eras that they began. A vote that was open meanwhile is [another bug](bug-losing-vote-finished.md).
 
 **Tests.** `ForgottenVotesTest.itsNumberIsSkipped…`, `SecondClusterTest.aClusterWithVersions…`, and `CONFIGURATION_NEVER_FORKS`, which no longer forgets the numbers that destroyed hosts had.

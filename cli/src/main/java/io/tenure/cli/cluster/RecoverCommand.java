@@ -81,7 +81,7 @@ final class RecoverCommand implements Runnable {
 
   @Option(
       names = "--ignore-silent",
-      description = "After a rebuild: the clusters that do not answer are off for good.")
+      description = "After a rebuild: the silent clusters and hosts are off for good.")
   boolean ignoreSilent;
 
   @Option(
