@@ -12,4 +12,4 @@ The simulated disk had always undone recent deletions in a crash. `PurgeTest` mi
 
 **Cost.** One sync for each purge.
 
-**Tests.** `PurgeTest` now reads the files after a crash too, and both of its cases failed before the fix. `FolderDiskTest.deletionsAreSyncedInTheirFolderOnceTheFilesAreGone` records the real syncs and their order. No real machine lost power.
+**Tests.** `PurgeTest` now reads the files after a crash too, and both of its cases failed before the fix. `FolderDiskTest.deletionsAreSyncedInTheirFolderOnceTheFilesAreGone` records the real syncs and their order. `strace` on a real host showed the same order under `history erase`. No real machine lost power.

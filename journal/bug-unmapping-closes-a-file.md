@@ -22,4 +22,4 @@ The last part clears the notes that 0.4.1 left wrongly. They would have made zer
 
 **Cost.** Other threads make a system call for each read. A start reads up to 32 MiB for each note. A page that fails only now and then may stop its host more than once.
 
-**Tests.** `FolderDiskTest.unmappingBesideOtherThreadsReadsClosesNoFile` failed in five of seven runs before the fix, two of them with zeros. `aClosedChannelIsNoBadPage` and `aStartRemovesTheNotesOfFilesThatAreSoundOrGone` do not depend on the race.
+**Tests.** `FolderDiskTest.unmappingBesideOtherThreadsReadsClosesNoFile` failed in five of seven runs before the fix, two of them with zeros. `aClosedChannelIsNoBadPage` and `aStartRemovesTheNotesOfFilesThatAreSoundOrGone` do not depend on the race. A real host removed a planted note at its start, and one on a device with a bad sector still stopped only once. The race itself was not provoked in a running host.
