@@ -63,6 +63,9 @@ public final class SeededRun {
     if (seed % 4 == 3) {
       group.keepIdFromClients();
     }
+    if (seed % 4 == 0) {
+      world.network().certify();
+    }
     losses = new LossWatch(group);
     // With dice of its own, so that a seed's plan is the same with backups and without.
     var own = new Dice(new SplittableRandom(seed * 31));
