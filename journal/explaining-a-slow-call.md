@@ -44,6 +44,23 @@ A primary knows that a replica was late, but not why. Putting the sync's time in
 hottest message. Instead each host keeps its longest sync and pause for each minute, and `top` joins the two by the wall
 clocks. If those are minutes apart, the cause is missing, and the table of disks still has it.
 
+## What it costs, and what it showed
+
+`bench/run --quick --only cycles` timed adf9942b against acb4c53c, five runs each in turn on an idle 32-core EPYC:
+
+| | Cycles per core-second | Median |
+|---|---|---|
+| Before | 9,462; 10,940; 11,000; 9,740; 11,260 | 10,940 |
+| After | 9,139; 11,660; 10,630; 10,960; 11,910 | 10,960 |
+
+No cost shows, but runs that differ by 20% cannot resolve 1%. So the two hooks of each call were also timed alone, in a
+loop with warm caches: 16 to 44 ns a call, the sampling of hot objects included. A cycle takes 91 µs of a core, so that is
+about 0.15% for three calls. It leaves out the hooks of batches and syncs, the count by class, and cache misses.
+
+In a lab of four hosts with 18 players, one disk was made to take 2 s a sync, and its host was replaced in half a second.
+The twelve worst calls, at all four hosts, named that host and its disk. Ordinary saves with a standby 100 ms away logged
+nothing, though the first activations on cold hosts did.
+
 ## Alerts on waits
 
 `TenureSlowActivations` looked only at `local` grants, and so did the console, which was blank in a group whose classes

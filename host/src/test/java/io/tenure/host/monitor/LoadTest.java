@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.wire.ClassCount;
 import io.tenure.core.wire.ClusterLoad;
 import io.tenure.core.wire.HostLoad;
 import io.tenure.protocol.wire.ErrorCode;
@@ -53,6 +54,15 @@ class LoadTest {
     assertThat(local.p50Ms()).isBetween(0.8, 1.0);
     assertThat(local.p99Ms()).isBetween(63.0, 80.0);
     assertThat(load.waits()).containsOnlyKeys("local");
+  }
+
+  @Test
+  void aCountThatIsScaledUpSaysHowManyShardsItLacks() {
+    var some = ClassCount.newBuilder().setShards(3).setObjects(21).build();
+
+    assertThat(ClassCounter.scaled(some, 4).getObjects()).isEqualTo(28);
+    assertThat(ClassCounter.scaled(some, 4).getUncounted()).isEqualTo(1);
+    assertThat(ClassCounter.scaled(some, 3).getUncounted()).isZero();
   }
 
   @Test
