@@ -11,7 +11,11 @@ Four real hosts and six Java game servers in network namespaces, with nftables b
 | The connections are forgotten, five times | 1.82, 4.17, 7.03, 8.86, 7.02 | 1.03, 1.03, 1.04, 1.03, 1.04 |
 | All packets are dropped for 4 s, five times | 5.20, 6.92, 7.14, 6.79, 7.28 | 4.59, 4.58, 4.55, 4.53, 4.49 |
 
-**The trap.** A slow upload looks the same: the first connection is silent, and a new one answers at once. It would be overtaken each time, and never finish. So with 16 KiB or more unanswered, a new connection takes over only once until some state has got through, and not at all if the host has lately been slow. The earlier, growing patience then applies.
+**The trap.** A slow connection looks the same: it is silent, and a new one answers at once. It would be overtaken each time, and its calls never finish.
+
+The first version knew that only of uploads, counted their bytes, and closed the connection that lost. The conformance suite then failed for every client: where each renewal held its connection up for 1.2 s, all were cut at 1 s, and the session ended. Learning that for each host would not have done, since a failed renewal goes on to the next host and is cut there.
+
+So the connection that lost is now listened to for 10 s. An open renewal is sent on the new one too, and either answer counts. If the old one answers after all, none is overtaken for 15 s, and the earlier, growing patience applies. An answer that follows an outage proves nothing, and that shows in the first dial having gone unanswered. This replaced the counting of bytes.
 
 **Not taken.**
 
@@ -19,8 +23,8 @@ Four real hosts and six Java game servers in network namespaces, with nftables b
 - *`TCP_USER_TIMEOUT`.* Java's sockets lack it, and it sees nothing behind a proxy that acknowledges and does not deliver.
 - *Hanging up sooner.* A host that has only stalled, and all others with it, would get no renewal through.
 
-**Cost.** A host that stalls for over a second gets one more dial from each client that is waiting for it. It did before too, a little later. On a slow path one more upload may be wasted in every 15 s.
+**Cost.** A host that stalls for over a second gets one more dial from each client that is waiting for it. It did before too, a little later. On a slow path the open calls may be repeated once more in every 15 s.
 
-The native client does the same. The Python client is simpler: its second connection only shows that the first is dead, and is closed with it.
+The native client does the same. The Python client is simpler: its other calls stay on the old connection until their attempt's 2 s are up.
 
 **Tests.** `RedialTest`, the native `Hosts.EachForgottenConnection…`, and a conformance case for every client.

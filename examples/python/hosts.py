@@ -67,7 +67,7 @@ class Hosts:
         if self._refreshing:
             self._refreshing.cancel()
         for link in *self._links.values(), *self._session_links.values():
-            link.close()
+            link.latest().close()
 
     async def _call_for_session(
         self, request: wire.Request, seconds: float, errand: Errand | None
@@ -76,7 +76,7 @@ class Hosts:
         if not self._home.known.is_set():
             for seed in self._seeds:  # Their answers decide which cluster is meant.
                 self._link(self._links, seed).probe()
-        link, self._last_good = self._last_good or self._any(self._session_links), None
+        link, self._last_good = (self._last_good or self._any(self._session_links)).latest(), None
         # Many faults stop new connections and spare old ones, even if those carry states.
         busy = [each for each in self._links.values() if each.connected() and self._answers(each)]
         if busy and not await link.connects_within(DIAL_SECONDS):
@@ -116,6 +116,7 @@ class Hosts:
     def _link(self, links: dict[str, Link], address: str) -> Link:
         if address not in links:
             links[address] = Link(address, self._tls, self._home, self._notice)
+        links[address] = links[address].latest()
         return links[address]
 
     def _primary(self, name: Name) -> str | None:

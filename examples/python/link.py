@@ -79,10 +79,14 @@ class Link:
         self._probing: asyncio.Task[None] | None = None
         self._minding: asyncio.Task[None] | None = None
         self._redials: set[asyncio.Task[None]] = set()
-        self._overtaken = False
         self._silent_ticks = 0
-        self._unanswered_bytes: dict[int, int] = {}
-        self._cuts = 0  # Connections that were given up since a state was last saved.
+        self._unanswered: dict[int, wire.Request] = {}
+        self._successor: Link | None = None
+        self._overtaken: list[Link] = []
+
+    def latest(self) -> "Link":
+        """The one to use, as a link whose connection falls silent gives way to another."""
+        return self._successor.latest() if self._successor else self
 
     def silence(self) -> float:
         """For how long the host has owed a sign of life; for ever, if the connection failed."""
@@ -125,7 +129,7 @@ class Link:
         if errand and not request.activate.wait_ms:
             answer.add_done_callback(lambda _: self._note_if_slow(answer.result(), sent_at))
         self._expect_answer()
-        self._unanswered_bytes[number] = request.ByteSize()
+        self._unanswered[number] = request
         if self._minding is None or self._minding.done():
             self._minding = asyncio.create_task(self._mind_silence(writer))
         writer.write(frame(request))
@@ -152,6 +156,8 @@ class Link:
         for task in self._running, self._probing, self._minding, *self._redials:
             if task:
                 task.cancel()
+        while self._overtaken:
+            self._overtaken.pop().close()
 
     def _expect_answer(self) -> None:
         if self._unheard_since is None:
@@ -159,32 +165,38 @@ class Link:
 
     async def _mind_silence(self, writer: asyncio.StreamWriter) -> None:
         """Counts ticks and not time, so that a pause of this process is not blamed on the host."""
-        while self._unanswered_bytes and self._silent_ticks < GIVE_UP_SECONDS / TICK_SECONDS:
+        while self._unanswered and self._silent_ticks < GIVE_UP_SECONDS / TICK_SECONDS:
             await asyncio.sleep(TICK_SECONDS)
             self._silent_ticks += 1
-            # A new connection would overtake a slow upload each time, and end it.
-            backlog = sum(self._unanswered_bytes.values()) << 2 * min(self._cuts, 3)
+            backlog = sum(request.ByteSize() for request in self._unanswered.values())
             late = self._silent_ticks - SILENT_TICKS - backlog // UPLOAD_BYTES_PER_TICK
             if self._silent_ticks == 2:
                 writer.write(frame(wire.Request(id=next(self._ids))))
-            elif late >= 0 and late % 2 == 0 and len(self._redials) < 2:
+            elif late >= 0 and late % 2 == 0 and len(self._redials) < 2 and not self._successor:
                 redial = asyncio.create_task(self._redial())
                 self._redials.add(redial)
                 redial.add_done_callback(self._redials.discard)
 
     async def _redial(self) -> None:
-        """A firewall may have forgotten the connection. It has if a new one is answered first."""
-        with contextlib.suppress(OSError, EOFError, DecodeError):
-            reader, writer = await self._connect()
-            with contextlib.closing(writer):
-                writer.write(b"TNC1" + frame(wire.Request(id=1)))
-                async with asyncio.timeout(PING_SECONDS):
-                    length = int.from_bytes(await reader.readexactly(4), "big")
-                    pong = wire.Response.FromString(await reader.readexactly(length))
-            if pong.HasField("done") and self._running:
-                self._cuts, self._trouble = self._cuts + 1, "its connection fell silent"
-                self._overtaken = True
-                self._running.cancel()
+        """A firewall may have forgotten the connection. It may also be slow, so its calls go on."""
+        fresh = Link(self._address, self._tls, self._home, self._notice)
+        try:
+            if not await fresh._answers_ping() or self._successor:
+                return
+            self._successor = fresh
+        finally:
+            if self._successor is not fresh:
+                fresh.close()
+        fresh._slow_seconds, fresh._slow_until = self._slow_seconds, self._slow_until
+        fresh._overtaken = [link for link in (*self._overtaken, self) if link.connected()]
+        self._overtaken = []
+        asyncio.get_running_loop().call_later(SLOW_MEMORY_SECONDS, self.close)
+        # A renewal has no time to lose, so either connection's answer counts.
+        for number, request in list(self._unanswered.items()):
+            if request.HasField("renew") and (answer := self._waiting.get(number)):
+                again = await fresh.call(wire.Request(renew=request.renew), ATTEMPT_SECONDS)
+                if again.HasField("lease") and not answer.done():
+                    answer.set_result(again)
 
     def _heard(self) -> None:
         self._unheard_since, self._silent_ticks = None, 0
@@ -258,12 +270,10 @@ class Link:
             self._trouble = str(error) or repr(error)
         finally:
             self._heard()
-            self._unanswered_bytes.clear()
+            self._unanswered.clear()
             if self._minding:
                 self._minding.cancel()
-            # The silence of a connection that another has overtaken is not held against the host.
-            self._writer, self._unheard_since = None, None if self._overtaken else -math.inf
-            self._minding, self._overtaken = None, False
+            self._writer, self._minding, self._unheard_since = None, None, -math.inf
             self._dialled.set()
             if watch:
                 watch.cancel()
@@ -322,8 +332,7 @@ class Link:
         self._hang_up_if(self._home.objection_to(origin))
         if response.HasField("lease"):
             self._hang_up_if(self._home.objection_to_lease(origin, response.lease))
-        self._unanswered_bytes.pop(response.id, None)
-        self._cuts = 0 if response.HasField("written") else self._cuts
+        self._unanswered.pop(response.id, None)
         answer = self._waiting.get(response.id)
         if answer and not answer.done():
             answer.set_result(response)

@@ -55,24 +55,19 @@ class HostHealth {
   }
 
   /// The silence was a connection's, and another has taken over. Nothing is held against the host.
-  void redialled(Time now, size_t unanswered_bytes) {
-    cut_short_ = unanswered_bytes >= kBacklogBytes;
+  void redialled(Time now) {
     silent_ticks_ = 0;
     answered(now);
   }
 
-  void uploaded() { cut_short_ = false; }
-
   /// At every second tick, for a connection that no machine has accepted.
   bool is_due_another_dial() const { return silent_ticks_ % 2 == 0; }
 
-  /// The same for one in use. A new connection would overtake a slow upload each time, and end it.
-  bool is_due_a_redial(Time now, size_t unanswered_bytes, size_t largest_upload) const {
+  /// The same for one in use.
+  bool is_due_a_redial(size_t largest_upload) const {
     const int late =
         silent_ticks_ - kSilentTicks - static_cast<int>(largest_upload / kUploadBytesPerTick);
-    const bool may_be_slow =
-        unanswered_bytes >= kBacklogBytes && (cut_short_ || slow_ticks(now) > 0);
-    return !may_be_slow && late >= 0 && late % 2 == 0;
+    return late >= 0 && late % 2 == 0;
   }
 
   /// Holds its silence against the host, and doubles the patience. False if that is used up.
@@ -98,8 +93,7 @@ class HostHealth {
   static constexpr int kSilentTicks = 4;
   static constexpr int kMaxDoublings = 3;
   static constexpr size_t kUploadBytesPerTick = size_t{256} << 10;
-  /// Fewer bytes ahead of a ping cannot explain a second's silence.
-  static constexpr size_t kBacklogBytes = size_t{16} << 10;
+
   static constexpr Duration kSlowMemory = 15s;
 
   int slow_ticks(Time now) const { return now < slow_ticks_until_ ? slow_ticks_ : 0; }
@@ -107,8 +101,7 @@ class HostHealth {
   int silent_ticks_ = 0;
   int strikes_ = 0;
   int slow_ticks_ = 0;
-  /// A new connection has taken over from one with a backlog, and no state has got through since.
-  bool cut_short_ = false;
+
   Duration slow_answer_{};
   Time slow_ticks_until_ = Time::min();
   Time slow_answer_until_ = Time::min();

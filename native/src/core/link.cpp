@@ -41,7 +41,11 @@ Link::Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task 
       on_notice_(std::move(on_notice)),
       on_quiet_(std::move(on_quiet)),
       uploads_(ports, *this),
-      redial_(ports, home, address_, [this](auto fresh) { take_over(std::move(fresh)); }) {}
+      redial_(
+          ports, home, address_, [this](auto fresh) { take_over(std::move(fresh)); },
+          [this](Response late) {
+            if (attempts_.count(late.id()) != 0) received(std::move(late));
+          }) {}
 
 bool Link::healthy() {
   if (health_.is_good()) return true;
@@ -123,9 +127,11 @@ void Link::transmit(Outgoing call) {
   attempts_.emplace_hint(
       attempts_.end(), last_id_,
       Attempt{Expectation(request), now, now + call.timeout, request.activate().wait_ms() * 1ms,
-              bytes, bulky, std::move(call.recipient)});
+              bytes, bulky, request.call_case() == Request::CALL_NOT_SET,
+              request.has_renew() ? std::make_shared<Request>(request) : nullptr,
+              std::move(call.recipient)});
   if (bulky) bulky_unanswered_++;
-  unanswered_bytes_ += bytes;
+
   keep_ticking();
 }
 
@@ -148,11 +154,8 @@ void Link::received(Response response) {
     return;
   }
   if (bulky_unanswered_ > 0 && (found == open.end() || found->second.bulky)) bulky_unanswered_--;
-  const size_t bytes = found == open.end() ? 0 : found->second.state_bytes;
-  unanswered_bytes_ =
-      bulky_unanswered_ == 0 ? 0 : unanswered_bytes_ - std::min(bytes, unanswered_bytes_);
-  if (bytes > 0) health_.uploaded();
   if (found == open.end()) return;
+  if (!found->second.is_ping) redial_.served();
 
   const Attempt attempt = std::move(found->second);
   open.erase(found);
@@ -178,6 +181,7 @@ void Link::try_next_address() {
 
 void Link::close(const std::string& reason) {
   redial_.cancel();
+  redial_.stop_listening();
   hang_up(reason);
 }
 
@@ -197,13 +201,28 @@ void Link::closed(const std::string& reason, bool reached) {
   go_on_with(nullptr, reason, reached);
 }
 
+// A renewal has no time to lose, so it is sent on the new connection too, and either answer counts.
 void Link::take_over(std::shared_ptr<VettedConnection> fresh) {
   const auto alive = shared_from_this();
   const bool reached = connection_ && connection_->is_admitted();
-  if (connection_) connection_->close();
+  if (reached) {
+    const auto is_call = [](const auto& each) { return !each.second.is_ping; };
+    redial_.listen_to(connection_, std::any_of(attempts_.begin(), attempts_.end(), is_call));
+  } else if (connection_) {
+    connection_->close();
+  }
+  redial_.cancel();
   fresh->hand_to(*this);
-  health_.redialled(ports_.now(), unanswered_bytes_);
+  health_.redialled(ports_.now());
+  std::map<uint64_t, Attempt> renewals;
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    const auto each = next++;
+    if (each->second.renewal && fresh->send(*each->second.renewal))
+      renewals.insert(attempts_.extract(each));
+  }
   go_on_with(std::move(fresh), "its connection fell silent", reached);
+  attempts_.merge(renewals);
+  keep_ticking();
 }
 
 void Link::go_on_with(std::shared_ptr<VettedConnection> next, const std::string& reason,
@@ -211,7 +230,7 @@ void Link::go_on_with(std::shared_ptr<VettedConnection> next, const std::string&
   connection_ = std::move(next);
   watching_ = false;
   bulky_unanswered_ = 0;
-  unanswered_bytes_ = 0;
+
   overdue_.clear();
   Recipients sent;
   for (const auto& [id, attempt] : std::exchange(attempts_, {})) sent.push_back(attempt.recipient);
@@ -271,8 +290,8 @@ void Link::tick() {
   }
   const HostHealth::Step step = health_.tick(now, largest_upload);
   if (connection_ && connection_->is_connected()
-          ? connection_->is_admitted() &&
-                health_.is_due_a_redial(now, unanswered_bytes_, largest_upload)
+          ? connection_->is_admitted() && redial_.may_overtake() &&
+                health_.is_due_a_redial(largest_upload)
           : health_.is_due_another_dial()) {
     redial_.dial();
   }

@@ -53,6 +53,9 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
     size_t state_bytes;
     /// It carries a state, or its answer may.
     bool bulky;
+    bool is_ping;
+    /// Null for any other call.
+    std::shared_ptr<const Request> renewal;
     std::shared_ptr<Recipient> recipient;
   };
   using Recipients = std::vector<std::shared_ptr<Recipient>>;
@@ -90,8 +93,7 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
   std::map<uint64_t, Attempt> overdue_;
   /// On this connection, counting those that have been given up.
   size_t bulky_unanswered_ = 0;
-  /// The bytes of their states.
-  size_t unanswered_bytes_ = 0;
+
   uint64_t last_id_ = 0;
   bool ticking_ = false;
   bool watching_ = false;

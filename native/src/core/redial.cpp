@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kPing = INT64_MAX - 1;
 /// A host hangs up on a handshake by then.
 constexpr Duration kGiveUp = 10s;
+constexpr Duration kSlowMemory = 15s;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ struct Redial::Dial final : Connection::Listener, std::enable_shared_from_this<D
   void received(Response response) override {
     const auto alive = shared_from_this();
     if (response.id() == kPing && response.has_done() && connection->is_admitted()) {
-      redial.cancel();
+      redial.dials_.clear();
       redial.take_over_(connection);
     } else {
       redial.drop(this);
@@ -35,13 +36,55 @@ struct Redial::Dial final : Connection::Listener, std::enable_shared_from_this<D
   const std::shared_ptr<VettedConnection> connection;
 };
 
-Redial::Redial(Ports& ports, Home& home, std::string address, TakeOver take_over)
-    : ports_(ports), home_(home), address_(std::move(address)), take_over_(std::move(take_over)) {}
+struct Redial::Overtaken final : Connection::Listener, std::enable_shared_from_this<Overtaken> {
+  Overtaken(Redial& owner, std::shared_ptr<VettedConnection> silent)
+      : redial(owner), connection(std::move(silent)), by_the_first_dial(owner.dialled_ == 1) {
+    connection->hand_to(*this);
+  }
+
+  void received(Response response) override {
+    const auto alive = shared_from_this();
+    if (by_the_first_dial) redial.slow_until_ = redial.ports_.now() + kSlowMemory;
+    redial.late_(std::move(response));
+  }
+  void receiving() override {}
+  void closed(const std::string& /*reason*/, bool /*reached*/) override { redial.stop_listening(); }
+
+  Redial& redial;
+  const std::shared_ptr<VettedConnection> connection;
+  /// Otherwise there was an outage, which explains a late answer.
+  const bool by_the_first_dial;
+};
+
+Redial::Redial(Ports& ports, Home& home, std::string address, TakeOver take_over, Reply late)
+    : ports_(ports),
+      home_(home),
+      address_(std::move(address)),
+      take_over_(std::move(take_over)),
+      late_(std::move(late)) {}
+
+void Redial::cancel() {
+  dials_.clear();
+  dialled_ = 0;
+}
+
+bool Redial::may_overtake() const {
+  return !(overtaken_ && in_doubt_) && ports_.now() >= slow_until_;
+}
+
+void Redial::listen_to(std::shared_ptr<VettedConnection> silent, bool had_calls) {
+  overtaken_ = std::make_shared<Overtaken>(*this, std::move(silent));
+  in_doubt_ = had_calls && overtaken_->by_the_first_dial;
+  ports_.after(kGiveUp, [weak = overtaken_->weak_from_this()] {
+    if (const auto still = weak.lock()) still->redial.stop_listening();
+  });
+}
 
 void Redial::dial() {
   const auto accepted = [](const auto& dial) { return dial->connection->is_connected(); };
   if (std::any_of(dials_.begin(), dials_.end(), accepted)) return;
   const auto& dial = dials_.emplace_back(std::make_shared<Dial>(*this));
+  dialled_++;
   Request ping;
   ping.set_id(kPing);
   dial->connection->send(ping);

@@ -32,13 +32,10 @@ final class Link implements Connection.Listener {
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
   private static final int MAX_DOUBLINGS = 3;
 
-  /** Fewer bytes ahead of a ping cannot explain a second's silence. */
-  private static final int BACKLOG_BYTES = 16 << 10;
-
   private static final long PING_TIMEOUT_NANOS = 30_000_000_000L;
 
   /** For how long a host that was slow, and not dead, is given longer. */
-  private static final long SLOW_MEMORY_NANOS = 15_000_000_000L;
+  static final long SLOW_MEMORY_NANOS = 15_000_000_000L;
 
   /** For how long a second connection is kept after its last use. */
   private static final long BYPASS_KEPT_NANOS = 30_000_000_000L;
@@ -69,6 +66,7 @@ final class Link implements Connection.Listener {
       boolean bulky,
       Request.CallCase call,
       long writtenVersion,
+      @Nullable Request renewal,
       Consumer<Response> answer) {
 
     /** Success is never assumed: an answer must be of the call's own kind. */
@@ -106,14 +104,6 @@ final class Link implements Connection.Listener {
   /** On this connection, counting those that have been given up. */
   private int bulkyUnanswered;
 
-  /** The bytes of their states. */
-  private long unansweredBytes;
-
-  /**
-   * A new connection has taken over from one with a backlog, and no state has got through since.
-   */
-  private boolean cutShort;
-
   private @Nullable Link bypass;
   private long lastId;
   private boolean ticking;
@@ -134,7 +124,7 @@ final class Link implements Connection.Listener {
     this.notices = notices;
     this.onQuiet = onQuiet;
     uploads = new Uploads(ports, this);
-    redial = new Redial(ports, home, address, this::takeOver);
+    redial = new Redial(ports, home, address, this::takeOver, this::receivedIfRenewal);
     heardAt = ports.nowNanos() - PING_TIMEOUT_NANOS;
   }
 
@@ -255,9 +245,10 @@ final class Link implements Connection.Listener {
             bulky,
             request.getCallCase(),
             request.getWrite().getVersion(),
+            request.hasRenew() ? request : null,
             answer));
     bulkyUnanswered += bulky ? 1 : 0;
-    unansweredBytes += bytes;
+
     keepTicking();
   }
 
@@ -285,6 +276,7 @@ final class Link implements Connection.Listener {
 
   void close(String reason) {
     redial.cancel();
+    redial.stopListening();
     hangUp(reason);
   }
 
@@ -322,9 +314,9 @@ final class Link implements Connection.Listener {
     if (attempt == null || attempt.bulky()) {
       bulkyUnanswered = Math.max(0, bulkyUnanswered - 1);
     }
-    int bytes = asked == null ? 0 : asked.bytes();
-    unansweredBytes = bulkyUnanswered == 0 ? 0 : unansweredBytes - bytes;
-    cutShort &= bytes == 0;
+    if (asked != null && asked.call() != Request.CallCase.CALL_NOT_SET) {
+      redial.served();
+    }
     if (attempt != null) {
       noteIfSlow(attempt, response);
       attempt.answer().accept(response);
@@ -384,24 +376,42 @@ final class Link implements Connection.Listener {
     goOnWith(null, reason, reached);
   }
 
-  /** The silence was the connection's, so it is not held against the host. */
+  /**
+   * The silence was the connection's, so it is not held against the host. A renewal has no time to
+   * lose, so it is sent on the new connection too, and either answer counts.
+   */
   private void takeOver(VettedConnection fresh) {
     VettedConnection silent = connection;
-    if (silent != null) {
+    boolean reached = silent != null && silent.isAdmitted();
+    if (silent != null && reached) {
+      redial.listenTo(
+          silent,
+          attempts.values().stream()
+              .anyMatch(each -> each.call() != Request.CallCase.CALL_NOT_SET));
+    } else if (silent != null) {
       silent.close();
     }
     fresh.handTo(this);
-    cutShort = unansweredBytes >= BACKLOG_BYTES;
     strikes = 0;
     heardAt = ports.nowNanos();
-    goOnWith(fresh, "its connection fell silent", silent != null && silent.isAdmitted());
+    var renewals = new LinkedHashMap<>(attempts);
+    renewals.values().removeIf(each -> each.renewal() == null || !fresh.send(each.renewal()));
+    attempts.keySet().removeAll(renewals.keySet());
+    goOnWith(fresh, "its connection fell silent", reached);
+    attempts.putAll(renewals);
+    keepTicking();
+  }
+
+  private void receivedIfRenewal(Response late) {
+    if (attempts.containsKey(late.getId())) {
+      received(late);
+    }
   }
 
   private void goOnWith(@Nullable VettedConnection next, String reason, boolean reached) {
     connection = next;
     watching = false;
     bulkyUnanswered = 0;
-    unansweredBytes = 0;
     silentTicks = 0;
     var orphans = new ArrayList<>(attempts.values());
     attempts.clear();
@@ -496,14 +506,14 @@ final class Link implements Connection.Listener {
     fail(expired, ErrorCode.UNKNOWN, "no answer in time");
   }
 
-  /** At every second tick. A new connection would overtake a slow upload each time, and end it. */
+  /** At every second tick. */
   private boolean isDueADial(int largestUpload) {
     if (connection == null || !connection.isConnected()) {
       return silentTicks % 2 == 0;
     }
     int late = silentTicks - SILENT_TICKS - largestUpload / UPLOAD_BYTES_PER_TICK;
-    boolean mayBeSlow = unansweredBytes >= BACKLOG_BYTES && (cutShort || slowTicks() > 0);
-    return connection.isAdmitted() && !mayBeSlow && late >= 0 && late % 2 == 0;
+
+    return connection.isAdmitted() && redial.mayOvertake() && late >= 0 && late % 2 == 0;
   }
 
   /**

@@ -7,11 +7,15 @@ import io.tenure.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dials a silent host again, beside the connection that it has. A firewall may have forgotten that
  * one, or TCP may be backing off after an outage. Hanging up instead would cost a host that has
  * only stalled every open call.
+ *
+ * <p>The connection that is overtaken may only be slow, so it is listened to for a while. If it
+ * answers, none is overtaken for some time, or its calls might never finish.
  */
 final class Redial {
   /** Below that of the greeting, and above that of any call. */
@@ -25,10 +29,24 @@ final class Redial {
   private final String address;
 
   private final Consumer<VettedConnection> takeOver;
+  private final Consumer<Response> late;
   private final List<Dial> dials = new ArrayList<>(0);
+  private int dialled;
+  private @Nullable Overtaken overtaken;
+  private long slowUntil;
 
-  /** The first connection that answers goes to {@code takeOver}. */
-  Redial(ClientPorts ports, Home home, String address, Consumer<VettedConnection> takeOver) {
+  /**
+   * The first connection that answers goes to {@code takeOver}, and what the one before it then
+   * says to {@code late}.
+   */
+  Redial(
+      ClientPorts ports,
+      Home home,
+      String address,
+      Consumer<VettedConnection> takeOver,
+      Consumer<Response> late) {
+    this.late = late;
+    slowUntil = ports.nowNanos();
     this.ports = ports;
     this.home = home;
     this.address = address;
@@ -41,13 +59,79 @@ final class Redial {
     if (dials.stream().noneMatch(dial -> dial.connection.isConnected())) {
       var dial = new Dial();
       dials.add(dial);
+      dialled++;
       ports.after(GIVE_UP_NANOS, dial::drop);
     }
   }
 
+  /** Not while it is open whether the last one was dead, nor soon after one that was not. */
+  boolean mayOvertake() {
+    return (overtaken == null || !overtaken.inDoubt) && ports.nowNanos() - slowUntil >= 0;
+  }
+
+  /** For {@code takeOver}. */
+  void listenTo(VettedConnection silent, boolean hadCalls) {
+    stopListening();
+    var next = new Overtaken(silent, hadCalls);
+    overtaken = next;
+    ports.after(GIVE_UP_NANOS, next::drop);
+  }
+
+  /** A call has got through on the link's connection. */
+  void served() {
+    if (overtaken != null) {
+      overtaken.inDoubt = false;
+    }
+  }
+
+  void stopListening() {
+    if (overtaken != null) {
+      overtaken.drop();
+    }
+  }
+
   void cancel() {
+    dialled = 0;
     while (!dials.isEmpty()) {
       dials.get(0).drop();
+    }
+  }
+
+  private final class Overtaken implements Connection.Listener {
+    private final VettedConnection connection;
+
+    /** Otherwise there was an outage, which explains a late answer. */
+    private final boolean byTheFirstDial = dialled == 1;
+
+    boolean inDoubt;
+
+    Overtaken(VettedConnection connection, boolean hadCalls) {
+      this.connection = connection;
+      inDoubt = hadCalls && byTheFirstDial;
+      connection.handTo(this);
+    }
+
+    void drop() {
+      connection.close();
+      if (equals(overtaken)) {
+        overtaken = null;
+      }
+    }
+
+    @Override
+    public void received(Response response) {
+      if (byTheFirstDial) {
+        slowUntil = ports.nowNanos() + Link.SLOW_MEMORY_NANOS;
+      }
+      late.accept(response);
+    }
+
+    @Override
+    public void receiving() {}
+
+    @Override
+    public void closed(String reason, boolean reached) {
+      drop();
     }
   }
 
@@ -69,8 +153,8 @@ final class Redial {
       if (response.getId() == PING && response.hasDone() && connection.isAdmitted()) {
 
         dials.remove(this);
-        cancel();
         takeOver.accept(connection);
+        cancel();
       } else {
         drop();
       }

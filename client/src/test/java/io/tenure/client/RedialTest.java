@@ -1,8 +1,10 @@
 package io.tenure.client;
 
+import static io.tenure.protocol.wire.Request.CallCase.RENEW;
 import static io.tenure.protocol.wire.Request.CallCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.protocol.wire.Response;
 import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,24 @@ class RedialTest {
 
     assertThat(save.value).isNotNull();
     assertThat(rig.connectionsTo("b:1")).isOne();
+  }
+
+  @Test
+  void aSessionLastsThoughEachRenewalHoldsItsConnectionUpForLongerThanANewOneTakes() {
+    rig.congested = true;
+    rig.renewing = false;
+    for (int renewals = 0; renewals < 30; renewals++) {
+      Rig.Sent renewal = rig.next(RENEW);
+      rig.unanswered.add(renewal);
+      rig.pass(1_200);
+      rig.unanswered.remove(renewal);
+      if (rig.isOpen(renewal)) {
+        renewal.answer(Response.newBuilder().setLease(rig.lease));
+      }
+    }
+
+    assertThat(rig.session).isOne();
+    assertThat(rig.closedSessions).isEmpty();
   }
 
   @Test
