@@ -22,3 +22,7 @@ Striking a running host off is already safe, since a host that is declared lost 
 A returning cluster's leader calls the first door on each card, which is that cluster's leader, so the way back needs no
 new message. Two clusters that each took the other for retired could both fall silent. So a cluster dials everybody
 unless it is needed itself, and all others that are needed answer.
+
+The test listens at the retired host's port, and so caught the next mechanism that dialled it: a lone cluster had begun to
+report its milestones to every spare, retired ones too. It now skips those that are off, which to a witness is the same as
+a lost report. A cluster that has rebooted still asks them all.

@@ -82,7 +82,9 @@ final class Standing {
     // No standing passes between these, but their disks may be put back all the same.
     if (coldStart.isOpen()
         && (witnesses.areSpares() || Seats.of(parts.held().get(), parts.clusterId()) == null)) {
-      witnesses.names().keySet().forEach(cluster -> rollbacks.report(cluster, NO_STANDING));
+      witnesses.names().keySet().stream()
+          .filter(cluster -> !parts.gossip().isSwitchedOff(cluster))
+          .forEach(cluster -> rollbacks.report(cluster, NO_STANDING));
     }
   }
 

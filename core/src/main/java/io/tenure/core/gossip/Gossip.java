@@ -117,7 +117,7 @@ public final class Gossip {
    * Whether a cluster is retired, needless and dark, and so is not dialled. If it comes back, it
    * calls the joined ones. While one of those is dark too, this host's version may be outdated.
    */
-  boolean isSwitchedOff(long cluster) {
+  public boolean isSwitchedOff(long cluster) {
     if (!contacts.seemsDark(cluster)
         || held.get().getSeatsList().stream().noneMatch(seat -> seat.getClusterId() == cluster)) {
       return false;
