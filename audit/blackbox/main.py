@@ -10,7 +10,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from . import side_by_side
+from . import side_by_side, wires
 from .drills.abandon import Abandon
 from .drills.backup import Backup
 from .drills.calls import Calls
@@ -31,6 +31,7 @@ from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.market import Market
 from .drills.minute import Minute, MinuteStayingRetired, MinuteUnaided
+from .drills.network import Network
 from .drills.overload import Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
@@ -63,6 +64,7 @@ PARTS: dict[str, type[Stage]] = {
     "main": Scenario,
     "repair": Repair,
     "power-cut": PowerCut,
+    "network": Network,
     "retirement": Retirement,
     "java": Java,
     "native": Native,
@@ -160,6 +162,8 @@ def _terminate(*_: object) -> None:
 
 def _run(part: str, options: argparse.Namespace) -> bool:
     stage, record = PARTS[part], Record()
+    if stage.own_network:
+        wires.enter_own_network()
     logging.basicConfig(level=logging.INFO, format=f"{part:10} %(message)s")
     record.note(f"on cores {sorted(os.sched_getaffinity(0))}")
     with tempfile.TemporaryDirectory(prefix="tenure-audit-") as folder:

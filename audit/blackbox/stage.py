@@ -28,6 +28,7 @@ class Stage:
     travellers = 2  # In each cluster, besides the roamers.
     searches = False  # Whether residents look for their writes on the disks.
     one_group = True  # Whether the hosts stay in one group, whose configuration is then watched.
+    own_network = False  # Whether it runs in a network namespace, whose traffic it may harm.
 
     def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:
         self.lab = lab
