@@ -25,8 +25,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- With -Werror javac stops at the first file that has a warning. -Dwarnings=-Xlint shows them all. -->
     <warnings>-Werror</warnings>
-    <!-- Test classes side by side, one for every ten cores. Many start a lab of hosts. -->
-    <forkCount>0.1C</forkCount>
+    <!-- Test classes side by side, one for every six cores. Many start a lab of hosts. -->
+    <forkCount>0.17C</forkCount>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -XepOpt:NullAway:AnnotatedPackages=io.tenure -XepOpt:NullAway:UnannotatedSubPackages=io.tenure.protocol.wire,io.tenure.core.wire</errorprone>
   </properties>
