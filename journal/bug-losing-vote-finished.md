@@ -26,6 +26,8 @@ A leader that had only *heard* of another cluster's vote would also finish it, h
 
 **Cost.** Such a rebuild waits for a dead host until `--ignore-silent`. It may drop a change that had won, if all who knew that are lost. While any cluster runs 0.4.1, whose hosts cannot be asked, the vote is finished as before.
 
+**On real hosts,** one run each. Cluster c was 500 ms from the others, and every host was killed as soon as the vote was in c's log. Then a and b decided version 2, and were rebuilt. In 0.4.1 the loser became version 2. Now the history goes from 1 to a skipped number. The wait for a silent host was shown only in the simulator.
+
 **A slip.** The list of awaited hosts was cleared at the start of each try, and a try takes a second, so `status` almost never named them. The test of the silent host showed it.
 
 **Tests.** `ForgottenVotesTest.aVoteThatLost…`, `aVoteThatWon…` and `oneThatWon…`.

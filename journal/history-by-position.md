@@ -33,6 +33,9 @@ A change in a listed batch was committed before that, and so was everything that
 | Each stamp keeps a position for every cluster that the object has been in | Exact across gaps, but a head grows with its travels. Not built |
 | **Positions, then barriers** | Built |
 
+Which changes follow a gap was first judged by their predecessors' stamps. But a clock that is stepped during the gap dates a lost change outside it. So any change that may be later than the gap now waits for a barrier past it.
+The gap with which an archive begins still goes by stamps, or every tail from the beginning would hold a whole merged file in memory.
+
 A cluster is now *behind* by when its archiver last drained it, and not by its hosts' time. Archivers have clocks too, so the tail stops waiting only if its own agrees, and it tells of the gap either way.
 
 **A wrong guess.** The time that a file covers should fall when a clock is put right, or a jump of a year spoils a year of moments. It was first simply let fall. But a tail of 0.4.1 sorts a series' files by it, and by reading would then skip one for good.

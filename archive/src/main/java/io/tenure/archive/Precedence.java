@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a change is early: whether its object may have an earlier one that a tail has yet
@@ -56,6 +57,16 @@ final class Precedence {
       listed.of(name).gaps().forEach(gap -> gaps.add(new Told(gap, name.toString())));
     }
     awaited.forEach(cluster -> stored.put(cluster, listed.wholeSets(cluster)));
+    // Most gaps are long past, and need not be tried for each change.
+    List<Coverage> fronts =
+        Stream.concat(
+                unread.stream().map(Unread::read),
+                stored.values().stream().flatMap(List::stream).flatMap(List::stream))
+            .toList();
+    gaps.removeIf(
+        told ->
+            fronts.stream()
+                .allMatch(each -> each.hasBarrierPast(told.series(), told.gap().batch())));
   }
 
   boolean isEarly(Change change, Series.Name series) {
@@ -88,7 +99,10 @@ final class Precedence {
   private boolean awaitsAny(Change change, Series.Name series, String key) {
     boolean isRestore = change.kind().equals(Change.RESTORE);
     int era = Epochs.eraOf(change.generation());
-    List<Told> crossed = gaps.stream().filter(told -> mayFollow(change, told.gap())).toList();
+    List<Told> crossed =
+        gaps.stream()
+            .filter(told -> followsByTime(change, told.gap()) || mayFollow(change, key, told))
+            .toList();
     if (!isRestore && era == 0 && crossed.isEmpty()) {
       return false;
     }
@@ -98,18 +112,32 @@ final class Precedence {
             files.hasAllBefore(key, change.batch(), timeMs)
                 || (!isRestore
                     && Math.max(0, files.drainedEra()) >= era
-                    && crossed.stream()
-                        .allMatch(told -> files.hasBarrierPast(told.series(), told.gap().batch())));
+                    && crossed.stream().allMatch(told -> arePast(files, told, change)));
     return unreadHas(series, other -> !suffice.test(other.read()))
         || stored.keySet().stream()
             .anyMatch(cluster -> !cluster.equals(series.cluster()) && !hasStored(cluster, suffice));
   }
 
   /** The change that told of a move may be missing, or made while history was off. */
-  private static boolean mayFollow(Change change, Gap gap) {
+  private static boolean followsByTime(Change change, Gap gap) {
     return change.previousMs() == 0
         ? gap.fromMs() > 0 && !change.kind().equals(Change.CREATE)
         : gap.cluster().equals(change.previousCluster()) && gap.contains(change.previousMs());
+  }
+
+  /** A clock that was stepped during the gap can have dated a lost change outside it. */
+  private static boolean mayFollow(Change change, String key, Told told) {
+    Gap gap = told.gap();
+    return gap.fromMs() > 0
+        && gap.cluster().equals(change.previousCluster())
+        && (!gap.cluster().equals(change.cluster())
+            || (told.series().equals(key) && change.batch() >= gap.batch()));
+  }
+
+  private static boolean arePast(Coverage files, Told told, Change change) {
+    return files.barrier() == null
+        ? !followsByTime(change, told.gap())
+        : files.hasBarrierPast(told.series(), told.gap().batch());
   }
 
   private boolean hasStored(String cluster, Predicate<Coverage> suffice) {

@@ -154,6 +154,23 @@ class FeedOrderTest {
     assertThat(read()).containsExactly("gap in b", "ann 1", "ann 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeAfterAGapWaitsThoughTheLostOneIsDatedOutsideIt(boolean movesOn) throws IOException {
+    a.save("ann");
+    b.aheadMs = -HOUR_MS;
+    b.save("ann");
+    b.aheadMs = 0;
+    b.lapse();
+    (movesOn ? c : b).save("ann");
+    c.store();
+    b.drain();
+    c.drain();
+    assertThat(read()).containsExactly("gap in b");
+    a.drain();
+    assertThat(read()).containsExactly("gap in b", "ann 1", "ann 3");
+  }
+
   @Test
   void aGapThatEveryClusterHasPassedHoldsNothingUp() throws IOException {
     b.save("ann");
