@@ -11,7 +11,7 @@ If a healthy, undrained voter counts strictly more twice in a row, it is handed 
 No voter is replaced between the first lost count and the handover.
 
 The new leader then blamed the three far hosts one after another, since the old one met them one at a time and a tie goes against the accused. That took the rack out again.
-A dispute that a host has lost, or won on its word alone, in the last 10 s now counts against it (`Disputes`).
+A dispute that a host has lost, or won on its word alone, in the last 10 s then counted against it (`Disputes`). Its [broken paths](judging-paths.md) have since taken the place of that memory.
 
 | Option | Why not |
 |---|---|

@@ -316,7 +316,7 @@ final class HostWatch {
       return;
     }
     graces.review();
-    long soonest = silences.sweep(host -> markDown(host, "its heartbeats have stopped"));
+    long soonest = silences.sweep(this::silent);
     for (Roster.Host host : roster.hosts()) {
       if (watch(host.peer().name()).gone) {
         markDown(host, "its process is gone");
@@ -330,6 +330,22 @@ final class HostWatch {
       voters.review();
     }
     beckon();
+  }
+
+  /** Without a majority the entry could only commit once an outage is over, and prolong it. */
+  private void silent(Roster.Host host) {
+    if (!host.up()) {
+      return;
+    }
+    List<String> names = consensus.voterNames();
+    long lately = 2 * Timings.BEAT_NANOS + graces.commonNanos();
+    long heard =
+        names.stream()
+            .filter(name -> name.equals(ports.self().name()) || consensus.hearsVoter(name, lately))
+            .count();
+    if (heard >= Electorate.majorityOf(names.size())) {
+      markDown(host, "its heartbeats have stopped");
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tenure.core.path;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
@@ -103,7 +104,7 @@ final class PathReviews {
 
     /** Tries all ways at once, as a peer that is merely slow or busy is so by any. */
     private void compareWays(boolean padded) {
-      List<Address> near = ways.inCluster(to, via);
+      List<Address> near = ways.inCluster(to, via, PathReviews.this::isInDoubt);
       if (near.isEmpty() && !padded) {
         conclude(null, null);
         return;
@@ -174,10 +175,20 @@ final class PathReviews {
           && (mustPad || ports.network().isStalled(to));
     }
 
-    private Async<?> probe(@Nullable Address way, boolean padded, long timeoutNanos) {
-      return padded
-          ? messenger.call(to, way, PADDED, PaddedProbe.class, timeoutNanos)
-          : messenger.call(to, way, PathProbe.getDefaultInstance(), PathProbe.class, timeoutNanos);
+    /** One that was lost with a silent connection is owed a try on the new one. */
+    private Async<Message> probe(@Nullable Address way, boolean padded, long timeoutNanos) {
+      long endNanos = now() + timeoutNanos;
+      return probeOnce(way, padded, timeoutNanos)
+          .recover(
+              refusal ->
+                  refusal.failure().getRetryAfterMs() > 0
+                      ? probeOnce(way, padded, Math.max(0, endNanos - now()))
+                      : Async.refused(refusal));
+    }
+
+    private Async<Message> probeOnce(@Nullable Address way, boolean padded, long timeoutNanos) {
+      Message probe = padded ? PADDED : PathProbe.getDefaultInstance();
+      return messenger.call(to, way, probe, probe.getClass(), timeoutNanos).map(echo -> echo);
     }
   }
 
@@ -197,6 +208,11 @@ final class PathReviews {
   /** Null for a path that is taken to be sound. */
   @Nullable Review of(Address to) {
     return underReview.isEmpty() ? null : underReview.get(to);
+  }
+
+  private boolean isInDoubt(Address to) {
+    Review review = of(to);
+    return review != null && !review.provedSound;
   }
 
   /**

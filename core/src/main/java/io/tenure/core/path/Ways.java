@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ final class Ways {
    * that order since a rack's hosts may share the route that was lost. The same follows for sick
    * hosts, and last for those that may see no states.
    */
-  List<Address> inCluster(Address to, @Nullable Address present) {
+  List<Address> inCluster(Address to, @Nullable Address present, Predicate<Address> inDoubt) {
     List<Roster.Host> ends = endsInCluster(to);
     List<String> racks = ends.stream().map(Roster.Host::rack).toList();
     var byPreference = new TreeMap<Integer, List<Address>>();
@@ -70,9 +71,14 @@ final class Ways {
         byPreference.computeIfAbsent(4 * kind + place, _ -> new ArrayList<>()).add(via);
       }
     }
-    return byPreference.values().stream()
-        .map(ways -> ways.get(ports.random().nextInt(ways.size())))
-        .toList();
+    return byPreference.values().stream().map(ways -> draw(ways, inDoubt)).toList();
+  }
+
+  /** A host that has lost one path has often lost others. */
+  private Address draw(List<Address> ways, Predicate<Address> inDoubt) {
+    List<Address> sound = ways.stream().filter(inDoubt.negate()).toList();
+    List<Address> from = sound.isEmpty() ? ways : sound;
+    return from.get(ports.random().nextInt(from.size()));
   }
 
   /** All of this cluster's hosts may share the tunnel to another, but a third has its own. */

@@ -16,6 +16,9 @@ import io.tenure.core.port.Network;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.PaddedProbe;
 import io.tenure.core.wire.RelayedPacket;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Paths that drop only large packets, or that no work takes until it is needed. */
 class BrokenPathTest {
@@ -71,6 +75,26 @@ class BrokenPathTest {
     world.runFor(ofSeconds(20));
     assertThat(leader().get().shards().health().verdict(sick.name())).isNull();
     group.check("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "narrow-host-holds-calls: it stays active, and its calls wait out their time",
+      withExceptions = AssertionError.class)
+  void aHostThatCanPassNoStateOnSendsItsCallersElsewhere() {
+    start(4);
+    Machine<Node> sick = spares().getFirst();
+    world.network().narrow(List.of(sick), group.hosts().stream().filter(this::votes).toList());
+    assertSaves(10, ofSeconds(5));
+
+    List<Async<Response>> looks =
+        held.stream()
+            .map(each -> Requests.name("inventory", each.grant().getId()))
+            .map(name -> game.raw(sick, Request.newBuilder().setLook(name)))
+            .toList();
+    world.runFor(ofSeconds(4));
+
+    assertThat(looks).allMatch(Async::isDone);
   }
 
   @Test

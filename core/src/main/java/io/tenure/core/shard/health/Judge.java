@@ -16,6 +16,8 @@ import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.Verdict;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,6 @@ public final class Judge {
   private final Hearings hearings;
   private final SlowHosts slowHosts;
   private final SecondOpinion secondOpinion;
-  private final Disputes disputes;
   private final Testimony slow;
   private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
@@ -77,7 +78,6 @@ public final class Judge {
     restraint = new Restraint(ports.scheduler(), map);
     slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
     slow = slowHosts.testimony;
-    disputes = new Disputes(ports.scheduler(), controller.paths());
     secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
@@ -288,8 +288,7 @@ public final class Judge {
     } else if (quiet.keptUpNanos(host, 1) >= patience
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
-      String factor = disputes.commonFactor(quiet, host);
-      disputes.settle(quiet, factor);
+      String factor = commonFactor(quiet, host);
       setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor));
     }
   }
@@ -308,15 +307,28 @@ public final class Judge {
   }
 
   private void weighStuck(String host) {
-    String factor = disputes.commonFactor(stuck, host);
+    String factor = commonFactor(stuck, host);
     long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
     Peer process = quarantine.running(factor);
     if (process != null
         && stuck.keptUpNanos(host, 1)
             >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
-      disputes.settle(stuck, factor);
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
     }
+  }
+
+  /** The accused, unless one of its witnesses is in more disputes, and so likelier at fault. */
+  private String commonFactor(Testimony said, String accused) {
+    return Collections.max(
+        Stream.concat(Stream.of(accused), said.witnesses(accused).stream()).toList(),
+        Comparator.comparingInt(host -> disputes(said, host)));
+  }
+
+  /** A host that is cut from a rack may meet its hosts one at a time, so broken paths count too. */
+  private int disputes(Testimony said, String host) {
+    Set<String> opponents = said.opponents(host);
+    opponents.addAll(controller.paths().ofCluster().of(host).keySet());
+    return opponents.size();
   }
 
   private boolean stallsAgain(String host) {

@@ -226,6 +226,7 @@ final class Probation {
       BrokenPath deadEnd = deadEnd();
       if (deadEnd != null) {
         verdicts.put(as(verdict, Verdict.Kind.BAD_LINK, BrokenPaths.describe(deadEnd)));
+        quarantine.exclude(process, Verdict.Kind.BAD_LINK, BrokenPaths.describe(deadEnd));
         startAgain();
         return;
       }
