@@ -4,7 +4,7 @@ import json
 import math
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
@@ -24,17 +24,18 @@ class Archive:
         self._wall = time.time() - now()  # The wall clock at the record's time 0.
 
     @contextmanager
-    def filling(self) -> Iterator[None]:
-        """From its first base on."""
-        log = self.folder.with_suffix(".log")
-        line = self._lab.operators_line(self._lab.hosts[-1], "archive", str(self.folder))
+    def filling(self, cluster: str = "") -> Iterator[subprocess.Popen[bytes]]:
+        """From its first base on, which the first cluster's archiver takes."""
+        log = self.folder.with_name(f"archive{cluster}.log")
+        share = ("--cluster", cluster) if cluster else ()
+        line = self._lab.operators_line(self._lab.hosts[-1], "archive", str(self.folder), *share)
         with log.open("w") as file, subprocess.Popen(line, stdout=file, stderr=file) as archiver:
             try:
-                if until(
+                if cluster in ("", self._lab.clusters[0]) and until(
                     lambda: "" if "Took a base" in log.read_text() else "no", now() + RECOVERY
                 ):
                     raise LabError(f"the archiver took no base: {log.read_text()[-600:]}")
-                yield
+                yield archiver
                 if archiver.poll() is not None:
                     raise LabError(f"the archiver ended: {log.read_text()[-600:]}")
             finally:
@@ -44,7 +45,21 @@ class Archive:
         done = self._history("tail", kind, "--once")
         if done.returncode:
             raise LabError(f"history tail: {done.stderr[-600:]}")
-        rows = list(map(json.loads, done.stdout.splitlines()))
+        return self._parse(kind, done.stdout)
+
+    @contextmanager
+    def following(self, kind: str) -> Iterator[Callable[[], Feed]]:
+        """Runs `history tail`, and gives what it has printed so far."""
+        out = self.folder.with_name(f"{kind}.jsonl")
+        line = self._lab.line("history", "tail", kind, "--archive", str(self.folder))
+        with out.open("w") as file, subprocess.Popen(line, stdout=file) as tail:
+            try:
+                yield lambda: self._parse(kind, out.read_text().rpartition("\n")[0])
+            finally:
+                tail.kill()
+
+    def _parse(self, kind: str, printed: str) -> Feed:
+        rows = list(map(json.loads, printed.splitlines()))
         gaps = (
             (self._time(row, "from", -math.inf), self._time(row, "until", math.inf))
             for row in rows
@@ -52,10 +67,10 @@ class Archive:
         )
         return Feed(kind, tuple(_fed(row) for row in rows if "id" in row), tuple(gaps))
 
-    def build(self, moment: float, folder: Path) -> str:
+    def build(self, moment: float, folder: Path, *options: str) -> str:
         """Makes a backup of that moment, or says why not."""
         at = datetime.fromtimestamp(self._wall + moment, UTC).isoformat(timespec="milliseconds")
-        done = self._history("build", "--at", at, str(folder))
+        done = self._history("build", "--at", at, str(folder), *options)
         return done.stderr if done.returncode else ""
 
     def _history(self, *words: str) -> subprocess.CompletedProcess[str]:

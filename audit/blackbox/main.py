@@ -15,15 +15,19 @@ from .drills.abandon import Abandon
 from .drills.backup import Backup
 from .drills.calls import Calls
 from .drills.cascade import Cascade
+from .drills.cloned import Cloned
 from .drills.cut import Cut
 from .drills.data import Data
 from .drills.drain import Drain
+from .drills.erasures import Erasures
+from .drills.forgotten_mints import ForgottenMints
 from .drills.forgotten_votes import ForgottenVotes
 from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.keeper import Keeper
 from .drills.last_write import LastWrite
+from .drills.late_claims import LateClaims
 from .drills.late_export import LateExport
 from .drills.late_restore import LateRestore
 from .drills.ledger import Ledger, LedgerOfRecovery
@@ -41,7 +45,9 @@ from .drills.recover import Recover
 from .drills.refounded import Refounded
 from .drills.repair import Repair
 from .drills.retirement import Retirement
+from .drills.returning_holder import ReturningHolder, ReturningPastAnAbandonment
 from .drills.roaming import Roaming
+from .drills.rolled_back import RolledBack
 from .drills.seal import Seal
 from .drills.second_cluster import SecondCluster, SecondClusterOfThree
 from .drills.sectors import Sectors
@@ -53,6 +59,8 @@ from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
 from .drills.stranded import Stranded
 from .drills.stranger import Stranger
 from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
+from .drills.upheaval import Upheaval
+from .drills.wrong_clocks import WrongClocks
 from .judge import verdict
 from .lab import ROOT, Lab, LabError
 from .record import Demand, Record
@@ -87,6 +95,15 @@ PARTS: dict[str, type[Stage]] = {
     "log": Log,
     "full-disk": FullDisk,
     "stranger": Stranger,
+    "returning-abandoned": ReturningPastAnAbandonment,
+    "returning-holder": ReturningHolder,
+    "upheaval": Upheaval,
+    "wrong-clocks": WrongClocks,
+    "forgotten-mints": ForgottenMints,
+    "rolled-back": RolledBack,
+    "erasures": Erasures,
+    "late-claims": LateClaims,
+    "cloned": Cloned,
     "abandon": Abandon,
     "recover": Recover,
     "stale-survivor": StaleSurvivor,

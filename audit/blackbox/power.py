@@ -31,13 +31,13 @@ class Entry:
     body: memoryview
 
 
-def build(folder: Path) -> Path:
+def build(folder: Path, name: str = "unsynced") -> Path:
     """Gives the library to preload."""
-    library = folder / "unsynced.so"
-    line = ["cc", "-O2", "-shared", "-fPIC", "-o", str(library), str(ROOT / "audit/unsynced.c")]
+    library = folder / f"{name}.so"
+    line = ["cc", "-O2", "-shared", "-fPIC", "-o", str(library), str(ROOT / f"audit/{name}.c")]
     done = subprocess.run(line, capture_output=True, text=True, check=False)
     if done.returncode:
-        raise LabError(f"unsynced.c does not compile: {done.stderr[-600:]}")
+        raise LabError(f"{name}.c does not compile: {done.stderr[-600:]}")
     return library
 
 

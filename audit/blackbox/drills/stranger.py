@@ -105,7 +105,7 @@ class Stranger(Stage):
     def _start(self, cluster: str, name: str, seeds: list[Host]) -> Host:
         folder = self.lab.folder.with_name("blank") / "hosts" / cluster / name
         folder.mkdir(parents=True, exist_ok=True)
-        listen, http = _free_addresses()
+        listen, http = free_addresses()
         line = self.lab.line("host", "--cluster", cluster, "--name", name, "--tag", f"rack={name}")
         line += ["--data", str(folder / "data"), "--listen", listen, "--http", http]
         line += [word for seed in seeds for word in ("--join", seed.address)]
@@ -124,7 +124,7 @@ class Stranger(Stage):
         return host
 
 
-def _free_addresses() -> list[str]:
+def free_addresses() -> list[str]:
     with (
         socket.create_server(("127.0.0.1", 0)) as one,
         socket.create_server(("127.0.0.1", 0)) as two,

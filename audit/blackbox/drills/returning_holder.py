@@ -1,0 +1,132 @@
+"""Objects reach a cluster that goes dark before a standby has them, and returns after a rebuild.
+
+Their sender is rebuilt from a rack that missed the moves, while the receiver is retired and dark.
+Its heir cannot save meanwhile, so the handover is still open when the receiver returns.
+"""
+
+import time
+from functools import partial
+from typing import ClassVar
+
+from .. import group, steps, stock
+from ..crew import together
+from ..lab import Host
+from ..record import Call, now
+from ..session import Holding, Session, held
+from ..stage import Stage
+
+SENDER, RECEIVER, HEIR, STANDBY = "use", "aus", "deu", "usc"
+SPACING = 0.03  # Seconds between claims, so that the cut meets a move at each of its steps.
+
+
+class ReturningHolder(Stage):
+    topology = group.plain(dict.fromkeys((SENDER, RECEIVER, HEIR, STANDBY), 3)) | {
+        "shards": 4,
+        "settings": {"standing": "8s", "isolation-limit": "8s", "host-lease": "3s"},
+    }
+    movers: ClassVar = stock.names("mover", 20, ["escrow"]) + ["escrow"] * 12
+    promises: ClassVar = {
+        "A move that no standby saw leaves one owner": [
+            "ARRIVALS_ARE_UNCOPIED",
+            "RECOVERY_PROCEEDS",
+            "HELD_IS_REFUSED",
+            "GRANT_SEES_EVERYTHING",
+            "FULL_SERVICE",
+        ]
+    }
+
+    def play(self) -> None:
+        lab = self.lab
+        *lost, survivor = lab.of(SENDER)
+        keys = stock.lay(self, SENDER, self.movers)
+        self.dice("order").shuffle(keys)
+        stock.lay(self, RECEIVER, stock.names("native", 40, ["escrow"]))
+        time.sleep(3)
+        steps.require(self, survivor, "repair", "pause")
+        lab.kill([survivor])
+        time.sleep(4)
+        self.move_into_the_dark(keys)
+
+        # It is back for the retirement, so that `--unchanged` is true.
+        lab.start(survivor)
+        time.sleep(3)
+        self.change(partial(self.operators.retire, HEIR, RECEIVER, HEIR))
+        time.sleep(1)
+        lab.kill(lost)
+        lab.command("cut", STANDBY, HEIR)
+        self.rebuild(survivor, lost)
+        owner = steps.opened(self, SENDER)
+        # Only now, or the rebuild would choose another heir.
+        absent = lab.of(HEIR)[-1]
+        lab.kill([absent])
+        time.sleep(2)
+        lab.command("heal")
+        grants = together(lambda key: steps.claim(owner, key, 10), keys)
+        saves = [owner.save(held(grant)) for grant in grants if grant.ok]
+        self.record.note(f"the sender saves {sum(s.ok for s in saves)}; {stock.outcomes(grants)}")
+
+        self.bring_back(absent, owner, [held(save) for save in saves if save.ok])
+        self.await_handover("after the receiver's return")
+        rival = steps.opened(self, HEIR)
+        for grant in (grant for grant in grants if grant.ok):
+            self.expect(
+                "HELD_IS_REFUSED", not (claim := rival.activate(grant.key)).ok, grant, claim
+            )
+        for session in (owner, rival):
+            session.close()
+        self.service.full_service(now())
+
+    def move_into_the_dark(self, keys: list[str]) -> None:
+        """Answers still reach the receiver for a while, but nothing leaves it."""
+        hosts = self.lab.of(RECEIVER)
+        rest = [host for host in self.lab.hosts if host not in hosts]
+        player = steps.opened(self, RECEIVER)
+        player.attempts = 1
+
+        def act(turn: int) -> Call | None:
+            time.sleep(turn * SPACING)
+            if turn == len(keys) - 1:
+                together(lambda host: self.lab.cut_at(host, (hosts, rest)), hosts)
+            return player.activate(keys[turn])
+
+        claims = [claim for claim in together(act, range(len(keys))) if claim]
+        player.go_silent()
+        self.lab.kill(hosts)
+        self.record.note(f"the receiver goes dark; {stock.outcomes(claims)}")
+        self.expect("ARRIVALS_ARE_UNCOPIED", not all(claim.ok for claim in claims))
+
+    def rebuild(self, survivor: Host, lost: list[Host]) -> None:
+        steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
+        self.lab.refusal(survivor, "repair", "resume")
+        steps.replace(self, lost)
+
+    def bring_back(self, absent: Host, owner: Session, holdings: list[Holding]) -> None:
+        together(self.lab.start, self.lab.of(RECEIVER))
+        self.lab.command("cut", STANDBY, HEIR)
+        self.lab.start(absent)
+        self.record.note("the receiver is back, and the heir can save")
+        time.sleep(10)
+        self.lab.command("heal")
+
+
+class ReturningPastAnAbandonment(ReturningHolder):
+    """Before the receiver returns, one of its standbys is abandoned, and the game deletes some."""
+
+    movers: ClassVar = stock.names("mover", 12, ["escrow"]) + ["escrow"] * 20
+
+    def bring_back(self, absent: Host, owner: Session, holdings: list[Holding]) -> None:
+        self.lab.switch_off(self.lab.of(STANDBY))
+        self.lab.start(absent)
+        self.change(partial(self.operators.retire, SENDER, STANDBY, HEIR))
+        time.sleep(18)  # It is outwaited.
+        self.change(partial(self.operators.abandon, SENDER, STANDBY))
+        self.meanwhile(owner, holdings)
+        together(self.lab.start, self.lab.of(RECEIVER))
+
+    def meanwhile(self, owner: Session, holdings: list[Holding]) -> None:
+        """Long enough for a minted id's tombstone to be forgotten."""
+        time.sleep(10)
+        for holding in holdings:
+            if "/~" in holding.key:
+                owner.do("delete", holding)
+        time.sleep(45)
