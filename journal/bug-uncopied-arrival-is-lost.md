@@ -47,7 +47,7 @@ The second needs no rebuild, and was found by asking who else acts on a seat's s
 
 ## The fix
 
-`ListReader` takes a holder's unconfirmed record only if a standby has it. Otherwise it reads all standbys, as for a dark holder. That is safe: the change was never acknowledged, and the read seals them. The holder first offers the change again, which settles the usual case, where only the note of its confirmation was lost.
+`ListReader` takes a holder's unconfirmed record only if a standby has it. Otherwise it reads all standbys, as for a dark holder. That is safe: the change was never acknowledged, and the read seals them. The holder first offers the change again, which settles the usual case, where only the note of its confirmation was lost. It offers it to its last list: the first fix used the change's own, whose standby may have been rebuilt, and seed 960203 then waited over a minute.
 
 **If a standby is gone**, and no other has the change, two runs look alike. In one that standby confirmed an acknowledged write. In the other the record was passed over before the standby went. So the record is a candidate, and gives way only if the object has gone on elsewhere.
 
