@@ -39,4 +39,6 @@ In one run the seed is ours, and in the other a stranger's that answers alike, s
 On real hosts with addresses beyond loopback, a group was founded and a second cluster added with no id. A fourth host waited and said why, and joined once it had the id.
 The Java client and `tenure load` were refused without it, and served with it.
 
+**An oversight.** `object write`, `object delete` and `history erase` open sessions over HTTP too, and were refused with no option to give. A tester, a model, found that on real hosts. They now name the group of the host that the operator has named.
+
 **Tests.** `StrangerTest`, `NamedGroupTest`, `LabTest.opensASessionOnlyInTheGroupThatIsNamed`, and `believesASeedThatAnswersAlone…` and `needsItsGroupBeyondLoopback…` in the conformance suite.

@@ -46,6 +46,7 @@ public final class HostClient {
   private final Duration timeout;
   private final @Nullable SSLContext tls;
   private final @Nullable Limit limit;
+  private volatile @Nullable String group;
 
   private record Limit(Patience patience, String wayOut) {
     Duration left() {
@@ -98,6 +99,15 @@ public final class HostClient {
   /** Makes any text fit to be one part of a path, or a query's value. */
   public static String encode(String part) {
     return URLEncoder.encode(part, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /** The id of the host's group, asked for once; null while it is in none. */
+  public @Nullable String group() {
+    record Shown(@Nullable String group) {}
+    if (group == null) {
+      group = get("/v1/status", Shown.class).group();
+    }
+    return group;
   }
 
   public <T> T get(String path, Class<T> answerType) {

@@ -35,13 +35,26 @@ public final class Visit implements AutoCloseable {
   public Visit(HostClient host, ObjectName object) {
     this.host = host;
     this.object = object;
-    var label = Map.of("label", "operator " + System.getProperty("user.name"));
-    Opened opened = Backoff.retrying(() -> host.post("/v1/sessions", label, Opened.class));
+    Opened opened = Backoff.retrying(() -> open(host));
     session = opened.session();
     apiLevel = opened.apiLevel();
     position = opened.position();
     long everyMs = Math.max(100, opened.ttlMs() / 5);
     var _ = renewer.scheduleAtFixedRate(this::renew, everyMs, everyMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** A host without TLS may want its group named. Like every command, this means the host's own. */
+  private static Opened open(HostClient host) {
+    String label = "operator " + System.getProperty("user.name");
+    try {
+      return host.post("/v1/sessions", Map.of("label", label), Opened.class);
+    } catch (CommandFailure refused) {
+      String group = refused.code() == ErrorCode.INVALID ? host.group() : null;
+      if (group == null) {
+        throw refused;
+      }
+      return host.post("/v1/sessions", Map.of("label", label, "group", group), Opened.class);
+    }
   }
 
   /** Its owner is asked to save and let go. Gives the version that it then has. */
