@@ -189,10 +189,17 @@ public final class ClusterRoutes implements RouteSet {
       throw new Refusal(
           ErrorCode.INVALID, "--above-era goes with --put-back, and must be from 0 to " + most);
     }
-    if (body.gather() && !body.putBack() && coldStart.isAwaited()) {
-      throw new Refusal(
-          ErrorCode.CONFLICT,
-          "nothing was changed, as the cluster's disks are in doubt; first see `tenure cluster recover`");
+    // A rebuild ends all doubt about the disks, and gathering asks nothing about them.
+    if (body.gather() && !body.putBack() && !node.controller().isLeftBehind()) {
+      return node.group()
+          .disksChecked()
+          .recover(
+              doubt -> {
+                throw new Refusal(
+                    ErrorCode.CONFLICT,
+                    "nothing was changed, as the cluster's disks are in doubt; first see `tenure cluster recover`");
+              })
+          .then(_ -> node.aftermath().salvage().requireGroupInReach());
     }
     boolean gathers =
         body.gather() || (body.putBack() && !body.rebuild() && node.controller().leader() != null);
