@@ -15,4 +15,4 @@
 
 **Cost.** On such a file system, a `chown` looks like a copy. A rebuild then doubts more, and the [next reboot](cold-starts.md) may need an operator. A copy that is put back within 2 s of a file's last write is missed there.
 
-**Tests.** `FolderDiskTest.withoutBirthTimesACopyThatKeepsTimesStillShows`.
+**Tests.** `FolderDiskTest.withoutBirthTimesACopyThatKeepsTimesStillShows`. On a real ext4 with inodes of 128 bytes, a host reopened after a reboot, and waited after its folder had been copied back with `cp -a`.

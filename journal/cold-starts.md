@@ -53,6 +53,8 @@ The plan was a model's, from reading 76f23d58. It put this work at 24 hours, and
 - Half of the voters meet every majority, so half seemed enough for an even number. But each of two hosts could then vote with a copy of the other. Half counts only beside a voter that is in its place.
 - A leader cannot say "in doubt" as soon as it takes office. After one host's reboot, its first majority may be that host and itself, and the third voter's evidence a millisecond behind. Every host would then stop for a lease's period. Leases wait up to 2 s for the verdict instead.
 - A log that is shorter than the machine remembers seemed always to be a put-back. Seed 17 wiped three hosts' stores, and the cluster asked for `--put-back` where a give-up was due. An empty store can pass for nothing, so it is now left to its shards.
+- We had only asked whether empty hosts could open a cluster that waits. In seed 586 they kept one closed: they became voters, with no evidence, and the witness's return was then of no use. No voter is added now while a cluster waits.
+- Seed 237 cut the power within a second of a group's founding, before one cluster had logged that it follows the other. That one is rightly no witness, so the simulator's operator was what we changed.
 
 ## What is left
 
@@ -94,4 +96,4 @@ The times include Java's start, with five hosts on four cores at most.
 | A copy on another machine; disks put back, with a reboot and without | Waits |
 | An upgrade from 0.4.1, host by host, with reboots, and with every process restarted while releases were mixed | Never needs an operator. A copy from before it does not serve |
 
-The 29 s are older than this rule: a host that alone holds a shard is outwaited when it returns with another lock.
+The 29 s are older than this rule: a host that alone holds a shard is outwaited when it returns with another lock. The same power cut in a group of two took 29.5 and 19.8 s under 0.4.1, and 18.5 and 18.6 s now.

@@ -64,6 +64,8 @@ final class ColdStart {
     this.rollbacks = rollbacks;
     parts.controller().onLeadership(this::begin);
     parts.controller().electorate().onEvidence(this::review);
+    // A new voter has no evidence, and would thin out that which may yet suffice.
+    parts.controller().electorate().addVotersOnlyIf(this::isOpen);
   }
 
   /** Told when this host leads, and has found the disks to be the latest. */

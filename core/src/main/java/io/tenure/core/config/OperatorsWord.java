@@ -44,6 +44,11 @@ public final class OperatorsWord {
     return lease.disks().clusterWaits() || (parts.controller().leading() && !coldStart.isOpen());
   }
 
+  /** On the leader: whether this cluster has heard enough of that one to be its witness. */
+  public boolean isWitnessOf(String cluster, long era) {
+    return coldStart.isOpen() && rollbacks.follows(cluster, era);
+  }
+
   /** What is known, and what an operator must decide; null unless the cluster waits. */
   public @Nullable String question() {
     if (!lease.disks().clusterWaits()) {

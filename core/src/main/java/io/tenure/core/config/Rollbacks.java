@@ -158,8 +158,12 @@ final class Rollbacks {
   boolean canVouchFor(StandingRequest inquiry) {
     Report last = reports.get(inquiry.getCluster());
     return (last == null || ageNanos(last) > parts.renewalNanos() * 3 / 2)
-        && (logged.follows(inquiry.getCluster(), inquiry.getEra())
-            || (last != null && last.era() == inquiry.getEra()));
+        && follows(inquiry.getCluster(), inquiry.getEra());
+  }
+
+  boolean follows(String cluster, long era) {
+    Report last = reports.get(cluster);
+    return logged.follows(cluster, era) || (last != null && last.era() == era);
   }
 
   /** A sole voter of 0.4.1 has no other check that it is not running beside its original. */

@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.Message;
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
@@ -76,6 +77,11 @@ public final class Electorate {
           view();
           evidenceListener.run();
         });
+  }
+
+  /** Tells when the leader may appoint another voter. */
+  public void addVotersOnlyIf(BooleanSupplier allowed) {
+    consensus.addOnlyIf(allowed);
   }
 
   /** See {@link Consensus#evidence}. */

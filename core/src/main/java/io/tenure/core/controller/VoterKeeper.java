@@ -87,6 +87,7 @@ final class VoterKeeper {
     voters.forEach(voter -> health.put(voter, healthOf(voter, now)));
     List<String> names = voters.stream().map(Voter::name).toList();
     switch (VoterPlan.next(roster.hosts(), health, roster.domains(), paths.ofCluster())) {
+      case VoterPlan.Add _ when !consensus.mayAdd() -> {}
       case VoterPlan.Add(var candidates) -> {
         // At random, so that one host with a stuck disk does not hold up every attempt.
         Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();

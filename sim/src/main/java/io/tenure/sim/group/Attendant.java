@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * An operator who says {@code cluster recover --current} when that is true, and only where the
- * manual says that it takes one: most voters have rebooted, and too few other clusters are up. A
- * cluster that waits for any other reason stays closed, which its test then notices.
+ * manual says that it takes one: most voters have rebooted, and too few witnesses are up. A cluster
+ * that waits for any other reason stays closed, which its test then notices.
  */
 final class Attendant {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -92,7 +92,13 @@ final class Attendant {
                 name ->
                     group.hosts(name).stream()
                         .anyMatch(
-                            host -> leads(host) && !host.get().group().coldStart().isAwaited()))
+                            host ->
+                                leads(host)
+                                    && host.get()
+                                        .group()
+                                        .coldStart()
+                                        .isWitnessOf(
+                                            leader.cluster(), leader.get().controller().era())))
             .count();
     return up >= Math.max(1, Math.min(others.size(), joined.size() / 2 + 1));
   }

@@ -173,16 +173,19 @@ class RebootTest {
   }
 
   @Test
-  void emptyHostsThatBecomeVotersDoNotEndTheWait() {
-    start(1, "a", "");
+  void emptyHostsThatJoinMeanwhileNeitherEndTheWaitNorProlongIt() {
+    start(1, "ab", "");
+    group.host("b/h1").kill();
     reboot(hosts);
     Stream.of("r2", "r3").forEach(rack -> group.addHost("a", Map.of("rack", rack)).start());
     run(15);
-    assertThat(hosts.getFirst().get().roster().voters()).hasSize(3);
-
     hosts.getFirst().restart();
-
     assertWaits();
+
+    group.host("b/h1").start();
+
+    assertOpensWith("old");
+    world.runUntil(ofSeconds(10), () -> hosts.getFirst().get().roster().voters().size() == 3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tenure.core.controller.raft;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -57,6 +58,7 @@ public final class Consensus {
   private final Runs runs;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Voter, Stated> stated = new HashMap<>();
+  private BooleanSupplier mayAdd = () -> true;
   private Runnable messageListener = () -> {};
   private @Nullable Rejoining rejoining;
   private @Nullable RaftMember member;
@@ -285,6 +287,14 @@ public final class Consensus {
     return member == null || member.leadingTerm() == 0 || member.changingVoters()
         ? null
         : member.voters();
+  }
+
+  public void addOnlyIf(BooleanSupplier allowed) {
+    mayAdd = allowed;
+  }
+
+  public boolean mayAdd() {
+    return mayAdd.getAsBoolean();
   }
 
   /** The host makes its log first, so that the group never waits on one that has none. */
