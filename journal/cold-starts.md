@@ -55,6 +55,7 @@ The plan was a model's, from reading 76f23d58. It put this work at 24 hours, and
 - A log that is shorter than the machine remembers seemed always to be a put-back. Seed 17 wiped three hosts' stores, and the cluster asked for `--put-back` where a give-up was due. An empty store can pass for nothing, so it is now left to its shards.
 - We had only asked whether empty hosts could open a cluster that waits. In seed 586 they kept one closed: they became voters, with no evidence, and the witness's return was then of no use. No voter is added now while a cluster waits.
 - Seed 237 cut the power within a second of a group's founding, before one cluster had logged that it follows the other. That one is rightly no witness, so the simulator's operator was what we changed.
+- We had a cluster with no witness log milestones too, only to show its operator when it last worked. With every sync taking 1.2 s, its hosts then lost their leases (`SlowReplicasTest`), so it logs none again. From reading, a cluster that has witnesses has always had that weakness.
 
 ## What is left
 
@@ -66,7 +67,7 @@ Two pairs of runs still look alike. In each, one run is a region's power cut, wh
 | A cluster loses power | It runs on, cut off, and images of its disks boot with the same hardware ids | `onlyAskingCatchesACopy…` |
 
 No setting catches a machine that is restored with its memory, or an original that is started again on its own machine, in the same boot, after a copy has taken over elsewhere. A witness in reach stops both, once it has heard of later work (`onlyAWitnessStopsAnOriginal…`). Without one, the other run is a pause, or a restart of the processes.
-From reading, a put-back with no reboot is also missed if all the work since the snapshot was in the last 3 s, and on hosts that do not vote. That is a shard with more than one rolled-back disk, which was a limit already.
+From reading, a put-back with no reboot is also missed if all the work since the snapshot was saves on hosts that do not vote, and no milestone followed. That is a shard with more than one rolled-back disk, which was a limit already.
 
 ## Cost
 
@@ -74,7 +75,7 @@ From reading, a put-back with no reboot is also missed if all the work since the
 |---|---|
 | A save | One store to memory for each sync of a log. No system call, and no wait |
 | An election | Nothing, if most voters ran on |
-| A lone cluster | It now logs milestones too: one entry each 2 s while it works. The operator is shown the last one's time |
+| A lone cluster with a spare | It now logs milestones too: one entry each 2 s while it works |
 | A lone cluster's or a whole group's power cut | One command |
 | A power cut in a group of three or four while another cluster is dark, or in two of its clusters at once | One command. Until then a cluster that ran on can lose its standing |
 | Moving most voters at once, or one host of two | One command |

@@ -214,7 +214,7 @@ final class Rollbacks {
         });
 
     boolean worked = shardsCommitted || !logged.isIdleAt(parts.controller().position());
-    if (worked && checked) {
+    if (worked && checked && !Witnesses.of(parts).names().isEmpty()) {
       shardsCommitted = false;
       command.setTimestampMs(parts.scheduler().wallMillis());
       ownRun =

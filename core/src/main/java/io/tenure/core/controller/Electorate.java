@@ -1,6 +1,5 @@
 package io.tenure.core.controller;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.Message;
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;

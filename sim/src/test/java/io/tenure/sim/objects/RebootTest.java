@@ -156,9 +156,7 @@ class RebootTest {
         .anyMatch(note -> note.contains(COMMAND));
     assertThatThrownBy(() -> world.await(group.client("a").activate("inventory", "p", Claim.FAIL)))
         .hasMessageContaining(COMMAND);
-    assertThat(member(hosts.getLast()).coldStart().question())
-        .contains("--put-back")
-        .containsPattern("Last work on its disks: +20");
+    assertThat(member(hosts.getLast()).coldStart().question()).contains("--put-back");
   }
 
   @Test

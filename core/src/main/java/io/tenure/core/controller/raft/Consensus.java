@@ -1,6 +1,5 @@
 package io.tenure.core.controller.raft;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -32,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
