@@ -7,7 +7,10 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,13 +47,14 @@ class RandomFaultsTest {
     world.network().loss(world.random().nextDouble(0.03));
     world.network().duplication(0.02);
     world.network().reordering(0.01);
+    var lostPower = new HashSet<Machine<Rig.Host>>();
     for (int step = 0; step < 50; step++) {
       for (int operators = world.random().nextInt(3); operators > 0; operators--) {
         operate(rig, world.random());
       }
       world.runFor(Duration.ofMillis(world.random().nextInt(600)));
       if (world.random().nextInt(3) == 0) {
-        strike(rig, world.random());
+        strike(rig, world.random(), lostPower);
       }
       world.runFor(Duration.ofMillis(world.random().nextInt(4_000)));
     }
@@ -58,10 +62,26 @@ class RandomFaultsTest {
     rig.all().forEach(Machine::resume);
     rig.all().forEach(Machine::start);
     world.runFor(ofSeconds(30));
+    sayCurrentIfClustersWaitForEachOther(rig, lostPower);
     rig.converge();
     rig.change("e", new ConfigChange.Inject(rig.joined("e"), false, null));
     rig.converge();
     return world.fingerprint();
+  }
+
+  /** Power cuts that overlap may leave too few witnesses. One cluster's alone needs no operator. */
+  private static void sayCurrentIfClustersWaitForEachOther(Rig rig, Set<Machine<Rig.Host>> lostPower) {
+    List<Machine<Rig.Host>> waiting =
+        rig.all().stream()
+            .filter(host -> host.get().controller().leading() && host.get().group().seat() != null)
+            .filter(host -> host.get().group().coldStart().isAwaited())
+            .toList();
+    for (Machine<Rig.Host> leader : waiting) {
+int joined = rig.joined(leader.cluster()).size();
+assertThat(joined - waiting.size()).isLessThan(Math.min(joined - 1, joined / 2 + 1));
+assertThat(rig.hosts(leader.cluster())).filteredOn(lostPower::contains).hasSizeGreaterThan(1);
+leader.submit(() -> leader.get().group().coldStart().declareCurrent());
+}
   }
 
   private static void operate(Rig rig, RandomGenerator random) {
@@ -77,7 +97,7 @@ class RandomFaultsTest {
         });
   }
 
-  private static void strike(Rig rig, RandomGenerator random) {
+  private static void strike(Rig rig, RandomGenerator random, Set<Machine<Rig.Host>> lostPower) {
     List<Machine<Rig.Host>> victims =
         random.nextBoolean()
             ? rig.hosts(pick(Rig.names(CLUSTERS), random))
@@ -95,6 +115,7 @@ class RandomFaultsTest {
           }
           default -> {
             victims.forEach(Machine::powerOff);
+            lostPower.addAll(victims);
             yield () -> victims.forEach(Machine::start);
           }
         };
