@@ -66,7 +66,12 @@ public final class Verification implements Doubt.Judge {
             ? Epochs.generationOfEra(Rebuilds.lastEra(configView.group().configuration(), seat) + 1)
             : 0;
     Doubt doubt = found.about(asPointedTo(seat, loss, returnsBelow, found.candidate(), others));
-    if (mustStayBlank(seat, loss, doubt.candidate(), others)) {
+    // A rebuilt first home proves no deletion, so it must lead to any copy that was kept.
+    boolean startsTheTrail =
+        loss == Loss.NOTHING
+            && FirstHome.of(configView, table, id).seat() == seat
+            && others.latest().filter(each -> hasState(each.head())).isPresent();
+    if (!startsTheTrail && mustStayBlank(seat, loss, doubt.candidate(), others)) {
       return Head.getDefaultInstance();
     }
     Optional<Survey.Sighting> rival =
@@ -143,11 +148,14 @@ public final class Verification implements Doubt.Judge {
         doubt,
         others.all().stream().filter(each -> !leadsTo(each.seat(), candidate)).toList());
     Head.Builder kept = candidate.toBuilder();
-    // Like a blank, an older tombstone or reservation may have become an object since.
-    if (doubt.isOfOlderCopies(table, loss)
-        && (candidate.getKind() == Head.Kind.DELETED
-            || candidate.getCarrying() == Head.Kind.DELETED)) {
-      kept.setLost(true).clearReserved();
+    if (doubt.isOfOlderCopies(table, loss)) {
+      if (FirstHome.of(configView, table, id).provesDeleted(candidate, others)) {
+        probe.count("rebuild_kept_mint_was_deleted");
+        kept.clear().setKind(Head.Kind.DELETED);
+      } else if (!hasState(candidate)) {
+        // Like a blank, an older tombstone or reservation may have become an object since.
+        kept.setLost(true).clearReserved();
+      }
     }
     boolean mayHaveArrived =
         others.all().stream()
@@ -225,6 +233,10 @@ public final class Verification implements Doubt.Judge {
   /** Whether it says that the object, alive or deleted, is here. */
   private static boolean holds(Head head) {
     return head.getKind() == Head.Kind.HELD || head.getKind() == Head.Kind.DELETED;
+  }
+
+  private static boolean hasState(Head head) {
+    return head.getKind() == Head.Kind.HELD || head.getCarrying() == Head.Kind.HELD;
   }
 
   /** A seat that has a pointer itself had the object at the generation before. */
