@@ -35,8 +35,27 @@ The first 292 hardly reached `--keep-older`. So half of the operators now never 
 | 921690, 939095 | A deleted name was `LOST` | The check was wrong. The tombstone had gone to an heir, or been prefetched, and was kept as an older copy there. Mended |
 | 937449 | A grant in a later era counted as a loss | The check was wrong: it had the whole state. Mended |
 | 960203 | An object waited out its retired holder's standing | [A bug of the fix](bug-uncopied-arrival-is-lost.md). Mended |
-| 993117 | An older state was granted | As documented. The object left while the survivors were away, its receiver was abandoned, and the operator said `--keep-older`. The checker does not know of that word, so such seeds still fail |
-| 999596 | A minted object was `LOST` | Not settled. It was sent to the cluster that kept older copies, and others were abandoned, for which `Fate` says `LOST` by design |
-| 978143 | A protected shard stayed lost after `--keep-older` | Open. Its survivor had been away for 40 s, and was still being refilled. The check allowed this for a protected class until `--keep-older` opened those too |
-| 991569 | A lone joined cluster never recorded its rebuild | Open, and not diagnosed |
-| 1023650 | One call of the final audit went unanswered | Open, and not diagnosed |
+| 993117 | An older state was granted | **The checker's error.** The object left while the survivors were away, its receiver was abandoned, and the operator said `--keep-older`. The checker does not know of that word, so such seeds still fail |
+| 999596 | A minted object was `LOST` | **A loss**, open. See below |
+| 978143 | A protected shard stayed lost after `--keep-older` | **A shard's loss**, open. See below |
+| 991569 | A lone joined cluster never opened | **An outage.** See below |
+| 1023650 | One call of the final audit went unanswered | **An outage of one deleted id**, open. See below |
+
+## Four seeds, from their traces
+
+Each was replayed at 49efd558 with `--trace`. None has a test of its own.
+
+**999596.** bra asked aus for the object at 20 s, and never told aus that it had it, so aus still carried the state. bra was rebuilt and kept older copies with no record of it. Then use was abandoned, and at 208 s the object was marked `LOST`.
+`Fate` keeps a carried state only if no seat at all is written off, since the object may have gone on to that one. So `LOST` is no wrong answer, but the state was on sound disks, and no client was granted a later one.
+A copy at the rebuilt cluster itself would have been held back for a second `--keep-older`. A carried state should wait for that word too. Not built.
+
+**978143.** The survivor, alone in its rack, came back 4 s before the disaster. It joined shard 1.1 and logged positions 3 to 41, but lacked 1 and 2. It copied four other shards, and did not ask for this one in that time; why is not known.
+An incomplete replica counts as no copy, even for `--keep-older`, so the shard is rightly listed as lost and answers nothing wrongly. The class is protected, so `give-up` should bring its objects back from their standbys, which was not run. Objects of a `survive: rack` class would be `LOST`.
+
+**991569.** The first guess, that a rebuild went unrecorded, was wrong: there was none. A power cut ended just as the disaster struck, so the two survivors were a majority of the voters, and the three wiped hosts started at once.
+The leader made voters of those while the disks were in doubt. Most voters then had no evidence, and the cluster waited for `--current`, which the simulated operator does not say while a witness is up.
+That is the cause that "Add no voter while a cluster's disks are in doubt" removed. The seed was not replayed with that change.
+
+**1023650.** The id was being forgotten, so seats 2 and 3 both had a tombstone of generation 2. Their holder was retired 1.5 s later, with a rebuilt heir. Both seats ended with an inferred pointer of generation 2 to the other, and a claim goes round until its time is up.
+By reading, `Verification.rival` did that: an unconfirmed candidate gives way to a candidate of the same generation, so two that are judged at once both give way. Nothing was lost here, as the right answer is `NOT_FOUND`.
+Two unconfirmed live copies of one generation would drop each other in the same way. No run has shown such a pair. The tie needs one winner, but a confirmed candidate never gives way, and a survey does not say which kind it saw.
