@@ -24,10 +24,10 @@
 | Does not answer | Waits. If the id is stranded there it was not forgotten, and the copy stays |
 
 **The first guess was too small.** It was the first row alone. Tests showed the same disagreement with a tombstone, with a rebuilt first home, and with a state that b was still carrying for c. A tombstone in the snapshot, which would be `LOST` at b, follows the same rule.
-The test of a silent first home passed without the fix at first: b's claim went to the first home while the copy was unverified. It now waits for the handover.
+The test of a silent first home passed without the fix at first: b's claim went to the first home while the copy was unverified. It now waits for the handover. It still passes with `FirstHome`'s own wait taken out, since a verification waits for the heir's own seat too. So no test holds that wait, and no bug is planted for it.
 
 **Hosts of 0.4.1.** Nothing new is sent or stored, and their answers have the version that the rule needs. One that verifies the copy itself keeps the bug. That is from reading; no mixed group was run.
 
 **Cost.** Nothing on the request path. The proof is as good as the first home's disks: if those were put back and an operator wrongly said `--current`, the objects minted since are already `NOT_FOUND`, and their kept copies are now dropped too.
 
-**Tests.** `KeptMintTest`, and `audit/run forgotten-mints`.
+**Tests.** `KeptMintTest`, and `audit/run forgotten-mints`, which passed its one run on real hosts.
