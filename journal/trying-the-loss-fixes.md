@@ -52,9 +52,16 @@ The simulator drops one kind of message, which no real network does. Real means 
 - **Snapshots from 0.4.1,** and from the middle of an upgrade, were noticed. Upgrades in one boot needed no operator.
 - **Witnesses** that were put back too, had just rebooted, ran 0.4.1 or were formed anew opened no cluster that was put back.
 - **The feed under load,** with clocks stepped every 3 s, archivers paused, every host restarted, and a cluster retired and added again: about 6,700 pairs were in order. With those restarts as an upgrade from 0.4.1, 12 were not, in a class whose tail had told of open gaps. Why it did was not traced.
+- **Beside clusters of 0.4.1,** `--keep-older` left the protected class closed, and gave every write once they were upgraded.
+- **Letters.** 232 letters and 103 repeated posts among protected objects were each in one inbox, after a cluster was put back under load.
+- **Both copies of a shard,** put back on two hosts that do not vote, left it closed. So did putting back each host in turn while repair was paused.
 
-A copy that can reach its original is told that "a `cluster recover` reached it and did not finish", which is not so. It serves nothing.
+## Seen once, and against no promise
+
+- `--keep-older` served three `survive: rack` objects that had been erased after the snapshot, though the directory had their marks.
+- A rebuild believed a false `--unchanged`, from a survivor that was put back in the same boot and so could have known.
+- A copy that can reach its original is told that "a `cluster recover` reached it and did not finish", which is not so. It serves nothing.
 
 ## Not tried
 
-Certificates and groups' ids, excluded hosts, a losing vote, S3, power cuts during an erasure or a compaction, letters across a put-back, and faults beneath TCP.
+Certificates and groups' ids, excluded hosts, a losing vote, S3, power cuts during an erasure or a compaction, and faults beneath TCP.
