@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -70,18 +69,19 @@ class RandomFaultsTest {
   }
 
   /** Power cuts that overlap may leave too few witnesses. One cluster's alone needs no operator. */
-  private static void sayCurrentIfClustersWaitForEachOther(Rig rig, Set<Machine<Rig.Host>> lostPower) {
+  private static void sayCurrentIfClustersWaitForEachOther(
+      Rig rig, Set<Machine<Rig.Host>> lostPower) {
     List<Machine<Rig.Host>> waiting =
         rig.all().stream()
             .filter(host -> host.get().controller().leading() && host.get().group().seat() != null)
             .filter(host -> host.get().group().coldStart().isAwaited())
             .toList();
     for (Machine<Rig.Host> leader : waiting) {
-int joined = rig.joined(leader.cluster()).size();
-assertThat(joined - waiting.size()).isLessThan(Math.min(joined - 1, joined / 2 + 1));
-assertThat(rig.hosts(leader.cluster())).filteredOn(lostPower::contains).hasSizeGreaterThan(1);
-leader.submit(() -> leader.get().group().coldStart().declareCurrent());
-}
+      int joined = rig.joined(leader.cluster()).size();
+      assertThat(joined - waiting.size()).isLessThan(Math.min(joined - 1, joined / 2 + 1));
+      assertThat(rig.hosts(leader.cluster())).filteredOn(lostPower::contains).hasSizeGreaterThan(1);
+      leader.submit(() -> leader.get().group().coldStart().declareCurrent());
+    }
   }
 
   private static void operate(Rig rig, RandomGenerator random) {
