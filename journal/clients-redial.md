@@ -4,7 +4,7 @@
 
 **The decision.** Ask the network. After a second of silence the client opens a second connection and pings on it. If that answers while the first is still silent, it takes over, and nothing is held against the host. If the first answers, the second is closed. A dial that no machine has accepted gets another beside it every half second, so no back-off of TCP's is waited out.
 
-Four real hosts and six Java game servers in network namespaces, with nftables between them. Each figure is the longest call around one fault, in seconds, and the faults of a row came 7 to 11 s apart. One run each, on four cores. No object was lost in either.
+Four real hosts and six Java game servers in network namespaces, with nftables between them. Each figure is the longest call around one fault, in seconds, and the faults of a row came 7 to 11 s apart. One run each, on four cores, before the change below; [faults that come closer together](trying-callers-and-networks.md) still lengthen waits. No object was lost in either.
 
 | Fault | 0.4.1 | Now |
 |---|---|---|
