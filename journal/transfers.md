@@ -8,7 +8,7 @@ A shop could deliver to a player in a match only by throwing them out of it. A s
 ## The design
 
 One mechanism: a change is set aside under a ticket, and one commit of another object decides it. [The package](../core/src/main/java/io/tenure/core/transfer/package-info.java) has the steps.
-It was first checked in a model, where it held for a million seeds, and each simpler variant broke. Those variants are now [planted bugs](../experiments/planted-bugs/bugs.toml), and a test catches each.
+It was first checked in a model, where it held for a million seeds, and each simpler variant broke. Those variants are now [planted bugs](../experiments/planted-bugs/bugs/transfer.toml), and a test catches each.
 
 | Simpler variant | In the model, of 40,000 seeds | Planted as |
 |---|---|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants each bug of bugs.toml in a copy of its class, and shows what catches it.
+"""Plants each bug of bugs/ in a copy of its class, and shows what catches it.
 
 A bug that names a test must fail that test. Any other must fail a seed that passes without it.
 """
@@ -99,9 +99,9 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=1000, help="the most to try for each")
     parser.add_argument("--threads", type=int, default=4)
     options = parser.parse_args()
-    bugs = tomllib.loads((HERE / "bugs.toml").read_text())
+    bugs = tomllib.loads("".join(file.read_text() for file in sorted(HERE.glob("bugs/*.toml"))))
     if unknown := set(options.names) - set(bugs):
-        parser.error(f"bugs.toml has no {', '.join(sorted(unknown))}")
+        parser.error(f"bugs/ has no {', '.join(sorted(unknown))}")
     build()
     missed = 0
     for name in options.names or bugs:
