@@ -41,6 +41,7 @@ public final class Node {
   private final GiveUps giveUps;
   private final Layout layout;
   private final Aftermath aftermath;
+  private final ConfigView configView;
   private final SessionGateway sessionGateway;
   private final ShardLoop loop;
 
@@ -67,7 +68,8 @@ public final class Node {
     layout = new Layout(ports, messenger, controller, roster, group, shards, publisher);
     aftermath = new Aftermath(ports, controller, group, shards.map(), sessions);
     var control = new LocalControl(controller, group, shards.map(), sessions);
-    sessionGateway = new SessionGateway(new ConfigView(publisher.views(), control));
+    configView = new ConfigView(publisher.views(), control);
+    sessionGateway = new SessionGateway(configView);
     Ports ofLoop = Objects.requireNonNull(ports.shardLoop()).get();
     loop = new ShardLoop(ofLoop, settings, this, publisher.views(), control);
   }
@@ -121,6 +123,10 @@ public final class Node {
 
   public Aftermath aftermath() {
     return aftermath;
+  }
+
+  public ConfigView configView() {
+    return configView;
   }
 
   /** That thread's. Control's takes only the calls about sessions. */

@@ -8,13 +8,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The hosts through which an import, a backup or a restore enters one cluster. The host that takes
- * a call does much of its work, so every host that can be reached takes a share.
+ * a call does much of its work, so every host that can be reached takes a share. Only the host that
+ * the operator named sees states that the rules exclude it from.
  */
 final class Entrances {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
@@ -22,9 +26,14 @@ final class Entrances {
   /** A host that is cut off from its cluster still answers, and refuses all that it is asked. */
   private static final Duration REST_AFTER_REFUSING = Duration.ofSeconds(5);
 
+  /** A rule may be applied while a command runs. */
+  private static final Duration CONSENT_LASTS = Duration.ofSeconds(1);
+
   private static final class Entrance {
     final HostClient host;
     final String process;
+    final Set<String> barredClasses = ConcurrentHashMap.newKeySet();
+    final Map<String, Long> consentNanos = new ConcurrentHashMap<>();
     int calls;
     long restsUntilNanos = System.nanoTime();
 
@@ -66,10 +75,18 @@ final class Entrances {
 
   /** The same, but through the host with that process if it is among them. */
   <T> T call(@Nullable String process, Function<HostClient, T> repeatable) {
+    return carry(null, process, repeatable);
+  }
+
+  /** The same, for a call or an answer with states of that class, unless it is null. */
+  <T> T carry(
+      @Nullable String className, @Nullable String process, Function<HostClient, T> repeatable) {
     while (true) {
-      Entrance entrance = enter(process);
+      Entrance entrance = enter(className, process);
       try {
-        return repeatable.apply(entrance.host);
+        if (className == null || entrance.equals(named) || consents(entrance, className)) {
+          return repeatable.apply(entrance.host);
+        }
       } catch (CommandFailure failure) {
         if (failure.code() == ErrorCode.UNAVAILABLE) {
           rest(entrance);
@@ -100,15 +117,37 @@ final class Entrances {
         : others.get(ThreadLocalRandom.current().nextInt(others.size())).process;
   }
 
+  /** Asks in a call with no state. A host of 0.4.1 always consents. */
+  private static boolean consents(Entrance entrance, String className) {
+    long now = System.nanoTime();
+    Long last = entrance.consentNanos.get(className);
+    if (last != null && now - last < CONSENT_LASTS.toNanos()) {
+      return true;
+    }
+    try {
+      String path = "/v1/http-address?class=" + HostClient.encode(className);
+      entrance.host.get(path, HttpAddresses.Entry.class);
+    } catch (CommandFailure failure) {
+      if (failure.code() == null || failure.code() == ErrorCode.UNAVAILABLE) {
+        throw failure;
+      }
+      entrance.barredClasses.add(className);
+      return false;
+    }
+    entrance.consentNanos.put(className, now);
+    return true;
+  }
+
   private synchronized void rest(Entrance entrance) {
     entrance.restsUntilNanos = System.nanoTime() + REST_AFTER_REFUSING.toNanos();
   }
 
-  private synchronized Entrance enter(@Nullable String process) {
+  private synchronized Entrance enter(@Nullable String className, @Nullable String process) {
     long now = System.nanoTime();
     Entrance entrance =
         others.stream()
             .filter(each -> each.restsUntilNanos - now <= 0)
+            .filter(each -> className == null || !each.barredClasses.contains(className))
             .min(Comparator.comparingInt(each -> each.process.equals(process) ? -1 : each.calls))
             .orElse(named);
     entrance.calls++;

@@ -42,6 +42,7 @@ public final class Import {
   }
 
   private final Homes homes;
+  private final String className;
   private final String path;
   private final long perSecond;
   private final int senders;
@@ -51,6 +52,7 @@ public final class Import {
   public Import(
       HostClient host, String className, long perSecond, int senders, Consumer<String> progress) {
     homes = new Homes(host);
+    this.className = className;
     path = "/v1/catalog/" + HostClient.encode(className);
     this.perSecond = perSecond;
     this.senders = senders;
@@ -79,7 +81,7 @@ public final class Import {
   }
 
   void loadDeleted(DeletedNames names, @Nullable String home) {
-    var loader = new Loader(homes, path + "/deleted", perSecond, senders);
+    var loader = new Loader(homes, className, path + "/deleted", perSecond, senders);
     var lines = new AtomicLong();
     names.read(name -> loader.add(name.at(home), lines.incrementAndGet()));
     loader.finish();
@@ -88,7 +90,7 @@ public final class Import {
   private Tally pass(
       boolean verify, Source source, long total, long fromLine, LongConsumer stoppedAt) {
     String doing = verify ? "verifying" : "loading";
-    var loader = new Loader(homes, path + (verify ? "?verify" : ""), perSecond, senders);
+    var loader = new Loader(homes, className, path + (verify ? "?verify" : ""), perSecond, senders);
     var ticker = new Ticker(progress);
     try {
       source.read(

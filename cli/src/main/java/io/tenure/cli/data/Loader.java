@@ -38,6 +38,7 @@ final class Loader {
   private static final int EXAMPLES = 10;
 
   private final Homes homes;
+  private final String className;
   private final String path;
   private final long perSecond;
   private final Workers workers;
@@ -72,12 +73,13 @@ final class Loader {
 
   private record Placed(int place, Saved object) {}
 
-  Loader(Homes homes, String path, long perSecond, int senders) {
+  Loader(Homes homes, String className, String path, long perSecond, int senders) {
     this.homes = homes;
     workers =
         new Workers(
             Math.clamp(
                 (long) homes.hosts() * AT_ONCE_FOR_A_HOST / senders, FEWEST_AT_ONCE, MOST_AT_ONCE));
+    this.className = className;
     this.path = path;
     this.perSecond = perSecond;
   }
@@ -164,7 +166,10 @@ final class Loader {
     for (List<Saved> left = objects; !left.isEmpty(); ) {
       var body = new Batch(left);
       List<Outcome> outcomes =
-          Backoff.retrying(() -> entrances.call(host -> host.post(path, body, Outcomes.class)))
+          Backoff.retrying(
+                  () ->
+                      entrances.carry(
+                          className, null, host -> host.post(path, body, Outcomes.class)))
               .outcomes();
       var again = new ArrayList<Saved>();
       for (int i = 0; i < left.size(); i++) {

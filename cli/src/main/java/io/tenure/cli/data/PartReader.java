@@ -150,7 +150,11 @@ final class PartReader {
     var ref = new BackupRoutes.PageRef(reading, cursors);
     byte[] answer;
     try {
-      answer = hosts.call(process, at -> at.post("/v1/backup/page?envelopes", ref, byte[].class));
+      answer =
+          hosts.carry(
+              reading.className(),
+              process,
+              at -> at.post("/v1/backup/page?envelopes", ref, byte[].class));
     } catch (CommandFailure failure) {
       // The last host that was left did not answer. It may be restarting, and the cut outlasts
       // that.

@@ -342,6 +342,7 @@ final class Restoration {
   }
 
   private static <T> T call(Entrances entrances, String step, Object body, Class<T> answer) {
-    return entrances.call(at -> at.post("/v1/restore/" + step, body, answer));
+    String className = body instanceof BackupRoutes.Put states ? states.className() : null;
+    return entrances.carry(className, null, at -> at.post("/v1/restore/" + step, body, answer));
   }
 }

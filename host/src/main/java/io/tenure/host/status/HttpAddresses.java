@@ -2,13 +2,16 @@ package io.tenure.host.status;
 
 import io.tenure.core.Node;
 import io.tenure.core.controller.ClusterController.Member;
+import io.tenure.core.layout.AllowedHosts;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.HttpAddress;
 import io.tenure.core.wire.HttpInquiry;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,9 +47,35 @@ public final class HttpAddresses {
             .setIncarnation(node.ports().self().incarnation())
             .build();
     node.messenger().serve(HttpInquiry.class, Messenger.Scope.GROUP, (_, _) -> Async.of(own));
+    var allowed = new AllowedHosts(node.configView().views());
     router
-        .get("/v1/http-address", Role.OPERATOR, _ -> Async.of(entry(own)))
-        .describe("httpAddress", Entry.class, "Gives this host's HTTP address");
+        .get(
+            "/v1/http-address",
+            Role.OPERATOR,
+            call -> {
+              String className = call.query("class");
+              if (className != null) {
+                requireAllowed(node, allowed, className);
+              }
+              return Async.of(entry(own));
+            })
+        .describe(
+            "httpAddress",
+            Entry.class,
+            "Gives this host's HTTP address, unless the class's rules exclude it",
+            "class");
+  }
+
+  private static void requireAllowed(Node node, AllowedHosts allowed, String className) {
+    int table = node.configView().objectClass(className).getTable();
+    String self = node.ports().self().name();
+    if (allowed.mayExclude(table)
+        && allowed.of(table).stream().noneMatch(host -> host.peer().name().equals(self))) {
+      throw new Refusal(
+          ErrorCode.RULES_UNMET,
+          "%s: its rules exclude %s; send its states through another host"
+              .formatted(className, self));
+    }
   }
 
   /** A null cluster is this host's own. */
