@@ -3,15 +3,18 @@ package io.tenure.core.directory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Epochs;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -188,6 +191,21 @@ public final class Directory {
     return Async.first(slot.quorum(slot.current), answers)
         .then(_ -> Async.all(marks))
         .map(Collections::max);
+  }
+
+  /**
+   * Whether the object that an older copy is of has been erased since. One that was started again
+   * after a loss lacks the mark too, but has a generation of a later era.
+   */
+  public Async<Boolean> hasErased(int table, String id, Head copy) {
+    return erasedMs(table, id, Epochs.eraOf(copy.getGeneration()))
+        .map(erasedMs -> erasedMs > Stamps.of(copy).getErasedMs())
+        .recover(
+            refusal -> {
+              throw Refusals.unavailable(
+                  "only an older copy of the object is left, and the directory must say whether it was erased since: "
+                      + refusal.reason());
+            });
   }
 
   /** Rivals that tried again in step would outbid each other for ever, so each waits at random. */

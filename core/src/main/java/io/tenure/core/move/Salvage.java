@@ -31,6 +31,7 @@ import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A name that is missing from an abandoned seat, or from a shard that was given up. The object may
@@ -90,7 +91,8 @@ public final class Salvage {
               return last.then(
                   lead ->
                       lead.seat() == request.getSubject()
-                          ? settle(served, request, sightings, lead, version)
+                          ? kept(served, request, sightings)
+                              .then(kept -> settle(served, request, sightings, kept, lead, version))
                           : Async.of(pointer(lead)));
             });
   }
@@ -102,10 +104,28 @@ public final class Salvage {
         .atSeat();
   }
 
+  /** The state that a sender still carries, if that stands for the object. */
+  private Async<Optional<Transfer>> kept(
+      ServedShard served, ClusterRequest request, Survey.Sightings sightings) {
+    int table = served.table();
+    Optional<Transfer> carried =
+        sightings
+            .latest()
+            .filter(
+                last -> configView.losses().fate(table, request.getId(), last.head()) == Fate.KEPT)
+            .map(last -> Transfer.in(last.answer(), last.seat(), request.getSubject()));
+    return carried.isEmpty()
+        ? Async.of(carried)
+        : directory
+            .hasErased(table, request.getId(), carried.get().head())
+            .map(erased -> erased ? Optional.empty() : carried);
+  }
+
   private Async<ClusterAnswer> settle(
       ServedShard served,
       ClusterRequest request,
       Survey.Sightings sightings,
+      Optional<Transfer> kept,
       Lead lead,
       long version) {
     return records.enter(
@@ -122,15 +142,7 @@ public final class Salvage {
           }
           requireOwnerStopped(record, sightings);
           long generation = Epochs.generationOfEra(configView.group().configuration().getEra());
-          Transfer carried =
-              sightings
-                  .latest()
-                  .filter(
-                      last ->
-                          configView.losses().fate(served.table(), record.id(), last.head())
-                              == Fate.KEPT)
-                  .map(last -> Transfer.in(last.answer(), last.seat(), record.seat()))
-                  .orElse(null);
+          Transfer carried = kept.orElse(null);
           if (carried != null) {
             probe.count("rebuild_carried_state_kept");
             // The lost hosts may have granted it at the generation that it was sent with.

@@ -91,6 +91,14 @@ public final class Survey {
       return null;
     }
 
+    /** These, with later answers of some seats in the place of their first. */
+    Sightings with(Sightings later) {
+      var bySeat = new LinkedHashMap<Integer, Sighting>();
+      all.forEach(each -> bySeat.put(each.seat(), each));
+      later.all.forEach(each -> bySeat.put(each.seat(), each));
+      return new Sightings(List.copyOf(bySeat.values()));
+    }
+
     Lead lead() {
       return latest().map(s -> Lead.from(s.seat(), s.head())).orElse(Lead.firstHome(0));
     }

@@ -15,6 +15,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.Seat;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -25,9 +26,22 @@ import java.util.function.Predicate;
  * has none, it never will: the rebuild began an era, and no move ends in another than it began in.
  *
  * <p>The one exception is an arrival that is {@linkplain Doubt#unconfirmed unconfirmed}, and turns
- * up with its holder. That is verified too, and gives way if the object has gone on elsewhere.
+ * up with its holder. That is verified too, and gives way if the object has gone on elsewhere. It
+ * is judged after every candidate that it outranks, so no two give way to each other.
  */
 public final class Verification implements Doubt.Judge {
+  /**
+   * Ranks the candidates that hold one object. Of two with one generation, the one that may have
+   * acknowledged changes comes last: an heir's beats an arrival that was passed over, and otherwise
+   * the one that has got further wins.
+   */
+  private static final Comparator<Head> PROGRESS =
+      Comparator.comparingLong(Head::getGeneration)
+          .thenComparing(head -> head.getKind() == Head.Kind.HELD && head.getGrant() == 0)
+          .thenComparingInt(Head::getGrant)
+          .thenComparing(head -> head.getKind() == Head.Kind.DELETED)
+          .thenComparingLong(Head::getVersion);
+
   private final Probe probe;
   private final ConfigView configView;
   private final Survey survey;
@@ -51,15 +65,64 @@ public final class Verification implements Doubt.Judge {
     int era = configView.group().configuration().getEra();
     return entered
         .then(_ -> survey.ask(table, id, candidates, other -> other != seat))
-        .map(others -> doubt -> judge(table, seat, id, doubt, others, era));
+        .then(others -> afterThoseOutranked(table, seat, id, met, others))
+        .then(
+            others ->
+                wasErased(table, seat, id, met)
+                    .map(
+                        erased ->
+                            found -> {
+                              requireAsHeard(era, met, found);
+                              return judge(table, seat, id, found, others, erased);
+                            }));
+  }
+
+  /**
+   * After another loss, a seat may show what it did not, and take this one's silence for consent.
+   * And whom the hearing asked depended on the candidate.
+   */
+  private void requireAsHeard(int era, Doubt met, Doubt found) {
+    if (configView.group().configuration().getEra() != era
+        || found.unconfirmed() != met.unconfirmed()
+        || PROGRESS.compare(found.candidate(), met.candidate()) != 0) {
+      throw Refusals.superseded();
+    }
+  }
+
+  /** Asks each such seat again, for its verdict. The ranking keeps two from awaiting each other. */
+  private Async<Survey.Sightings> afterThoseOutranked(
+      int table, int seat, String id, Doubt met, Survey.Sightings others) {
+    List<Integer> outranked = outranked(seat, met, others);
+    return outranked.isEmpty()
+        ? Async.of(others)
+        : survey.ask(table, id, Peek.getDefaultInstance(), outranked::contains).map(others::with);
+  }
+
+  /** The seats whose verdicts an unconfirmed candidate awaits. */
+  static List<Integer> outranked(int seat, Doubt doubt, Survey.Sightings others) {
+    if (!doubt.unconfirmed()) {
+      return List.of();
+    }
+    return others.all().stream()
+        .filter(each -> each.isCandidate() && holds(each.head()))
+        .filter(
+            each -> {
+              int order = PROGRESS.compare(each.head(), doubt.candidate());
+              return order == 0 ? each.seat() < seat : order < 0;
+            })
+        .map(Survey.Sighting::seat)
+        .toList();
+  }
+
+  private Async<Boolean> wasErased(int table, int seat, String id, Doubt met) {
+    return hasState(met.candidate())
+            && met.isOfOlderCopies(table, configView.losses().missing(table, seat, id).atSeat())
+        ? directory.hasErased(table, id, met.candidate())
+        : Async.of(false);
   }
 
   private Head judge(
-      int table, int seat, String id, Doubt found, Survey.Sightings others, int heardInEra) {
-    // After another loss, a seat may show what it did not, and take this one's silence for consent.
-    if (configView.group().configuration().getEra() != heardInEra) {
-      throw Refusals.superseded();
-    }
+      int table, int seat, String id, Doubt found, Survey.Sightings others, boolean erased) {
     Loss loss = configView.losses().missing(table, seat, id).atSeat();
     long returnsBelow =
         found.mayMissReturn()
@@ -78,7 +141,7 @@ public final class Verification implements Doubt.Judge {
         doubt.unconfirmed() ? rival(seat, doubt.candidate(), others) : Optional.empty();
     return rival
         .map(Verification::pointerTo)
-        .orElseGet(() -> verdict(table, id, loss, doubt, others));
+        .orElseGet(() -> verdict(table, id, loss, doubt, others, erased));
   }
 
   /**
@@ -120,7 +183,8 @@ public final class Verification implements Doubt.Judge {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
-  private Head verdict(int table, String id, Loss loss, Doubt doubt, Survey.Sightings others) {
+  private Head verdict(
+      int table, String id, Loss loss, Doubt doubt, Survey.Sightings others, boolean erased) {
     Head candidate = doubt.candidate();
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
@@ -149,7 +213,12 @@ public final class Verification implements Doubt.Judge {
         others.all().stream().filter(each -> !leadsTo(each.seat(), candidate)).toList());
     Head.Builder kept = candidate.toBuilder();
     if (doubt.isOfOlderCopies(table, loss)) {
-      if (FirstHome.of(configView, table, id).provesDeleted(candidate, others)) {
+      if (erased) {
+        probe.count("rebuild_kept_copy_was_erased");
+        // A name may have been used again since. The mark stays out of the record, or it would
+        // count against that object's backups too.
+        kept.clear().setKind(Head.Kind.DELETED).setLost(configView.minted(id).isEmpty());
+      } else if (FirstHome.of(configView, table, id).provesDeleted(candidate, others)) {
         probe.count("rebuild_kept_mint_was_deleted");
         kept.clear().setKind(Head.Kind.DELETED);
       } else if (!hasState(candidate)) {
