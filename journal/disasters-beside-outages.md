@@ -39,7 +39,7 @@ The first 292 hardly reached `--keep-older`. So half of the operators now never 
 | 999596 | A minted object was `LOST` | **A loss**, open. See below |
 | 978143 | A protected shard stayed lost after `--keep-older` | **A shard's loss**, open. See below |
 | 991569 | A lone joined cluster never opened | **An outage.** See below |
-| 1023650 | One call of the final audit went unanswered | **An outage of one deleted id**, open. See below |
+| 1023650 | One call of the final audit went unanswered | **An outage of one deleted id**, [since fixed](bug-seats-point-at-each-other.md). See below |
 
 ## Four seeds, from their traces
 
