@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.move.Survey;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
-import io.tenure.core.record.Fate;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
@@ -199,8 +198,7 @@ final class Clearer {
   }
 
   private boolean isALoss(int table, String id, Head latest) {
-    return !rewriter.isRewritten(latest)
-        && configView.losses().fate(table, id, latest) == Fate.LOST;
+    return !rewriter.isRewritten(latest) && configView.losses().isLost(table, id, latest);
   }
 
   private Async<Done> clearRecord(ServedShard served, int seat, String id, long restore) {

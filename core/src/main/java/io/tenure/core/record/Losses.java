@@ -2,7 +2,9 @@ package io.tenure.core.record;
 
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
+import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.Loss;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Configuration;
@@ -10,9 +12,11 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
 import io.tenure.protocol.Ids;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -98,11 +102,38 @@ public final class Losses {
             .anyMatch(chain -> mayHaveTaken(table, chain.getSubject(), ""));
   }
 
-  /** What became of an object, given the latest record that any seat has of it. */
+  /**
+   * What became of an object, given the latest record that any seat has of it. Refuses while it is
+   * {@link Fate#HELD_BACK}.
+   */
   public Fate fate(int table, String id, Head latest) {
+    Fate fate = fateSoFar(table, id, latest);
+    if (fate == Fate.HELD_BACK) {
+      throw Refusals.unavailable(
+          ("the object was on its way to a rebuilt cluster, which may have forgotten sending it on"
+                  + " to one whose records are lost; `tenure cluster recover --keep-older` at a"
+                  + " host of %s goes on from the state that it was sent")
+              .formatted(Seats.listed(awaitedWords(table, latest))));
+    }
+    return fate;
+  }
+
+  /** Whether no operator's word can bring the object back. */
+  public boolean isLost(int table, String id, Head latest) {
+    return fateSoFar(table, id, latest) == Fate.LOST;
+  }
+
+  private List<Seat> awaitedWords(int table, Head pointer) {
+    return HeldBack.awaitedWords(configuration(), configView.chain(table, pointer.getMovedTo()));
+  }
+
+  private Fate fateSoFar(int table, String id, Head latest) {
     IntFunction<Loss> atSeat = seat -> missing(table, seat, id).atSeat();
     return Fate.of(
-        latest, atSeat, configView.chains(table).stream().mapToInt(ListChain::getSubject));
+        latest,
+        atSeat,
+        configView.chains(table).stream().mapToInt(ListChain::getSubject),
+        () -> awaitedWords(table, latest).isEmpty());
   }
 
   /** The latest version that may have lost the name's directory entry; 0 if none did. */

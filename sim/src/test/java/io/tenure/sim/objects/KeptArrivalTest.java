@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.core.Node;
@@ -76,15 +77,66 @@ class KeptArrivalTest {
     assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("LOST");
   }
 
+  @Test
+  void afterALaterAbandonmentACarriedStateWaitsForTheWordAgain() {
+    rebuildWhileTheyTravel();
+    giveUpWhatIsNotKept();
+    assertThat(notes()).noneMatch(note -> note.contains("inventory objects"));
+
+    abandonAThirdCluster();
+
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("UNAVAILABLE");
+    assertThat(notes())
+        .anyMatch(
+            note ->
+                note.contains("inventory objects") && note.endsWith("--keep-older` at a host of a"));
+    keepOlder();
+    assertThat(notes()).noneMatch(note -> note.contains("inventory objects"));
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("sword");
+  }
+
+  @Test
+  void aBackupDoesNotCallACarriedStateLostWhileItWaitsForTheWord() {
+    rebuildWhileTheyTravel();
+    giveUpWhatIsNotKept();
+    abandonAThirdCluster();
+
+    assertThatThrownBy(this::backUpAtB).hasMessageContaining("--keep-older");
+
+    keepOlder();
+    assertThat(backUpAtB().objects().keySet()).map(Keeper.Name::id).containsAll(ids);
+  }
+
+  private void abandonAThirdCluster() {
+    stage.darken("c");
+    stage.retire("b", "c", "b");
+    stage.abandon("b", "c");
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+  }
+
+  private List<String> notes() {
+    return stage.await(stage.group.node("b").group().operator().status()).clusters().stream()
+        .flatMap(cluster -> cluster.notes().stream())
+        .toList();
+  }
+
   private Machine<Node> survivor() {
     return stage.group.host("a/" + stage.group.node("a").roster().voters().getFirst());
   }
 
   private Keeper.Backup backup() {
-    // No backup is taken while the escrow's shards, which are not kept, are lost.
+    giveUpWhatIsNotKept();
+    return backUpAtB();
+  }
+
+  /** No backup is taken, and no handover ends, while the escrow's shards are lost. */
+  private void giveUpWhatIsNotKept() {
     stage.await(stage.group.node("a").giveUps().giveUp(null, "", "test", false));
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
     stage.awaitHandover("a");
+  }
+
+  private Keeper.Backup backUpAtB() {
     return new Keeper(stage.group, () -> stage.group.hosts("b").getFirst(), Keeper.PATIENCE)
         .backup();
   }
@@ -111,7 +163,12 @@ class KeptArrivalTest {
             lost.stream().map(Machine::name).toList(), true, SWITCHED_OFF, UNCHANGED));
     lost.forEach(Machine::start);
     stage.run(40);
-    stage.group.change("a", new ConfigChange.KeepOlder("a", controller.clusterId()));
+    keepOlder();
+  }
+
+  private void keepOlder() {
+    long cluster = stage.group.node("a").controller().clusterId();
+    stage.group.change("a", new ConfigChange.KeepOlder("a", cluster));
     stage.run(10);
   }
 }
