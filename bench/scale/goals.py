@@ -55,6 +55,7 @@ def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> N
     row("activations a second", _median(results.values("served", phase.span, results.clusters)))
     row("local p99 of the median 5 s, ms", _median(each(P99)), p99)
     row("  of the worst 5 s", _most(each(P99)), 25 if alone else None)
+    row("protected p99 of the median 5 s, ms", _median(each("protectedP99Next5sMs")))
     row("p99 of all free activations in the median 5 s", _median(each("freeP99Next5sMs")))
     row("refused, %", _refused(results, phase), 0.01)
     shards = results.shards(phase.span, phase.stayed)

@@ -8,7 +8,9 @@ from scale.results import Phase, Results
 
 WAITS = {
     "local p99 of 5 s": "localP99Next5sMs",
+    "protected": "protectedP99Next5sMs",
     "of all free": "freeP99Next5sMs",
+    "of all offered": "offeredP99Next5sMs",
     "median": "localP50Ms",
     "longest": "localMaxMs",
     "write median": "writeP50Ms",
@@ -29,7 +31,7 @@ def show(results: Results, phase: Phase, detail: bool) -> None:
         f"{phase.second:4} s {phase.label()}: {total('served', results.clusters) // len(span)}/s",
         *(
             f"{total(key, stayed)} {key} ({total(key, results.clusters)} in all)"
-            for key in ("refused", "lost")
+            for key in ("refused", "stranded", "lost")
         ),
         sep=", ",
     )

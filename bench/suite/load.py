@@ -34,6 +34,10 @@ class Report:
         return int(self.json["total"]["refused"])
 
     @property
+    def stranded(self) -> int:
+        return int(self.json["total"].get("stranded", 0))
+
+    @property
     def evicted(self) -> int:
         incidents = self.json["total"]["incidents"]
         return sum(count for what, count in incidents.items() if what.startswith("lost"))
@@ -58,17 +62,22 @@ class Report:
             raise Failed("the load ended too soon")
         return [second[f"{wait}P99Next5sMs"] for second in whole]
 
+    def _spread(self, wait: str) -> Json:
+        """Where every class is protected, those are the activations at home."""
+        waits: dict[str, Json] = self.json["total"]["waits"]
+        return waits["protected" if wait == "local" and wait not in waits else wait]
+
     def longest(self, wait: str) -> float:
-        return float(self.json["total"]["waits"][wait]["maxMs"])
+        return float(self._spread(wait)["maxMs"])
 
     def count(self, wait: str) -> int:
-        return int(self.json["total"]["waits"][wait]["count"])
+        return int(self._spread(wait)["count"])
 
     def p50(self, wait: str) -> float:
-        return float(self.json["total"]["waits"][wait]["p50Ms"])
+        return float(self._spread(wait)["p50Ms"])
 
     def p99(self, wait: str) -> float:
-        return float(self.json["total"]["waits"][wait]["p99Ms"])
+        return float(self._spread(wait)["p99Ms"])
 
     def p99s(self, *waits: str) -> Json:
         return {wait: self.p99(wait) for wait in waits if wait in self.json["total"]["waits"]}

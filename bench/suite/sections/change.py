@@ -9,7 +9,7 @@ from suite import world
 from suite.api import GameServer, ask, game_server
 from suite.bench import Bench, Json, sleep_until, wait_for
 from suite.lab import Lab, group
-from suite.load import Load, offering
+from suite.load import Load, Report, offering
 
 JOINED = ["use", "usc", "uks", "deu", "swe"]
 SPARE = "can"
@@ -42,6 +42,7 @@ def _planned(bench: Bench, keys: Json, wait: str) -> Json:
         retired = time.time()
         figures = _retire(lab, claim, strand=False)
         report = load.report(*STAYING)
+    spans = {"add": (added, retired), "retire": (retired, time.time())}
     steady = report.typical_5s(added, wait)
     add = report.worst_5s(added, retired, wait)
     retire = report.worst_5s(retired, time.time(), wait)
@@ -51,7 +52,7 @@ def _planned(bench: Bench, keys: Json, wait: str) -> Json:
         "addP99Ratio": add / steady,
         "retireP99Ratio": retire / steady,
         "changeP99Ratio": max(add, retire) / steady,
-        "evicted": report.evicted,
+        **_waits(report, added, spans),
     }
 
 
@@ -65,14 +66,24 @@ def outage(bench: Bench) -> Json:
         retired = time.time()
         figures = _retire(lab, claim, strand=True)
         report = load.report(*STAYING)
+    spans = {"dark": (cut, retired), "retire": (retired, time.time())}
     steady = report.typical_5s(before=cut)
     return figures | {
         "steadyP99Ms": steady,
         "steadyWorstRatio": report.worst_5s(0, cut) / steady,
         "darkP99Ratio": report.worst_5s(cut, retired) / steady,
         "retireP99Ratio": report.worst_5s(retired, time.time()) / steady,
-        "evicted": report.evicted,
+        **_waits(report, cut, spans),
     }
+
+
+def _waits(report: Report, steady_until: float, spans: dict[str, tuple[float, float]]) -> Json:
+    """The p99s behind the ratios: of the median 5 s before the change, and of each span's worst."""
+    return {
+        f"{wait}P99Ms": {"steady": report.typical_5s(steady_until, wait)}
+        | {name: report.worst_5s(*span, wait) for name, span in spans.items()}
+        for wait in ("local", "protected", "offered")
+    } | {"refused": report.refused, "stranded": report.stranded, "evicted": report.evicted}
 
 
 @contextmanager

@@ -14,7 +14,7 @@ from suite.lab import Lab, group
 from suite.load import offering
 from suite.world import REGIONS
 
-WAITS = ["free", "local", "roaming", "first-ever", "minted", "take-over", "write"]
+WAITS = ["free", "local", "protected", "roaming", "first-ever", "minted", "take-over", "write"]
 # Long enough for a new name or a move to be known at every directory copy.
 NEWS_SECONDS = 0.2
 

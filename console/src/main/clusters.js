@@ -65,17 +65,27 @@ export function summary(status, latest) {
     ),
     tile(
       "Activation at home, p99",
-      duration(atHome(load)?.p99Ms),
-      `median ${duration(atHome(load)?.p50Ms)}${load?.waits.protected && !load.waits.local ? ", with a standby" : ""}`,
+      duration((load?.waits.local ?? load?.waits.protected)?.p99Ms),
+      besideTheP99(load?.waits ?? {}),
     ),
   ];
 }
 
 /**
- * Grants that ask a standby would hide a slow disk, so they count only where there are no others.
- * @param {Load | undefined} load
+ * Grants that ask a standby would hide a slow disk, so the two kinds are never mixed.
+ * @param {Load["waits"]} waits
  */
-const atHome = (load) => load?.waits.local ?? load?.waits.protected;
+function besideTheP99({ local, protected: guarded }) {
+  const median = `median ${duration((local ?? guarded)?.p50Ms)}`;
+  if (!guarded) return median;
+  return local
+    ? `${median}; p99 ${duration(guarded.p99Ms)} with a standby`
+    : `${median}, with a standby`;
+}
+
+/** @param {Load["waits"]} waits */
+const p99sAtHome = ({ local, protected: guarded }) =>
+  [local, guarded].flatMap((wait) => (wait ? duration(wait.p99Ms) : [])).join(" / ") || NONE;
 
 /** @param {Status} status @param {Sample[]} samples @param {string | undefined} chosen */
 export function clustersPanel(status, samples, chosen) {
@@ -107,7 +117,7 @@ export function clustersPanel(status, samples, chosen) {
         : NONE,
       layout?.classes.length ? conformance(layout.classes) : NONE,
       h("span", { class: "gauge" }, spark, rate(load?.activations)),
-      duration(atHome(load)?.p99Ms),
+      p99sAtHome(load?.waits ?? {}),
       roundTripMs === undefined ? NONE : `${roundTripMs} ms`,
     ];
     return row(cells, name === chosen ? "chosen" : "");

@@ -118,18 +118,24 @@ test("charts another cluster's load and waits", async () => {
   await page.locator("#load path.info[d*=L]").waitFor({ state: "attached" });
 });
 
-test("shows the wait at home in a group whose classes are all protected", async () => {
-  const waits = { protected: { rate: 9, p50Ms: 62, p99Ms: 78 } };
-  const load = { hosts: 4, calls: 9, failed: 0, activations: 9, writes: 0, waits };
-  const other = await newPage(browser);
-  await other.page.route("**/v1/load", (route) =>
-    route.fulfill({ json: { total: load, clusters: { use: load } } }),
-  );
-  await other.page.goto(lab.url(DESK));
-  await other.shows("summary", "78 ms");
-  await other.shows("clusters", "78 ms");
-  await other.page.close();
-});
+const STANDBY = { protected: { rate: 9, p50Ms: 62, p99Ms: 78 } };
+
+for (const [classes, waits, inTable] of /** @type {const} */ ([
+  ["are all protected", STANDBY, "78 ms"],
+  ["are of both kinds", { ...STANDBY, local: { rate: 9, p50Ms: 11, p99Ms: 14 } }, "14 ms / 78 ms"],
+])) {
+  test(`shows the waits at home in a group whose classes ${classes}`, async () => {
+    const load = { hosts: 4, calls: 9, failed: 0, activations: 9, writes: 0, waits };
+    const other = await newPage(browser);
+    await other.page.route("**/v1/load", (route) =>
+      route.fulfill({ json: { total: load, clusters: { use: load } } }),
+    );
+    await other.page.goto(lab.url(DESK));
+    await other.shows("summary", "78 ms");
+    await other.shows("clusters", inTable);
+    await other.page.close();
+  });
+}
 
 test("is live before it is ready", async () => {
   assert.equal((await fetch(`${lab.url("jpn/h1")}/live`)).status, 200);

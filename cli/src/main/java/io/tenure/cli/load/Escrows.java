@@ -23,7 +23,8 @@ final class Escrows {
   void visit(long arrival, Escrows source, Claim claim, Consumer<@Nullable Holding> onEnd) {
     Open open = source.waiting.poll();
     if (open == null || source.equals(this)) {
-      start(arrival, open, open == null ? Measure.MINTED : Measure.LOCAL, claim, onEnd);
+      Measure meant = open == null ? Measure.MINTED : site.meter.atHome(site.workload.escrowClass);
+      start(arrival, open, meant, claim, onEnd);
     } else {
       new Announcer(site)
           .before(

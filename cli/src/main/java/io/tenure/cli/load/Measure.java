@@ -5,6 +5,8 @@ import io.tenure.protocol.wire.Grant;
 /** The waits that are reported apart. */
 public enum Measure {
   LOCAL("local"),
+  /** At home, but with a trip to a standby. */
+  PROTECTED("protected"),
   ROAMING("roaming"),
   FIRST_EVER("first-ever"),
   MINTED("minted"),
@@ -33,7 +35,12 @@ public enum Measure {
     } else if (grant.getRoamed()) {
       return ROAMING;
     }
-    return grant.getTakenOver() ? TAKE_OVER : LOCAL;
+    return grant.getTakenOver() ? TAKE_OVER : atHome(grant);
+  }
+
+  /** What an activation at home is, in the grant's class. */
+  static Measure atHome(Grant grant) {
+    return grant.getNeedsStanding() ? PROTECTED : LOCAL;
   }
 
   /** An activation that met no live owner. */

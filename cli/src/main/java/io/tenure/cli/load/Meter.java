@@ -5,6 +5,8 @@ import io.tenure.client.Loss;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ final class Meter {
   static final long REFUSED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Tally tally = Tally.empty();
+  private final Map<String, Measure> atHome = new HashMap<>();
   private Timing timing = new Timing(0, 0, 0);
   private Tally.@Nullable Second second;
   private long secondAt;
@@ -37,6 +40,11 @@ final class Meter {
     this.timing = timing;
   }
 
+  /** How to count a refused activation at home. Only grants say whether a class is protected. */
+  Measure atHome(String className) {
+    return atHome.getOrDefault(className, Measure.LOCAL);
+  }
+
   void done(Measure measure, long due) {
     long now = System.nanoTime();
     if (measure.activation() && timing.covers(now)) {
@@ -52,8 +60,13 @@ final class Meter {
 
   void refused(Measure measure, long due, Failure failure) {
     if (timing.covers(due)) {
-      record(measure, due, Math.max(REFUSED_NANOS, System.nanoTime() - due));
       tally.incident(measure.label + " " + failure.getCode());
+      // No store could serve such an object, so it would only hide what the others wait.
+      if (measure.activation() && failure.getCode() == ErrorCode.STRANDED) {
+        second(due).stranded++;
+        return;
+      }
+      record(measure, due, Math.max(REFUSED_NANOS, System.nanoTime() - due));
       if (measure.activation()) {
         second(due).refused++;
       }
@@ -73,6 +86,7 @@ final class Meter {
 
   /** A grant must show whole, genuine bytes, no older than a write that was acknowledged. */
   void checkGrant(Holding holding, long acknowledgedVersion) {
+    atHome.put(holding.className(), Measure.atHome(holding.grant()));
     Contents contents = holding.contents();
     long version = contents.getVersion();
     if (!States.genuine(holding.id(), version, contents.getState())) {
@@ -99,10 +113,12 @@ final class Meter {
     tally.of(measure).record(nanos);
     switch (measure) {
       case LOCAL -> second(due).local.record(nanos);
+      case PROTECTED -> second(due).withStandby.record(nanos);
+      case CONTENDED -> second(due).contended.record(nanos);
       case ROAMING, FIRST_EVER, MINTED, TAKE_OVER -> second(due).otherFree.record(nanos);
       case WRITE -> second(due).write.record(nanos);
       case LAG -> second(due).lag.record(nanos);
-      case CONTENDED, RELEASE, CYCLE -> {}
+      case RELEASE, CYCLE -> {}
     }
   }
 }

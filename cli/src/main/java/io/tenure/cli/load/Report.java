@@ -30,11 +30,14 @@ record Report(
       long epochSecond,
       long granted,
       long refused,
+      long stranded,
       double localP50Ms,
       double localP99Ms,
       double localMaxMs,
       double localP99Next5sMs,
+      double protectedP99Next5sMs,
       double freeP99Next5sMs,
+      double offeredP99Next5sMs,
       double writeP50Ms,
       double writeP99Ms,
       double writeMaxMs,
@@ -44,10 +47,11 @@ record Report(
 
   record Window(long fromEpochSecond, double localP99Ms) {}
 
-  /** {@code waits} also has "free": every activation that met no live owner. */
+  /** {@code waits} also has "offered", every activation, and "free", if it met no live owner. */
   record Summary(
       long granted,
       long refused,
+      long stranded,
       double grantedPerSecond,
       Map<String, Spread> waits,
       Window worst5s,
@@ -55,6 +59,7 @@ record Report(
     static Summary of(Tally tally, int seconds) {
       var waits = new LinkedHashMap<String, Spread>();
       var free = new Waits();
+      var offered = new Waits();
       for (Measure measure : Measure.values()) {
         Waits these = tally.of(measure);
         if (these.count() > 0) {
@@ -63,12 +68,18 @@ record Report(
         if (measure.free()) {
           free.add(these);
         }
+        if (measure.activation()) {
+          offered.add(these);
+        }
       }
       waits.put("free", Spread.of(free));
+      waits.put("offered", Spread.of(offered));
       long granted = tally.seconds().values().stream().mapToLong(at -> at.granted).sum();
       long refused = tally.seconds().values().stream().mapToLong(at -> at.refused).sum();
+      long stranded = tally.seconds().values().stream().mapToLong(at -> at.stranded).sum();
       double rate = (double) granted / Math.max(1, seconds);
-      return new Summary(granted, refused, rate, waits, worstWindow(tally), tally.incidents());
+      return new Summary(
+          granted, refused, stranded, rate, waits, worstWindow(tally), tally.incidents());
     }
 
     double p99Ms(Measure measure) {
@@ -95,11 +106,14 @@ record Report(
                         at,
                         second.granted,
                         second.refused,
+                        second.stranded,
                         second.local.percentileMs(50),
                         second.local.percentileMs(99),
                         second.local.percentileMs(100),
                         windowP99Ms(all, at, each -> List.of(each.local)),
-                        windowP99Ms(all, at, each -> List.of(each.local, each.otherFree)),
+                        windowP99Ms(all, at, each -> List.of(each.withStandby)),
+                        windowP99Ms(all, at, Tally.Second::free),
+                        windowP99Ms(all, at, Tally.Second::offered),
                         second.write.percentileMs(50),
                         second.write.percentileMs(99),
                         second.write.percentileMs(100),
@@ -125,7 +139,15 @@ record Report(
                         ms(of.p999Ms()),
                         ms(of.maxMs()))));
     var rows = new ArrayList<List<?>>();
-    rows.add(List.of("CLUSTER", "GRANTED/S", "REFUSED", "LOCAL P99", "WORST 5 S", "WRITE P99"));
+    rows.add(
+        List.of(
+            "CLUSTER",
+            "GRANTED/S",
+            "REFUSED",
+            "LOCAL P99",
+            "WORST 5 S",
+            "PROTECTED P99",
+            "WRITE P99"));
     clusters.forEach(
         (name, of) ->
             rows.add(
@@ -135,6 +157,7 @@ record Report(
                     of.refused(),
                     ms(of.p99Ms(Measure.LOCAL)),
                     ms(of.worst5s().localP99Ms()),
+                    ms(of.p99Ms(Measure.PROTECTED)),
                     ms(of.p99Ms(Measure.WRITE)))));
     var text = new StringBuilder(Output.table(waits) + "\n" + Output.table(rows) + "\n");
     text.append(

@@ -74,14 +74,19 @@ record Tally(
   /** The calls that were due in one second. A long run saves many, so they are kept small. */
   static final class Second {
     public Waits local = new Waits();
+    public Waits withStandby = new Waits();
 
     @JsonAlias("free")
     public Waits otherFree = new Waits();
 
+    public Waits contended = Waits.coarse();
     public Waits write = Waits.coarse();
     public Waits lag = Waits.coarse();
     public long granted;
     public long refused;
+
+    /** Activations of objects in a cluster that was retired while dark. They are in no wait. */
+    public long stranded;
 
     /** Grants that came in this second, whenever they were due. */
     public long served;
@@ -95,8 +100,19 @@ record Tally(
       served = granted;
     }
 
+    List<Waits> free() {
+      return List.of(local, withStandby, otherFree);
+    }
+
+    List<Waits> offered() {
+      return List.of(local, withStandby, otherFree, contended);
+    }
+
     void add(Second other) {
       local.add(other.local);
+      withStandby.add(other.withStandby);
+      contended.add(other.contended);
+      stranded += other.stranded;
       otherFree.add(other.otherFree);
       write.add(other.write);
       lag.add(other.lag);

@@ -92,7 +92,7 @@ final class Traffic {
     cursor = at + 1;
     var plan =
         new Visit.Plan(
-            Measure.LOCAL, site.versions[at], 0, 1, draws::inventoryBytes, Visit.Ending.RELEASE);
+            meantAtHome(), site.versions[at], 0, 1, draws::inventoryBytes, Visit.Ending.RELEASE);
     atHome(
         site.servers.any(),
         at,
@@ -188,13 +188,17 @@ final class Traffic {
     Quitters.Quitter quitter =
         orphan == null && draws.chance(workload.takeOverShare) ? quitters.enlist() : null;
     if (quitter == null) {
-      Measure meant = orphan != null ? Measure.TAKE_OVER : Measure.LOCAL;
+      Measure meant = orphan != null ? Measure.TAKE_OVER : meantAtHome();
       var plan = plan(meant, site.versions[at], Visit.Ending.RELEASE);
       atHome(site.servers.any(), at, due, plan, holding -> {});
     } else {
-      var plan = plan(Measure.LOCAL, site.versions[at], Visit.Ending.ABANDON);
+      var plan = plan(meantAtHome(), site.versions[at], Visit.Ending.ABANDON);
       atHome(quitter.server, at, due, plan, holding -> quitters.visited(quitter, at));
     }
+  }
+
+  private Measure meantAtHome() {
+    return site.meter.atHome(workload.inventoryClass);
   }
 
   /** A player who is online does not log in again; only the shared objects are meant to contend. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Grant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,29 @@ class ReportTest {
     assertThat(total.p99Ms(Measure.LOCAL)).isCloseTo(1, within(0.01));
     assertThat(total.worst5s().localP99Ms()).isCloseTo(80, within(0.8));
     assertThat(total.worst5s().fromEpochSecond()).isEqualTo(126);
+  }
+
+  @Test
+  void protectedAndStrandedActivationsAreCountedApartFromLocalOnes() {
+    var meter = new Meter();
+    long start = System.nanoTime();
+    meter.measure(new Meter.Timing(start, start + 10, 100));
+    meter.done(Measure.of(Grant.getDefaultInstance()), start);
+    meter.refused(Measure.LOCAL, start, Failure.newBuilder().setCode(ErrorCode.STRANDED).build());
+    meter.refused(
+        Measure.of(Grant.newBuilder().setNeedsStanding(true).build()),
+        start,
+        Failure.newBuilder().setCode(ErrorCode.UNAVAILABLE).build());
+    Results results = Results.empty();
+    results.add("use", meter.tally());
+
+    Report.Point second = Report.of(results).series().getFirst();
+
+    assertThat(List.of(second.granted(), second.refused(), second.stranded())).containsOnly(1L);
+    assertThat(second.localP99Next5sMs()).isLessThan(60_000);
+    assertThat(second.protectedP99Next5sMs()).isGreaterThanOrEqualTo(60_000);
+    assertThat(second.offeredP99Next5sMs()).isGreaterThanOrEqualTo(60_000);
+    assertThat(Report.of(results).total().waits().get("offered").count()).isEqualTo(2);
   }
 
   @Test

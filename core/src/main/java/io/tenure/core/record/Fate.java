@@ -15,7 +15,9 @@ public enum Fate {
    * older copy, like those that an operator has kept at the receiver.
    */
   KEPT,
-  /** The same, but it may also have gone on to a seat that has lost it since the operator's word. */
+  /**
+   * The same, but it may also have gone on to a seat that has lost it since the operator's word.
+   */
   HELD_BACK,
   LOST;
 

@@ -33,7 +33,13 @@ class FateTest {
           MOVED   | HELD    | false | SHARD          | NOTHING        | LOST        | LOST
           """)
   void isDecidedByThoseAlone(
-      Head.Kind kind, Head.Kind carrying, boolean lost, Loss atReceiver, Loss atOther, Fate fate, Fate onceAgreed) {
+      Head.Kind kind,
+      Head.Kind carrying,
+      boolean lost,
+      Loss atReceiver,
+      Loss atOther,
+      Fate fate,
+      Fate onceAgreed) {
     Head latest =
         Head.newBuilder()
             .setKind(kind)
@@ -45,6 +51,7 @@ class FateTest {
     IntFunction<Loss> atSeat = seat -> seat == RECEIVER ? atReceiver : atOther;
 
     assertThat(Fate.of(latest, atSeat, IntStream.of(RECEIVER, 2), () -> false)).isEqualTo(fate);
-    assertThat(Fate.of(latest, atSeat, IntStream.of(RECEIVER, 2), () -> true)).isEqualTo(onceAgreed);
+    assertThat(Fate.of(latest, atSeat, IntStream.of(RECEIVER, 2), () -> true))
+        .isEqualTo(onceAgreed);
   }
 }

@@ -89,7 +89,8 @@ class KeptArrivalTest {
     assertThat(notes())
         .anyMatch(
             note ->
-                note.contains("inventory objects") && note.endsWith("--keep-older` at a host of a"));
+                note.contains("inventory objects")
+                    && note.endsWith("--keep-older` at a host of a"));
     keepOlder();
     assertThat(notes()).noneMatch(note -> note.contains("inventory objects"));
     assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("sword");

@@ -59,7 +59,8 @@ public record HeldBack(Seat holder, String className, String loser) {
             seat ->
                 rebuilds.stream()
                     .anyMatch(each -> Rebuilds.mayHaveSentTo(each, chain.getTable(), seat)))
-        .map(seat -> new HeldBack(Seats.holder(configuration, chain), className, seat.getCluster()));
+        .map(
+            seat -> new HeldBack(Seats.holder(configuration, chain), className, seat.getCluster()));
   }
 
   /** Such a state stays until it is claimed, however long ago the handover ended. */
