@@ -40,7 +40,7 @@ A minted id's tombstone could never be claimed, so nobody but its last owner cou
 
 ## What is left
 
-A caller that repeats an `UNKNOWN` erasure under a new number, or a new position, also erases an object that was made under that name meanwhile. It has asked for that, and has yet to be told that the first try worked.
+A repeat under a new position [erased the next object](bug-erase-repeat-erases-twice.md), and no longer does. A caller that repeats an `UNKNOWN` erasure from a new session may still erase an object that was made under that name meanwhile. It has asked for that, and has yet to be told that the first try worked.
 
 ## Cost
 

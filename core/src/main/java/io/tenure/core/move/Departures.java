@@ -232,6 +232,9 @@ public final class Departures {
     if (Announcements.isPrefetch(fetch.getClaim())) {
       requireUnwanted(record);
     }
+    if (fetch.getMayRepeatErasure()) {
+      Grants.spareLaterObject(head);
+    }
     Supplier<Async<ClusterAnswer>> go =
         () -> {
           waiters.requireTurn(record.served(), record.seat(), fetch.getClaim());

@@ -230,6 +230,7 @@ final class Search {
             .setSpell(isHere(lead) ? served.primary().firstTerm() : 0)
             .setFromAnySeat(true)
             .setAsksAgain(true)
+            .setMayRepeatErasure(parts.grants().mayRepeatErasure(served, claim))
             .setClaim(claimNow());
     var request = fence.request(served.table(), lead.seat(), claim.getId()).setFetch(fetch);
     return await(

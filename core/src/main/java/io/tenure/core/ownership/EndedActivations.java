@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
@@ -31,6 +32,9 @@ import java.util.function.Supplier;
  * <p>A caller that gives no dates has its withdrawals stored in the shard instead. Its claims are
  * no older than its session. If even that is too old, a claim is served all the same, and the
  * session's next renewal lists the grant as doubted.
+ *
+ * <p>An erasure ends itself, and its caller may not have heard. So a new date says nothing of it,
+ * and it counts as {@linkplain #mayHaveErased no later than its session}.
  */
 public final class EndedActivations {
   /** Two generations make at least four minutes of a host's planned load, in a megabyte. */
@@ -52,11 +56,23 @@ public final class EndedActivations {
   private OptionalLong olderBefore = OptionalLong.of(0);
 
   private long forgottenBefore;
+
+  /** Above the date of every claim whose record a loss may have taken, unseen by {@link #add}. */
+  private long lostBefore;
+
   private Async<Done> dating = Async.DONE;
 
   public EndedActivations(Probe probe, ConfigView configView) {
     this.probe = probe;
     this.configView = configView;
+    configView
+        .views()
+        .onChange(
+            (last, next) -> {
+              if (last.group().configuration().getEra() != next.group().configuration().getEra()) {
+                lostBefore = next.position() + 1;
+              }
+            });
   }
 
   /**
@@ -70,7 +86,7 @@ public final class EndedActivations {
       Claimant claimant,
       long position,
       Supplier<Async<Grant.Builder>> claim) {
-    long knownSince = Math.max(forgottenBefore, served.sincePosition());
+    long knownSince = knownSince(served);
     if (position > 0 && position < knownSince) {
       probe.count("claim_too_old");
       throw new Refusal(
@@ -137,6 +153,22 @@ public final class EndedActivations {
   boolean contains(ServedShard served, String id, Claimant claimant) {
     long fingerprint = fingerprint(served, id, claimant);
     return newer.contains(fingerprint) || older.contains(fingerprint);
+  }
+
+  /** Whether the claim is an erasure that could have taken effect without this host knowing. */
+  boolean mayHaveErased(ServedShard served, Activate claim) {
+    if (!claim.getErase()) {
+      return false;
+    }
+    long opened = Ids.positionOf(claim.getSession());
+    int seat = Ids.seatOf(claim.getSession());
+    return opened < knownSince(served)
+        || (opened < lostBefore
+            && configView.losses().mayHaveTaken(served.table(), seat, claim.getId()));
+  }
+
+  private long knownSince(ServedShard served) {
+    return Math.max(forgottenBefore, served.sincePosition());
   }
 
   private void doubt(ServedShard served, String id, Claimant claimant, long epoch) {

@@ -94,6 +94,30 @@ public final class Grants {
     }
   }
 
+  /** Whether the claim is an erasure that only the record can show to be no repeat. */
+  public boolean mayRepeatErasure(ServedShard served, Activate claim) {
+    return endedActivations.mayHaveErased(served, claim);
+  }
+
+  /** Refuses such an erasure if the head may be of an object that was made after its first try. */
+  public static void spareLaterObject(Head head) {
+    if (Stamps.mayFollowErasure(head)) {
+      throw new Refusal(
+          ErrorCode.STALE_EPOCH,
+          "the name has been erased or lost before, so this call may have succeeded already; to"
+              + " erase what the name has now, call from a new session, or activate it and delete it"
+              + " with erase");
+    }
+  }
+
+  /** Refuses a claim that may not replace this head, as it is over. */
+  private void requireOpen(SeatRecord record, Head replaced, Activate claim) {
+    requireOpen(record.served(), claim);
+    if (mayRepeatErasure(record.served(), claim)) {
+      spareLaterObject(replaced);
+    }
+  }
+
   /** The record is about to forget its last activation, of which a copy may still be on its way. */
   public void rememberLast(SeatRecord record) {
     Head head = record.head();
@@ -134,7 +158,7 @@ public final class Grants {
       record.countersignAtStandby();
       return repeat(record, claim).then(grant -> secured(record, grant));
     }
-    requireOpen(record.served(), claim);
+    requireOpen(record, record.head(), claim);
     if (mayReplace(record.head(), claim)) {
       return follows(record.head(), claim) ? replace(record, claim) : Async.refused(ended());
     }
@@ -187,7 +211,7 @@ public final class Grants {
   /** Installs an object that has just arrived and grants it, in one commit. */
   public Async<Grant.Builder> install(
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
-    requireOpen(record.served(), claim);
+    requireOpen(record, arrived, claim);
     rememberLast(record);
     Head.Builder next = ownedBy(arrived.toBuilder(), claim);
     return record
@@ -216,11 +240,12 @@ public final class Grants {
     if (isLost(tombstone, claim)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
       fresh.setPostsAfterMs(PostFence.afterALoss(configView.group().configuration()).stored());
+      Stamps.noteLoss(record, fresh);
     }
     if (!claim.getErase()) {
       return install(record, fresh.build(), ByteString.EMPTY, claim);
     }
-    requireOpen(record.served(), claim);
+    requireOpen(record, tombstone, claim);
     rememberLast(record);
     return OwnerCalls.commitTombstone(record, ownedBy(fresh, claim), true)
         .map(_ -> describe(record.head(), ByteString.EMPTY));

@@ -27,6 +27,20 @@ public final class Stamps {
     return head.getKind() == Head.Kind.DELETED && of(head).getErasedMs() > 0;
   }
 
+  /** Whether this may be what became of the name after an erasure, which has not erased it. */
+  public static boolean mayFollowErasure(Head head) {
+    Stamp stamp = of(head);
+    return !(head.getKind() == Head.Kind.DELETED && stamp.getCause() == Stamp.Cause.ERASE)
+        && (stamp.getErasedMs() > 0 || stamp.getAfterLoss() || head.getLost());
+  }
+
+  /** Notes that the draft begins its name again after a loss. */
+  public static void noteLoss(SeatRecord record, Head.Builder draft) {
+    if (record.configView().groupRuns(Release.V0_5)) {
+      draft.setStamp(of(draft).toBuilder().setAfterLoss(true).build().toByteString());
+    }
+  }
+
   /** For a new version or a tombstone, made by the draft's session if it has one. */
   public static Head.Builder version(SeatRecord record, Head.Builder draft, Stamp.Cause cause) {
     Sessions.Session writer = sessionOf(record, draft);
@@ -73,7 +87,7 @@ public final class Stamps {
     if (cause == Stamp.Cause.ERASE) {
       draft.clearErasureNoted();
     }
-    stamp.setWriter(writer).setPrincipal(principal);
+    stamp.setWriter(writer).setPrincipal(principal).setAfterLoss(before.getAfterLoss());
     Feed feed = record.served().feed();
     if (feed != null) {
       stamp.setEntry(entry(record, feed, draft, before).setTimeMs(stamp.getTimeMs()));

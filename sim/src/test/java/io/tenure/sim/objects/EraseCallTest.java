@@ -127,13 +127,86 @@ final class EraseCallTest {
     Request.Builder erasure = erasure("a", RACK, "ann");
     assertThat(stage.raw("a", erasure).hasErased()).isTrue();
     stage.put("a", RACK, "ann", "another");
-    for (var host : stage.group.hosts("a")) {
-      host.restart();
-      stage.run(10);
-    }
+    failOver("a");
 
     assertThat(stage.raw("a", erasure).getFailure().getPosition()).isPositive();
     assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "inventory, a, 1",
+    "inventory, b, 1",
+    "escrow, b, 1",
+    "inventory, a, 2",
+    "inventory, b, 2"
+  })
+  void aRepeatThatIsDatedAnewAfterAFailoverSparesALaterObject(
+      String className, String at, int rounds) {
+    stage.put("a", className, "ann", "me");
+    Request.Builder erasure = erasure("a", className, "ann");
+    assertThat(stage.raw("a", erasure).hasErased()).isTrue();
+    for (int round = 1; round < rounds; round++) {
+      stage.put(at, className, "ann", "between");
+      assertThat(stage.raw(at, erasure(at, className, "ann")).hasErased()).isTrue();
+    }
+    stage.put(at, className, "ann", "another");
+    failOver("a");
+    Hold owner = stage.holdDeaf(at, className, "ann");
+
+    assertThat(redated("a", erasure).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    Response read = stage.raw(at, Request.newBuilder().setRead(owner));
+    assertThat(read.getContents().getState().toStringUtf8()).isEqualTo("another");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatSparesALaterObjectWhoseClusterHasLeft(boolean abandoned) {
+    Request.Builder erasure = erasure("b", RACK, "ann");
+    assertThat(stage.raw("b", erasure).hasErased()).isTrue();
+    stage.put("a", RACK, "ann", "another");
+    if (abandoned) {
+      abandon();
+      Request.Builder anew = erasure("c", RACK, "ann");
+      anew.getActivateBuilder().setErase(false).setCreate(true).setAcceptLoss(true);
+      assertThat(stage.raw("c", anew).getGrant().getCreated()).isTrue();
+    } else {
+      stage.retire("c", "a", "c");
+      stage.awaitHandover("a");
+    }
+    failOver("b");
+
+    assertThat(redated("b", erasure).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo(abandoned ? "" : "another");
+  }
+
+  @Test
+  void aSessionThatIsOlderThanThePrimaryErasesAnObjectOnceAndRepeatsThat() {
+    stage.put("b", RACK, "ann", "me");
+    Request.Builder erasure = erasure("a", RACK, "ann");
+    failOver("a");
+
+    Response first = redated("a", erasure);
+    assertThat(first.hasErased()).isTrue();
+
+    failOver("a");
+    assertThat(redated("a", erasure).getErased()).isEqualTo(first.getErased());
+  }
+
+  @Test
+  void aNewSessionErasesTheLaterObjectThatARepeatSpared() {
+    Request.Builder erasure = erasure("a", RACK, "ann");
+    assertThat(stage.raw("a", erasure).hasErased()).isTrue();
+    stage.put("a", RACK, "ann", "another");
+    failOver("a");
+    assertThat(redated("a", erasure).getFailure().getMessage()).contains("new session");
+
+    stage.killClient("a");
+
+    assertThat(stage.raw("a", erasure("a", RACK, "ann")).hasErased()).isTrue();
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("NOT_FOUND");
   }
 
   @ParameterizedTest
@@ -207,6 +280,20 @@ final class EraseCallTest {
 
     assertThat(apiLevel()).isEqualTo(Requests.LEVEL_OF_0_5);
     assertThat(stage.raw("a", erasure("a", RACK, "ann")).hasErased()).isTrue();
+  }
+
+  private void failOver(String cluster) {
+    for (var host : stage.group.hosts(cluster)) {
+      host.restart();
+      stage.run(10);
+    }
+  }
+
+  /** Repeats the call with the position that its refusal gives, as a client must. */
+  private Response redated(String cluster, Request.Builder call) {
+    long position = stage.raw(cluster, call).getFailure().getPosition();
+    assertThat(position).isPositive();
+    return stage.raw(cluster, call.setPosition(position));
   }
 
   private int apiLevel() {
