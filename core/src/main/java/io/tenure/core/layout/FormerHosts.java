@@ -3,6 +3,8 @@ package io.tenure.core.layout;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
+import io.tenure.placement.Policy;
+import io.tenure.placement.Site;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,7 +19,7 @@ record FormerHosts(Table table, Terrain terrain, Absences.Outlook absent, Ramp.A
     boolean whole =
         hosts.size() == table.policy().replicas() && shard.getCompleteList().containsAll(hosts);
     for (String host : withOldCopies(shard, hosts)) {
-      if (!whole && isAwaited(shard, host)) {
+      if (!whole && isAwaited(shard, host) && couldSpareACopy(shard, hosts, host)) {
         next.addAwaited(host);
       } else if (keepsItsCopy(shard, host)) {
         next.addKeeping(host);
@@ -48,6 +50,22 @@ record FormerHosts(Table table, Terrain terrain, Absences.Outlook absent, Ramp.A
   private boolean isAwaited(ShardState shard, String host) {
     return !shard.getPlacement().getKeepingList().contains(host)
         && (terrain.well(host) ? ages.filling(host) : absent.awaited().contains(host));
+  }
+
+  /** Whether it could take the place of a host that has yet to be filled, if there is one. */
+  private boolean couldSpareACopy(ShardState shard, List<String> hosts, String host) {
+    List<String> unfilled =
+        hosts.stream().filter(each -> !shard.getCompleteList().contains(each)).toList();
+    return unfilled.isEmpty() || unfilled.stream().anyMatch(each -> isAsGood(hosts, each, host));
+  }
+
+  private boolean isAsGood(List<String> hosts, String out, String in) {
+    List<Site> now = terrain.sites(hosts);
+    List<Site> then = terrain.sites(hosts.stream().map(h -> h.equals(out) ? in : h).toList());
+    Policy policy = table.policy();
+    return policy.broken(then) == null
+        && policy.bent(then).size() <= policy.bent(now).size()
+        && table.domains().stream().allMatch(domain -> domain.count(then) >= domain.count(now));
   }
 
   private boolean keepsItsCopy(ShardState shard, String host) {

@@ -44,6 +44,10 @@ record History(List<TermSpan> spans) {
             .toList());
   }
 
+  boolean has(long term) {
+    return spans.stream().anyMatch(span -> span.getTerm() == term);
+  }
+
   /** The positions at which a term after that one may have acknowledged a whole record. */
   Ranges savedAfter(long term) {
     Ranges saved = Ranges.NONE;

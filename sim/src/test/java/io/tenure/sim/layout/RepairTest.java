@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   @ParameterizedTest
@@ -43,6 +44,22 @@ class RepairTest {
         .as("objects whose state was written again")
         .noneMatch(object -> written.indexOf(rig.state(object).toString(ISO_8859_1)) >= 0);
     rig.assertNothingLost();
+  }
+
+  /** Hosts h1 and h4 share a rack, so h4's return can spare h2 no copy once h1 stands in for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {BY_RACK, "freedisk > 1MiB"})
+  void noCopyWaitsForAHostThatCouldNotTakeItsPlace(String rule) {
+    Rig rig = Rig.of(4, 3, 8, rule).populate(32, 100).settle();
+    rig.host("h2").kill();
+    rig.world.runFor(ofSeconds(70));
+    rig.holdAll(rig.group.client("use"));
+    rig.host("h4").kill();
+    rig.world.runFor(ofSeconds(2));
+    rig.host("h2").start();
+    rig.world.runFor(ofSeconds(3));
+
+    assertThat(rig.shards()).allMatch(shard -> shard.getCompleteList().contains("h2"));
   }
 
   /** The deletes would take the horizon past its copies, if that did not wait for it. */

@@ -353,6 +353,28 @@ class RebuildTest {
   }
 
   @Test
+  void aSurvivorThatLeftAShardBeforeItsFirstRecordKeepsWhatWasSavedSinceItsReturn() {
+    begin(3, "a");
+    stage.await(stage.client("a").session());
+    deafenTheSurvivor();
+    // These are never acknowledged, and commit once the survivor has been left out.
+    IDS.forEach(_ -> stage.client("a").mint("inventory"));
+    stage.world.runFor(Duration.ofMillis(20));
+    goAway();
+    SimNetwork.Fault uncopied =
+        stage.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    survivor.start();
+    stage.run(8);
+    IDS.forEach(id -> stage.put("a", "inventory", id, "sword"));
+    destroyTheOthers();
+    uncopied.heal();
+    recover();
+
+    assertThat(survivor.get().shards().unavailable()).isEmpty();
+    assertThat(IDS).allMatch(id -> stage.get("a", "inventory", id).equals("sword"));
+  }
+
+  @Test
   void whatItHadYetToCopyMayBeADepartureForAClusterSinceRetired() {
     begin(3, "a", "b", "c");
     IDS.forEach(id -> stage.put("a", "inventory", id, "old"));
