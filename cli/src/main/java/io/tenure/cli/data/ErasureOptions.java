@@ -156,6 +156,20 @@ final class ErasureOptions {
     return harms;
   }
 
+  /**
+   * Before 0.5.0, an erasure could succeed while only its own cluster knew of it. Only a backup of
+   * that time can have such an object, and only a loss can have taken its tombstone.
+   */
+  void requireNoneForgotten(BackupFolder.Manifest backup, @Nullable Origin target, List<String> classesWithLosses) {
+    Origin origin = backup.origin();
+    boolean durable = origin != null && origin.durableErasures() != null;
+    if (!durable && !isElsewhere(backup, target) && !classesWithLosses.isEmpty()) {
+      requireRevival(
+          "the backup is from before the whole group ran 0.5.0, so erasures in %s since then may have been lost with their cluster or shard"
+              .formatted(String.join(", ", classesWithLosses)));
+    }
+  }
+
   private void requireRevival(@Nullable String doubt) {
     if (!revive) {
       throw CommandFailure.refused(doubt + WAY_OUT);

@@ -102,6 +102,20 @@ class ReleasedDataTest {
   }
 
   @Test
+  void anOlderBackupIsRefusedWhereALossMayHaveTakenErasures() throws IOException {
+    unpack(AFTER_A_LOSS.resolve("0.4.0.zip"));
+    try (Lab lab = up(QUICK_TO_ABANDON)) {
+      assertOnlyWhatJpnHadIsLost(lab);
+      var operator = new Terminal(lab.host("use/h1"));
+      String restore = "restore --overwrite " + backup();
+
+      until(() -> assertThat(operator.refused(restore + " --dry-run")).contains("erasures in", "inventory", "--revive-erased"));
+      until(() -> operator.run(restore + " --revive-erased"));
+      assertOnlyWhatJpnHadIsLost(lab);
+    }
+  }
+
+  @Test
   void aBackupThatDoesNotSayWhatWasLostNeedsForce() throws IOException {
     unpack(AFTER_A_LOSS.resolve("0.3.0.zip"));
     try (Lab lab = anotherGroup()) {
@@ -138,16 +152,8 @@ class ReleasedDataTest {
 
   @Test
   void anUpgradedGroupAcceptsUnboundCertificatesUntilTheyAreReissued() throws IOException {
-    unpack(FIXTURES.resolve("0.4.1.zip"));
     Path certs = folder.resolve("certs");
-    var life = Duration.ofDays(90);
-    String shared =
-        Authority.create(certs, life)
-            .issue(new Identity(Kind.HOST, "all"), List.of("127.0.0.1"), Instant.now().plus(life))
-            .text();
-    for (String cluster : CLUSTERS) {
-      Files.writeString(certs.resolve("host-" + cluster + "-h1.pem"), shared);
-    }
+    String shared = unpackWithOneCertificate(certs);
     try (Lab lab = up(TOPOLOGY + "tls: true")) {
       var operator = new Terminal(lab.host("use/h1"));
       String tls = " --tls " + lab.host("use/h1").tls();
@@ -155,10 +161,7 @@ class ReleasedDataTest {
       assertThat(operator.run("status" + tls)).contains("tenure certs reissue");
       for (String cluster : CLUSTERS) {
         until(() -> assertThat(operator.refused(reissue)).contains(cluster + "/h1.pem"));
-        Files.move(
-            certs.resolve("reissued/" + cluster + "/h1.pem"),
-            certs.resolve("host-" + cluster + "-h1.pem"),
-            StandardCopyOption.ATOMIC_MOVE);
+        installReissued(certs, cluster);
       }
       until(() -> operator.run(reissue));
 
@@ -172,6 +175,42 @@ class ReleasedDataTest {
       }
       until(() -> operator.run("config retire jpn --wait" + tls));
     }
+  }
+
+  @Test
+  void reissuingWaitsForARetiredClusterThatStillHasObjects() throws IOException {
+    Path certs = folder.resolve("certs");
+    unpackWithOneCertificate(certs);
+    try (Lab lab = up(QUICK_TO_ABANDON + "tls: true")) {
+      var operator = new Terminal(lab.host("use/h1"));
+      String tls = " --tls " + lab.host("use/h1").tls();
+      String reissue = "certs reissue --dir " + certs + tls;
+      until(() -> assertThat(operator.refused(reissue)).contains("use/h1.pem", "deu/h1.pem", "jpn/h1.pem"));
+      lab.kill("jpn/h1");
+      for (String cluster : List.of("use", "deu")) {
+        installReissued(certs, cluster);
+      }
+      until(() -> operator.run("config retire jpn --strand" + tls));
+
+      until(() -> assertThat(operator.refused(reissue)).contains("jpn gave no answer", "--force"));
+    }
+  }
+
+  private String unpackWithOneCertificate(Path certs) throws IOException {
+    unpack(FIXTURES.resolve("0.4.1.zip"));
+    var life = Duration.ofDays(90);
+    String shared =
+        Authority.create(certs, life)
+            .issue(new Identity(Kind.HOST, "all"), List.of("127.0.0.1"), Instant.now().plus(life))
+            .text();
+    for (String cluster : CLUSTERS) {
+      Files.writeString(certs.resolve("host-" + cluster + "-h1.pem"), shared);
+    }
+    return shared;
+  }
+
+  private static void installReissued(Path certs, String cluster) throws IOException {
+    Files.move(certs.resolve("reissued/"+cluster+"/h1.pem"), certs.resolve("host-" + cluster + "-h1.pem"), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void assertEachTransferWasMadeOnce(Lab lab) {

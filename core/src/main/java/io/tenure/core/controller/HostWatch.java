@@ -178,7 +178,7 @@ final class HostWatch {
             && beat.getEra() < identity.era()
             && !roster.hasDisk(from.name(), beat.getDisk());
     if (missedRecovery || roster.isLost(beat.getDisk())) {
-      return "an operator declared it lost; start it with an empty data folder";
+      return "an operator removed it or declared it lost; start it with an empty data folder";
     }
     var release = new Release(beat.getRelease());
     if (!release.atLeast(floor.get())) {

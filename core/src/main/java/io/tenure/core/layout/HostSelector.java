@@ -38,7 +38,7 @@ record HostSelector(String tag, String value) {
     if (found.isEmpty()) {
       throw new Refusal(
           ErrorCode.INVALID,
-          "cluster %s has no host or rack '%s'; 'tenure status' lists them. For another cluster's, name one of its hosts with --host"
+          "cluster %s has no host or rack '%s'; 'tenure status --all' lists them. For another cluster's, name one of its hosts with --host"
               .formatted(cluster, text));
     }
     return found.getFirst();

@@ -87,14 +87,21 @@ public final class BackupRoutes implements RouteSet {
       @Nullable List<LostIds> lostIds,
       @Nullable Origin origin) {}
 
-  /** A group, and the archives that list what it has erased so far. From release 0.4.0. */
-  public record Origin(String group, List<PurgeRoutes.ErasureList> erasures) {
-    static Origin of(Configuration configuration) {
+  /**
+   * A group, and the archives that list what it has erased so far. From release 0.4.0.
+   *
+   * @param durableErasures from now on, no erasure succeeds before the directory knows of it. Null
+   *     until every host runs 0.5.0, as older commands refuse the key
+   */
+  public record Origin(
+      String group, List<PurgeRoutes.ErasureList> erasures, @Nullable Boolean durableErasures) {
+    static Origin of(Configuration configuration, GroupView group) {
       return new Origin(
           Ids.groupTag(configuration.getGroup()),
           configuration.getErasuresList().stream()
               .map(each -> new PurgeRoutes.ErasureList(each.getId(), each.getPlace()))
-              .toList());
+              .toList(),
+          group.runs(Release.V0_5) ? Boolean.TRUE : null);
     }
   }
 
@@ -183,7 +190,8 @@ public final class BackupRoutes implements RouteSet {
                 "a tenure command before 0.3.1 cannot record what is lost; use that of "
                     + node.ports().release());
           }
-          return backups.cut().map(BackupRoutes::taken);
+          GroupView beforeTheCut = node.loop().views().current().group();
+          return backups.cut().map(cut -> taken(cut, beforeTheCut));
         });
     router.post(
         "/v1/backup/page",
@@ -306,7 +314,7 @@ public final class BackupRoutes implements RouteSet {
     return pages;
   }
 
-  private static Taken taken(Backups.Taken cut) {
+  private static Taken taken(Backups.Taken cut, GroupView group) {
     Configuration under = cut.configuration();
     return new Taken(
         cut.id(),
@@ -318,7 +326,7 @@ public final class BackupRoutes implements RouteSet {
         cut.sources(),
         cut.holders(),
         cut.lostIds(),
-        Origin.of(under));
+        Origin.of(under, group));
   }
 
   private static Standing standing(Configuration held, Restores restores, GroupView group) {
@@ -329,7 +337,7 @@ public final class BackupRoutes implements RouteSet {
         homes,
         held.getEra(),
         group.runs(Release.V0_4),
-        Origin.of(held),
+        Origin.of(held, group),
         held.getClassesList().stream().map(each -> each.getName()).toList(),
         group.runs(Release.V0_4_1) ? restores.classesWithLostMarks() : null);
   }

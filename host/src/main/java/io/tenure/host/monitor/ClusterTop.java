@@ -14,6 +14,7 @@ import io.tenure.core.wire.TopRequest;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -121,12 +122,15 @@ public final class ClusterTop {
     }
     double paused = longestDuring(call, minutes, Top.Minute::longestPauseMs);
     double synced = longestDuring(call, minutes, Top.Minute::longestSyncMs);
-    if (call.stage() != Top.Stage.DISK && paused >= call.stageMs() / 2 && paused > synced) {
-      return String.format(Locale.ROOT, "it stood still for %.0f ms", paused);
+    // A minute's figures cannot say which of the two this call met, so it names both.
+    var causes = new ArrayList<String>();
+    if (synced >= call.stageMs() / SYNCS_IN_A_SAVE) {
+      causes.add(String.format(Locale.ROOT, "its disk took up to %.0f ms to sync", synced));
     }
-    return synced >= call.stageMs() / SYNCS_IN_A_SAVE
-        ? String.format(Locale.ROOT, "its disk took up to %.0f ms to sync", synced)
-        : null;
+    if (call.stage() != Top.Stage.DISK && paused >= call.stageMs() / 2 && paused > synced) {
+      causes.add(String.format(Locale.ROOT, "it stood still for %.0f ms", paused));
+    }
+    return causes.isEmpty() ? null : String.join(", and ", causes);
   }
 
   private static double longestDuring(

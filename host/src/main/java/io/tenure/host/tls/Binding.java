@@ -105,7 +105,7 @@ public final class Binding {
     }
     var answers = new ArrayList<Async<Boolean>>();
     for (Status.Cluster cluster : status.clusters()) {
-      if (cluster.hosts().isEmpty() && cluster.state().equals("joined")) {
+      if (cluster.hosts().isEmpty() && isNeeded(cluster, status)) {
         found.silent().add(cluster.name());
       }
       for (var member : cluster.hosts()) {
@@ -128,6 +128,12 @@ public final class Binding {
       }
     }
     return Async.all(answers).map(_ -> found);
+  }
+
+  /** A retired cluster that has not handed everything over must be able to return. */
+  private static boolean isNeeded(Status.Cluster cluster, Status status) {
+    return cluster.state().equals("joined")
+        || (cluster.state().equals("retired") && !status.safeToSwitchOff().contains(cluster.name()));
   }
 
   private Async<Survey> end(Survey found, boolean force, String author) {

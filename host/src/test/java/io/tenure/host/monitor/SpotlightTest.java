@@ -154,6 +154,23 @@ class SpotlightTest {
     assertThat(all.slowest().getFirst().cause()).isEqualTo("its disk took up to 140 ms to sync");
   }
 
+  @Test
+  void aPauseInTheSameMinuteDoesNotHideASlowDisk() {
+    Call save = begin("ann");
+    clock.run(300);
+    waited(Awaited.REPLICA, "h3", save.admittedNanos, 0);
+    end(save);
+    Top own = spotlight.top(HOUR_MS);
+    Spotlight third = spotlight("h3");
+    third.waited(Awaited.DISK, clock.nanos - MILLISECONDS.toNanos(140));
+    clock.nanos += MILLISECONDS.toNanos(400);
+    clock.run(50);
+
+    Top all = ClusterTop.join(List.of(own, third.top(HOUR_MS)));
+
+    assertThat(all.slowest().getFirst().cause()).contains("140 ms to sync", "stood still");
+  }
+
   private Spotlight spotlight(String host) {
     return new Spotlight(
         new Peer("eu", host, 1, new Address(host + ":1")), clock, _ -> {}, log::add);
