@@ -34,15 +34,17 @@ bool has_small_answer(const Request& request) {
 
 }  // namespace
 
-Link::Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task on_quiet)
+Link::Link(Ports& ports, Home& home, Probes& probes, std::string address, Reply on_notice,
+           Task on_quiet)
     : ports_(ports),
       home_(home),
+      probes_(probes),
       address_(std::move(address)),
       on_notice_(std::move(on_notice)),
       on_quiet_(std::move(on_quiet)),
       uploads_(ports, *this),
       redial_(
-          ports, home, address_, [this](auto fresh) { take_over(std::move(fresh)); },
+          ports, home, probes, address_, [this](auto fresh) { take_over(std::move(fresh)); },
           [this](Response late) {
             if (attempts_.count(late.id()) != 0) received(std::move(late));
           }) {}
@@ -71,7 +73,7 @@ void Link::send_ahead(Outgoing call) {
     return;
   }
   if (!bypass_) {
-    bypass_ = std::make_shared<Link>(ports_, home_, address_, on_notice_, on_quiet_);
+    bypass_ = std::make_shared<Link>(ports_, home_, probes_, address_, on_notice_, on_quiet_);
     drop_bypass_when_unused();
   }
   if (bypass_->connection_ && bypass_->connection_->is_admitted()) {
@@ -100,7 +102,8 @@ void Link::drop_bypass_when_unused() {
 }
 
 void Link::ping(Reply reply) {
-  send({std::make_shared<Request>(), kPingTimeout, recipient_of(std::move(reply))});
+  auto request = std::make_shared<Request>(health_.is_good() ? Request() : probes_.ping());
+  send({request, kPingTimeout, recipient_of(std::move(reply))});
 }
 
 void Link::watch_routes() {
@@ -123,6 +126,7 @@ void Link::transmit(Outgoing call) {
   }
   const Time now = ports_.now();
   const size_t bytes = call.state_bytes();
+  probes_.sent(bytes);
   const bool bulky = bytes > 0 || !has_small_answer(request);
   attempts_.emplace_hint(
       attempts_.end(), last_id_,
@@ -149,6 +153,7 @@ void Link::received(Response response) {
   }
   redial_.cancel();
   health_.answered(ports_.now());
+  probes_.received(response);
   if (response.id() == 0) {
     on_notice_(std::move(response));
     return;
@@ -290,10 +295,9 @@ void Link::tick() {
   }
   const HostHealth::Step step = health_.tick(now, largest_upload);
   if (connection_ && connection_->is_connected()
-          ? connection_->is_admitted() && redial_.may_overtake() &&
-                health_.is_due_a_redial(largest_upload)
+          ? connection_->is_admitted() && health_.is_due_a_redial(largest_upload)
           : health_.is_due_another_dial()) {
-    redial_.dial();
+    redial_.dial(connection_ && connection_->is_admitted());
   }
   switch (step) {
     case HostHealth::Step::kWait:

@@ -17,7 +17,8 @@ namespace tenure::core {
 /// up. A call may rightly take a minute, so silence is judged by pings.
 class Link final : public Connection::Listener, public std::enable_shared_from_this<Link> {
  public:
-  Link(Ports& ports, Home& home, std::string address, Reply on_notice, Task on_quiet);
+  Link(Ports& ports, Home& home, Probes& probes, std::string address, Reply on_notice,
+       Task on_quiet);
 
   /// False from a failure until the host answers a ping, which asking now and then sends.
   bool healthy();
@@ -80,6 +81,7 @@ class Link final : public Connection::Listener, public std::enable_shared_from_t
 
   Ports& ports_;
   Home& home_;
+  Probes& probes_;
   const std::string address_;
   const Reply on_notice_;
   const Task on_quiet_;

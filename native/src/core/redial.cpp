@@ -15,36 +15,43 @@ constexpr Duration kSlowMemory = 15s;
 }  // namespace
 
 struct Redial::Dial final : Connection::Listener, std::enable_shared_from_this<Dial> {
-  explicit Dial(Redial& owner)
+  Dial(Redial& owner, bool beside)
       : redial(owner),
+        beside_another(beside),
         connection(
             std::make_shared<VettedConnection>(owner.ports_, owner.home_, owner.address_, *this)) {}
 
   void received(Response response) override {
     const auto alive = shared_from_this();
-    if (response.id() == kPing && response.has_done() && connection->is_admitted()) {
+    // A host that knows no padding has at least received it.
+    const bool carried = response.has_done() || response.failure().code() == INVALID;
+    if (response.id() != kPing || !carried || !connection->is_admitted()) {
+      redial.drop(this);
+    } else if (beside_another && !redial.may_overtake()) {
+      redial.sounded_ = true;
+      redial.drop(this);
+    } else {
       redial.dials_.clear();
       redial.take_over_(connection);
-    } else {
-      redial.drop(this);
     }
   }
   void receiving() override {}
   void closed(const std::string& /*reason*/, bool /*reached*/) override { redial.drop(this); }
 
   Redial& redial;
+  const bool beside_another;
   const std::shared_ptr<VettedConnection> connection;
 };
 
 struct Redial::Overtaken final : Connection::Listener, std::enable_shared_from_this<Overtaken> {
   Overtaken(Redial& owner, std::shared_ptr<VettedConnection> silent)
-      : redial(owner), connection(std::move(silent)), by_the_first_dial(owner.dialled_ == 1) {
+      : redial(owner), connection(std::move(silent)), may_be_slow(!owner.saw_outage_) {
     connection->hand_to(*this);
   }
 
   void received(Response response) override {
     const auto alive = shared_from_this();
-    if (by_the_first_dial) redial.slow_until_ = redial.ports_.now() + kSlowMemory;
+    if (may_be_slow) redial.slow_until_ = redial.ports_.now() + kSlowMemory;
     redial.late_(std::move(response));
   }
   void receiving() override {}
@@ -52,40 +59,43 @@ struct Redial::Overtaken final : Connection::Listener, std::enable_shared_from_t
 
   Redial& redial;
   const std::shared_ptr<VettedConnection> connection;
-  /// Otherwise there was an outage, which explains a late answer.
-  const bool by_the_first_dial;
+  const bool may_be_slow;
 };
 
-Redial::Redial(Ports& ports, Home& home, std::string address, TakeOver take_over, Reply late)
+Redial::Redial(Ports& ports, Home& home, const Probes& probes, std::string address,
+               TakeOver take_over, Reply late)
     : ports_(ports),
       home_(home),
+      probes_(probes),
       address_(std::move(address)),
       take_over_(std::move(take_over)),
       late_(std::move(late)) {}
 
 void Redial::cancel() {
   dials_.clear();
-  dialled_ = 0;
+  sounded_ = false;
 }
 
 bool Redial::may_overtake() const {
-  return !(overtaken_ && in_doubt_) && ports_.now() >= slow_until_;
+  return saw_outage_ || (!(overtaken_ && in_doubt_) && ports_.now() >= slow_until_);
 }
 
 void Redial::listen_to(std::shared_ptr<VettedConnection> silent, bool had_calls) {
   overtaken_ = std::make_shared<Overtaken>(*this, std::move(silent));
-  in_doubt_ = had_calls && overtaken_->by_the_first_dial;
+  in_doubt_ = had_calls && overtaken_->may_be_slow;
+  saw_outage_ = false;
   ports_.after(kGiveUp, [weak = overtaken_->weak_from_this()] {
     if (const auto still = weak.lock()) still->redial.stop_listening();
   });
 }
 
-void Redial::dial() {
+void Redial::dial(bool beside_another) {
+  if (beside_another && sounded_ && !may_overtake()) return;
   const auto accepted = [](const auto& dial) { return dial->connection->is_connected(); };
   if (std::any_of(dials_.begin(), dials_.end(), accepted)) return;
-  const auto& dial = dials_.emplace_back(std::make_shared<Dial>(*this));
-  dialled_++;
-  Request ping;
+  saw_outage_ = saw_outage_ || !dials_.empty();
+  const auto& dial = dials_.emplace_back(std::make_shared<Dial>(*this, beside_another));
+  Request ping = probes_.ping();
   ping.set_id(kPing);
   dial->connection->send(ping);
   ports_.after(kGiveUp, [weak = dial->weak_from_this()] {

@@ -102,7 +102,7 @@ Link* Router::link_to(const std::string& address) {
   std::shared_ptr<Link>& link = links_[address];
   if (!link) {
     link = std::make_shared<Link>(
-        ports_, home_, address, [this](Response response) { notice(std::move(response)); },
+        ports_, home_, probes_, address, [this](Response response) { notice(std::move(response)); },
         [this] { scout(); });
   }
   return link.get();

@@ -65,6 +65,7 @@ class Router {
   const std::vector<std::string> seeds_;
   const Reply on_notice_;
   Home home_;
+  Probes probes_;
   Circle circle_{ports_};
   std::map<std::string, std::shared_ptr<Link>> links_;
   /// The hosts in the routes, in their order.

@@ -205,6 +205,27 @@ TEST(Hosts, EachForgottenConnectionCostsASaveAboutASecond) {
   EXPECT_TRUE(bag.is_owned());
 }
 
+TEST(Hosts, APathThatDropsLargePacketsDelaysOneSave) {
+  Rig rig;
+  route_to(rig, 3);
+  const Result& bag = rig.activate("ada");
+  const std::string primary = rig.sent(Request::kActivate).back().host;
+  rig.narrow.insert(primary);
+  for (int saves = 0; saves < 40; saves++) {
+    const Result& write = rig.write(bag, std::string(2000, 'x'));
+    rig.run(saves == 0 ? 1600ms : 50ms);
+    ASSERT_EQ(write.code(), "OK") << saves;
+    rig.run(500ms);
+  }
+
+  rig.narrow.clear();
+  for (int saves = 0; saves < 24; saves++) {
+    rig.write(bag, std::string(2000, 'x'));
+    rig.run(500ms);
+  }
+  EXPECT_EQ(rig.sent(Request::kWrite).back().host, primary);
+}
+
 TEST(Hosts, OneThatIsNotYetVettedCannotAnswerACall) {
   Rig rig;
   rig.options.seeds = {"a:1"};

@@ -15,13 +15,15 @@ void settle(Result& result, Response verdict) {
 
 struct Rig::Socket final : core::Connection, std::enable_shared_from_this<Socket> {
   bool send(const Request& request) override {
-    if (born < rig->forgotten_before) return true;
+    jammed = jammed || (rig->narrow.count(host) != 0 && request.ByteSizeLong() > 1300);
+    if (jammed || born < rig->forgotten_before) return true;
     rig->after(
         1ms, [sent = Sent{host, request, shared_from_this()}] { sent.socket->rig->arrive(sent); });
     return true;
   }
   void close() override { listener = nullptr; }
   bool is_connected() const override { return true; }
+  bool jammed = false;
   bool is_one_of_several() const override { return false; }
 
   Rig* rig = nullptr;

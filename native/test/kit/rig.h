@@ -101,6 +101,8 @@ class Rig final : public core::Ports, private core::Clock {
   /// Hosts that answer from another model, and hosts that answer nothing.
   std::map<std::string, ModelCluster> strangers;
   std::set<std::string> silent;
+  /// A request of over 1,300 bytes to one of these hosts stops its connection for good.
+  std::set<std::string> narrow;
   /// Connections that were made before this lead nowhere, and nobody is told.
   core::Time forgotten_before = core::Time::min();
   std::map<Request::CallCase, Handler> handlers;

@@ -89,6 +89,7 @@ final class Link implements Connection.Listener {
 
   private final ClientPorts ports;
   private final Home home;
+  private final Probes probes;
   private final String address;
   private final Consumer<Response> notices;
   private final Runnable onQuiet;
@@ -117,14 +118,21 @@ final class Link implements Connection.Listener {
   private long nextProbe;
   private long heardAt;
 
-  Link(ClientPorts ports, Home home, String address, Consumer<Response> notices, Runnable onQuiet) {
+  Link(
+      ClientPorts ports,
+      Home home,
+      Probes probes,
+      String address,
+      Consumer<Response> notices,
+      Runnable onQuiet) {
     this.home = home;
+    this.probes = probes;
     this.ports = ports;
     this.address = address;
     this.notices = notices;
     this.onQuiet = onQuiet;
     uploads = new Uploads(ports, this);
-    redial = new Redial(ports, home, address, this::takeOver, this::receivedIfRenewal);
+    redial = new Redial(ports, home, probes, address, this::takeOver, this::receivedIfRenewal);
     heardAt = ports.nowNanos() - PING_TIMEOUT_NANOS;
   }
 
@@ -180,7 +188,7 @@ final class Link implements Connection.Listener {
       return;
     }
     if (bypass == null) {
-      bypass = new Link(ports, home, address, notices, onQuiet);
+      bypass = new Link(ports, home, probes, address, notices, onQuiet);
       ports.after(BYPASS_KEPT_NANOS, this::dropBypassIfUnused);
     }
     Link second = bypass;
@@ -233,6 +241,7 @@ final class Link implements Connection.Listener {
       return;
     }
     int bytes = Requests.stateBytes(request);
+    probes.sent(bytes);
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
     boolean bulky = bytes > 0 || !hasSmallAnswer(request);
     attempts.put(
@@ -304,6 +313,7 @@ final class Link implements Connection.Listener {
       return;
     }
     receiving();
+    probes.received(response);
     strikes = 0;
     heardAt = ports.nowNanos();
     if (response.getId() == 0) {
@@ -460,7 +470,7 @@ final class Link implements Connection.Listener {
   }
 
   void ping(Consumer<Response> answer) {
-    send(Request.newBuilder(), PING_TIMEOUT_NANOS, answer);
+    send(strikes == 0 ? Request.newBuilder() : probes.ping(), PING_TIMEOUT_NANOS, answer);
   }
 
   private void keepTicking() {
@@ -490,7 +500,7 @@ final class Link implements Connection.Listener {
     if (!attempts.isEmpty() || !expired.isEmpty()) {
       silentTicks++;
       if (isDueADial(largestUpload)) {
-        redial.dial();
+        redial.dial(connection != null && connection.isAdmitted());
       }
       int patience =
           Math.min((SILENT_TICKS << strikes) + 2 * slowTicks(), SILENT_TICKS << MAX_DOUBLINGS);
@@ -513,7 +523,7 @@ final class Link implements Connection.Listener {
     }
     int late = silentTicks - SILENT_TICKS - largestUpload / UPLOAD_BYTES_PER_TICK;
 
-    return connection.isAdmitted() && redial.mayOvertake() && late >= 0 && late % 2 == 0;
+    return connection.isAdmitted() && late >= 0 && late % 2 == 0;
   }
 
   /**

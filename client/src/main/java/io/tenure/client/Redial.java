@@ -2,7 +2,7 @@ package io.tenure.client;
 
 import io.tenure.client.port.ClientPorts;
 import io.tenure.client.port.Connection;
-import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * only stalled every open call.
  *
  * <p>The connection that is overtaken may only be slow, so it is listened to for a while. If it
- * answers, none is overtaken for some time, or its calls might never finish.
+ * answers, none is overtaken for some time, or its calls might never finish. An outage explains a
+ * silence, and lifts that.
  */
 final class Redial {
   /** Below that of the greeting, and above that of any call. */
@@ -26,12 +27,19 @@ final class Redial {
 
   private final ClientPorts ports;
   private final Home home;
+  private final Probes probes;
   private final String address;
 
   private final Consumer<VettedConnection> takeOver;
   private final Consumer<Response> late;
   private final List<Dial> dials = new ArrayList<>(0);
-  private int dialled;
+
+  /** A dial has gone unanswered since the last connection was overtaken. */
+  private boolean sawOutage;
+
+  /** One has answered in this silence, and was not allowed to take over. */
+  private boolean sounded;
+
   private @Nullable Overtaken overtaken;
   private long slowUntil;
 
@@ -42,6 +50,7 @@ final class Redial {
   Redial(
       ClientPorts ports,
       Home home,
+      Probes probes,
       String address,
       Consumer<VettedConnection> takeOver,
       Consumer<Response> late) {
@@ -49,24 +58,27 @@ final class Redial {
     slowUntil = ports.nowNanos();
     this.ports = ports;
     this.home = home;
+    this.probes = probes;
     this.address = address;
 
     this.takeOver = takeOver;
   }
 
   /** Does nothing once a dial has been accepted, since then it is the host that is slow. */
-  void dial() {
-    if (dials.stream().noneMatch(dial -> dial.connection.isConnected())) {
-      var dial = new Dial();
+  void dial(boolean besideAnother) {
+    boolean inVain = besideAnother && sounded && !mayOvertake();
+    if (!inVain && dials.stream().noneMatch(dial -> dial.connection.isConnected())) {
+      sawOutage |= !dials.isEmpty();
+      var dial = new Dial(besideAnother);
       dials.add(dial);
-      dialled++;
       ports.after(GIVE_UP_NANOS, dial::drop);
     }
   }
 
   /** Not while it is open whether the last one was dead, nor soon after one that was not. */
-  boolean mayOvertake() {
-    return (overtaken == null || !overtaken.inDoubt) && ports.nowNanos() - slowUntil >= 0;
+  private boolean mayOvertake() {
+    return sawOutage
+        || ((overtaken == null || !overtaken.inDoubt) && ports.nowNanos() - slowUntil >= 0);
   }
 
   /** For {@code takeOver}. */
@@ -74,6 +86,7 @@ final class Redial {
     stopListening();
     var next = new Overtaken(silent, hadCalls);
     overtaken = next;
+    sawOutage = false;
     ports.after(GIVE_UP_NANOS, next::drop);
   }
 
@@ -91,7 +104,7 @@ final class Redial {
   }
 
   void cancel() {
-    dialled = 0;
+    sounded = false;
     while (!dials.isEmpty()) {
       dials.get(0).drop();
     }
@@ -100,14 +113,13 @@ final class Redial {
   private final class Overtaken implements Connection.Listener {
     private final VettedConnection connection;
 
-    /** Otherwise there was an outage, which explains a late answer. */
-    private final boolean byTheFirstDial = dialled == 1;
+    private final boolean mayBeSlow = !sawOutage;
 
     boolean inDoubt;
 
     Overtaken(VettedConnection connection, boolean hadCalls) {
       this.connection = connection;
-      inDoubt = hadCalls && byTheFirstDial;
+      inDoubt = hadCalls && mayBeSlow;
       connection.handTo(this);
     }
 
@@ -120,7 +132,7 @@ final class Redial {
 
     @Override
     public void received(Response response) {
-      if (byTheFirstDial) {
+      if (mayBeSlow) {
         slowUntil = ports.nowNanos() + Link.SLOW_MEMORY_NANOS;
       }
       late.accept(response);
@@ -138,8 +150,11 @@ final class Redial {
   private final class Dial implements Connection.Listener {
     final VettedConnection connection = new VettedConnection(ports, home, address, this);
 
-    Dial() {
-      connection.send(Request.newBuilder().setId(PING).build());
+    private final boolean besideAnother;
+
+    Dial(boolean besideAnother) {
+      this.besideAnother = besideAnother;
+      connection.send(probes.ping().setId(PING).build());
     }
 
     void drop() {
@@ -150,13 +165,17 @@ final class Redial {
 
     @Override
     public void received(Response response) {
-      if (response.getId() == PING && response.hasDone() && connection.isAdmitted()) {
-
+      // A host that knows no padding has at least received it.
+      boolean carried = response.hasDone() || response.getFailure().getCode() == ErrorCode.INVALID;
+      if (response.getId() != PING || !carried || !connection.isAdmitted()) {
+        drop();
+      } else if (besideAnother && !mayOvertake()) {
+        sounded = true;
+        drop();
+      } else {
         dials.remove(this);
         takeOver.accept(connection);
         cancel();
-      } else {
-        drop();
       }
     }
 

@@ -40,6 +40,7 @@ final class Router {
   private final ClientPorts ports;
   private final List<String> seeds;
   private final Home home;
+  private final Probes probes = new Probes();
   private final Consumer<Response> notices;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<String, Routes.ClassRoutes> primaries = new HashMap<>();
@@ -317,6 +318,7 @@ final class Router {
   private Link link(String address) {
     return links.computeIfAbsent(
         address,
-        unused -> new Link(ports, home, address, notice -> notice(address, notice), this::scout));
+        unused ->
+            new Link(ports, home, probes, address, notice -> notice(address, notice), this::scout));
   }
 }

@@ -53,6 +53,57 @@ class RedialTest {
   }
 
   @Test
+  void aConnectionThatOnceAnsweredLateIsStillOvertakenAfterAnOutage() {
+    rig.congested = true;
+    rig.write(holding, "x");
+    Rig.Sent slow = rig.next(WRITE);
+    rig.unanswered.add(slow);
+    rig.pass(1_100);
+    rig.unanswered.remove(slow);
+    slow.succeed();
+    rig.next(WRITE).succeed();
+    rig.congested = false;
+
+    rig.forgetConnections();
+    rig.noNewConnections = true;
+    rig.write(holding, "y");
+    rig.pass(1_600);
+    rig.noNewConnections = false;
+    long ended = rig.nowNanos();
+
+    rig.next(WRITE).succeed();
+
+    assertThat(rig.nowNanos() - ended).isLessThan(1_000_000_000L);
+  }
+
+  @Test
+  void aPathThatDropsLargePacketsDelaysOneSaveAndGetsTheNextOnceItIsMended() {
+    rig.narrow.add("b:1");
+    for (int saves = 0; saves < 40; saves++) {
+      rig.write(holding, "x".repeat(2_000));
+      long began = rig.nowNanos();
+
+      Rig.Sent save = rig.next(WRITE);
+      save.succeed();
+
+      assertThat(save.host()).isEqualTo("a:1");
+      assertThat(rig.nowNanos() - began).isLessThan(saves == 0 ? 1_500_000_000L : 10_000_000L);
+      rig.pass(500);
+    }
+
+    rig.narrow.clear();
+    var hosts = new HashSet<String>();
+    for (int saves = 0; saves < 24; saves++) {
+      rig.write(holding, "x".repeat(2_000));
+      Rig.Sent save = rig.next(WRITE);
+      save.succeed();
+      hosts.add(save.host());
+      rig.pass(500);
+    }
+    assertThat(hosts).contains("b:1");
+  }
+
+  @Test
   void aHostThatHasStalledIsDialledOnlyOnceMoreAndNotAfterItAnswers() {
     var save = rig.write(holding, "x");
     Rig.Sent stalled = rig.next(WRITE);

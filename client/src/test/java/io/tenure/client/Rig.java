@@ -109,6 +109,9 @@ final class Rig implements ClientPorts {
   /** Whether connections that are made from now on get nowhere. */
   boolean noNewConnections;
 
+  /** A request of over 1,300 bytes to one of these hosts stops its connection for good. */
+  final Set<String> narrow = new HashSet<>();
+
   /** How many of the next connections lead to a host that answers only pings. */
   int blankConnections;
 
@@ -211,6 +214,7 @@ final class Rig implements ClientPorts {
     @Override
     public boolean send(Request request) {
       var sent = new Sent(host, request, listener);
+      stillborn |= narrow.contains(host) && request.getSerializedSize() > 1_300;
       if (blank && request.getCallCase() != CallCase.CALL_NOT_SET) {
         after(0, () -> sent.refuse(ErrorCode.UNAVAILABLE));
       } else if (!stillborn) {

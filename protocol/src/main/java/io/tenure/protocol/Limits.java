@@ -32,5 +32,8 @@ public final class Limits {
   /** What an object may keep beside its state: both boxes, the keys of posts, and open tickets. */
   public static final int ENVELOPE_BYTES = 448 << 10;
 
+  /** Of a ping or its answer. It fills two packets of an ordinary network. */
+  public static final int PADDING_BYTES = 3_000;
+
   private Limits() {}
 }

@@ -1,5 +1,8 @@
 package io.tenure.core.gateway;
 
+import com.google.protobuf.ByteString;
+import io.tenure.protocol.Limits;
+
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.ClosableSessions;
@@ -55,8 +58,12 @@ public final class SessionGateway implements Gateway {
         origins.requireOwn(session);
         yield sessions.close(session, principal).map(_ -> done());
       }
-      default -> Async.of(done().setOrigin(origins.own()));
+      default -> Async.of(done().setOrigin(origins.own()).setPadding(padding(request)));
     };
+  }
+
+  private static ByteString padding(Request ping) {
+    return ByteString.copyFrom(new byte[Math.clamp(ping.getAnswerPadding(), 0, Limits.PADDING_BYTES)]);
   }
 
   private static Response.Builder done() {
