@@ -160,7 +160,8 @@ final class ErasureOptions {
    * Before 0.5.0, an erasure could succeed while only its own cluster knew of it. Only a backup of
    * that time can have such an object, and only a loss can have taken its tombstone.
    */
-  void requireNoneForgotten(BackupFolder.Manifest backup, @Nullable Origin target, List<String> classesWithLosses) {
+  void requireNoneForgotten(
+      BackupFolder.Manifest backup, @Nullable Origin target, List<String> classesWithLosses) {
     Origin origin = backup.origin();
     boolean durable = origin != null && origin.durableErasures() != null;
     if (!durable && !isElsewhere(backup, target) && !classesWithLosses.isEmpty()) {

@@ -134,7 +134,10 @@ public final class RestoreCommand implements Subcommand, Runnable {
       throw CommandFailure.refused(Release.CURRENT.refusalOf("some hosts of the group"));
     }
     leaveOutErased(standing);
-    erasures.requireNoneForgotten(manifest, standing.origin(), standing.withLostMarks().stream().filter(selection::touches).toList());
+    erasures.requireNoneForgotten(
+        manifest,
+        standing.origin(),
+        standing.withLostMarks().stream().filter(selection::touches).toList());
     long objects = erasures.nameAny() ? checkAndCount() : selected;
     var ofErasures = new Harms();
     ofErasures.addObjects(

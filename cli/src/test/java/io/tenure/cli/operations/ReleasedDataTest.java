@@ -109,7 +109,10 @@ class ReleasedDataTest {
       var operator = new Terminal(lab.host("use/h1"));
       String restore = "restore --overwrite " + backup();
 
-      until(() -> assertThat(operator.refused(restore + " --dry-run")).contains("erasures in", "inventory", "--revive-erased"));
+      until(
+          () ->
+              assertThat(operator.refused(restore + " --dry-run"))
+                  .contains("erasures in", "inventory", "--revive-erased"));
       until(() -> operator.run(restore + " --revive-erased"));
       assertOnlyWhatJpnHadIsLost(lab);
     }
@@ -181,11 +184,14 @@ class ReleasedDataTest {
   void reissuingWaitsForARetiredClusterThatStillHasObjects() throws IOException {
     Path certs = folder.resolve("certs");
     unpackWithOneCertificate(certs);
-    try (Lab lab = up(QUICK_TO_ABANDON + "tls: true")) {
+    try (Lab lab = up(TOPOLOGY + "tls: true")) {
       var operator = new Terminal(lab.host("use/h1"));
       String tls = " --tls " + lab.host("use/h1").tls();
       String reissue = "certs reissue --dir " + certs + tls;
-      until(() -> assertThat(operator.refused(reissue)).contains("use/h1.pem", "deu/h1.pem", "jpn/h1.pem"));
+      until(
+          () ->
+              assertThat(operator.refused(reissue))
+                  .contains("use/h1.pem", "deu/h1.pem", "jpn/h1.pem"));
       lab.kill("jpn/h1");
       for (String cluster : List.of("use", "deu")) {
         installReissued(certs, cluster);
@@ -210,7 +216,10 @@ class ReleasedDataTest {
   }
 
   private static void installReissued(Path certs, String cluster) throws IOException {
-    Files.move(certs.resolve("reissued/"+cluster+"/h1.pem"), certs.resolve("host-" + cluster + "-h1.pem"), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        certs.resolve("reissued/" + cluster + "/h1.pem"),
+        certs.resolve("host-" + cluster + "-h1.pem"),
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void assertEachTransferWasMadeOnce(Lab lab) {

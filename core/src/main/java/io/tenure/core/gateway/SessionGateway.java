@@ -1,13 +1,12 @@
 package io.tenure.core.gateway;
 
 import com.google.protobuf.ByteString;
-import io.tenure.protocol.Limits;
-
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.Lease;
@@ -63,7 +62,8 @@ public final class SessionGateway implements Gateway {
   }
 
   private static ByteString padding(Request ping) {
-    return ByteString.copyFrom(new byte[Math.clamp(ping.getAnswerPadding(), 0, Limits.PADDING_BYTES)]);
+    return ByteString.copyFrom(
+        new byte[Math.clamp(ping.getAnswerPadding(), 0, Limits.PADDING_BYTES)]);
   }
 
   private static Response.Builder done() {

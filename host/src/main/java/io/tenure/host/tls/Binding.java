@@ -133,7 +133,8 @@ public final class Binding {
   /** A retired cluster that has not handed everything over must be able to return. */
   private static boolean isNeeded(Status.Cluster cluster, Status status) {
     return cluster.state().equals("joined")
-        || (cluster.state().equals("retired") && !status.safeToSwitchOff().contains(cluster.name()));
+        || (cluster.state().equals("retired")
+            && !status.safeToSwitchOff().contains(cluster.name()));
   }
 
   private Async<Survey> end(Survey found, boolean force, String author) {
