@@ -23,7 +23,6 @@ import io.tenure.core.handover.LooseEnds;
 import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.handover.Recopier;
-import io.tenure.core.handover.TicketSearch;
 import io.tenure.core.history.Feeds;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
@@ -47,6 +46,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.OwedWork;
 import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShards;
@@ -95,7 +95,8 @@ public final class ObjectService {
 
     var records = new SeatRecords(configView, rpc, heir, countersigns);
     new Standby(configView).serve(rpc);
-    new StateRepair(ports, configView, servedShards, rpc).serve(shards);
+    var owed = new OwedWork(ports, work);
+    new StateRepair(ports, work, configView, servedShards, rpc).serve(shards);
 
     var owners = new Owners(ports, configView);
     var announcements = new Announcements(ports.scheduler());
@@ -138,39 +139,29 @@ public final class ObjectService {
     inspector = new Inspector(configView, directory, survey);
     var transfers =
         new Transfers(
-            ports, configView, rpc, callers, records, owners, ownerCalls, directory, inspector);
-    var looseEnds = new LooseEnds(ports, configView, rpc, records, arrivals, directory);
-    var recopier = new Recopier(ports, configView, rpc, records);
+            ports,
+            configView,
+            rpc,
+            callers,
+            records,
+            owners,
+            ownerCalls,
+            directory,
+            inspector,
+            owed);
+    new LooseEnds(ports.probe(), configView, rpc, records, arrivals, directory).serve(owed);
+    new Recopier(ports, configView, rpc, records, owed).serve();
     var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
-    var chores =
-        new Chores(
-            configView, bequests, records, carrier, shipper, recopier, looseEnds, transfers::note);
+    var chores = new Chores(configView, bequests, records, carrier, shipper);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, configView);
     bulkHandover =
         new BulkHandover(
             ports, settings, work, configView, shards, servedShards, chores, notices, tally);
     housekeeper =
-        new Housekeeper(
-            ports.scheduler(),
-            new Pace(ports.scheduler(), work, Work.TIDY),
-            configView,
-            shards,
-            servedShards,
-            chores);
-    var searching = new Pace(ports.scheduler(), work, Work.BULK);
-    var ticketSearch =
-        new TicketSearch(
-            ports.scheduler(),
-            searching,
-            servedShards,
-            Transfers::hasOpenTickets,
-            transfers::admit);
-    shards.onServe(ticketSearch::searchSoon);
-    transfers.onDropped(ticketSearch::searchAgain);
-    looseEnds.onDropped(housekeeper::sweepSoon);
+        new Housekeeper(ports.scheduler(), work, configView, shards, servedShards, chores, owed);
 
     pages = new Pages(ports, configView, servedShards, rpc, arrivals);
     restorer = new Restorer(configView, rpc, records, directory, survey, inspector);

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /** What a sweep does with each record that it meets. */
@@ -32,32 +33,18 @@ public final class Chores {
   private final SeatRecords records;
   private final Carrier carrier;
   private final Shipper shipper;
-  private final LooseEnds looseEnds;
-  private final Recopier recopier;
-  private final Finding courier;
-
-  /** Shown each record that a tidying sweep leaves, on behalf of a later layer. */
-  public interface Finding {
-    void note(ServedShard served, Key key, Head head);
-  }
 
   public Chores(
       ConfigView configView,
       Bequests bequests,
       SeatRecords records,
       Carrier carrier,
-      Shipper shipper,
-      Recopier recopier,
-      LooseEnds looseEnds,
-      Finding courier) {
-    this.courier = courier;
+      Shipper shipper) {
     this.configView = configView;
     this.bequests = bequests;
     this.records = records;
     this.carrier = carrier;
     this.shipper = shipper;
-    this.looseEnds = looseEnds;
-    this.recopier = recopier;
   }
 
   /**
@@ -116,22 +103,16 @@ public final class Chores {
     };
   }
 
-  /** Removes the record if nobody can need it again, or notes a loose end in it. */
-  Pass.Chore tidy(ServedShard served) {
+  /** Removes the record if nobody can need it again, and shows the others to the listener. */
+  Pass.Chore tidy(ServedShard served, Consumer<Scanned> kept) {
     return new Pass.Chore() {
       @Override
       public boolean concerns(Scanned record) {
-        Key key = record.key();
-        if (isGarbage(served, key)) {
-          return true;
+        boolean isGarbage = isGarbage(served, record.key());
+        if (!isGarbage) {
+          kept.accept(record);
         }
-        if (key.kind() == Key.Kind.HOME) {
-          Head head = record.head(Head.getDefaultInstance());
-          looseEnds.noteStored(served, key.subject(), key.id(), head);
-          recopier.note(served, key, head);
-          courier.note(served, key, head);
-        }
-        return false;
+        return isGarbage;
       }
 
       @Override

@@ -3,12 +3,15 @@ package io.tenure.core.handover;
 import com.google.protobuf.ByteString;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Arrivals;
-import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
+import io.tenure.core.record.Debt;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.OwedWork;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -16,86 +19,87 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
-import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.IfOwned;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 
 /**
  * Finishes, a little later, what a call left behind: has a moved object collected, tells all of the
  * directory's keepers of an erasure, whose tombstone may one day be lost, and removes a deleted
- * minted id from every seat that it visited. What does not fit or keeps failing is found again by
- * the {@link Housekeeper}: garbage within the hour, and the rest, which is owed, at once.
+ * minted id from every seat that it visited. Each is a {@link Debt}.
  */
 public final class LooseEnds {
   /** Long enough that a mint sent before this one, by the same session, has arrived or given up. */
   private static final long DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** With the id of a minted object, as most are. */
-  private static final int END_BYTES = 140;
+  private static final int MOST_AT_ONCE = 512;
 
-  private static final int MAX_AT_ONCE = 1024;
-  private static final int MAX_TRIES = 5;
-
-  private final Ports ports;
+  private final Probe probe;
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Arrivals arrivals;
   private final Directory directory;
-  private final ArrayDeque<End> queue = new ArrayDeque<>();
-  private Consumer<PrimaryHandle> sweepAgain = _ -> {};
-  private int running;
-  private boolean timerSet;
-
-  private record End(
-      ServedShard served, int seat, String id, boolean isOwed, long dueNanos, int tries) {}
 
   public LooseEnds(
-      Ports ports,
+      Probe probe,
       ConfigView configView,
       ClusterRpc rpc,
       SeatRecords records,
       Arrivals arrivals,
       Directory directory) {
-    this.ports = ports;
+    this.probe = probe;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
     this.arrivals = arrivals;
     this.directory = directory;
-    records.onChange(this::noteChange);
+  }
+
+  public void serve(OwedWork owed) {
+    Debt collecting =
+        owed.open(
+            Debt.Stake.AWAITED,
+            MOST_AT_ONCE,
+            later((_, head) -> head.getCarrying() != Head.Kind.NONE),
+            this::haveCollected);
+    Debt noting =
+        owed.open(
+            Debt.Stake.AWAITED,
+            MOST_AT_ONCE,
+            later((_, head) -> isUnnotedErasure(head)),
+            (served, key) -> noteErasure(served, key.subject(), key.id()));
+    Debt forgetting =
+        owed.open(
+            Debt.Stake.GARBAGE, MOST_AT_ONCE, later(this::isForgettable), this::forgetEverywhere);
+    // Scans take any reservation: it may be from when its standbys had to take it for an object.
+    Debt reviewing =
+        owed.open(
+            Debt.Stake.GARBAGE,
+            MOST_AT_ONCE,
+            later((_, head) -> head.getReserved()),
+            (served, key) ->
+                records.enter(served, key.subject(), key.id(), Access.CURRENT, this::review));
+    records.onChange(
+        record -> {
+          collecting.review(record);
+          forgetting.review(record);
+          if (record.head().getKind() == Head.Kind.DELETED) {
+            noting.review(record);
+          }
+          if (isUnclaimed(record.head())) {
+            reviewing.review(record);
+          }
+        });
     rpc.serve(ClusterRequest.KindCase.FORGET, this::forget);
   }
 
-  /** The listener is told of a shard with something owed for which there was no room. */
-  public void onDropped(Consumer<PrimaryHandle> listener) {
-    sweepAgain = listener;
-  }
-
-  /** For a sweep. A reservation may be from when its standbys had to take it for an object. */
-  void noteStored(ServedShard served, int seat, String id, Head head) {
-    if (head.getReserved()) {
-      enqueue(served, seat, id, false, 0);
-    } else if (isUnnotedErasure(head)) {
-      enqueue(served, seat, id, true, 0);
-    } else {
-      note(served, seat, id, head);
-    }
-  }
-
-  private void noteChange(SeatRecord record) {
-    note(record.served(), record.seat(), record.id(), record.head());
-    if (record.head().getKind() == Head.Kind.DELETED && isUnnotedErasure(record.head())) {
-      enqueue(record.served(), record.seat(), record.id(), true, 0);
-    }
+  private static Debt.Due later(BiPredicate<String, Head> isOwed) {
+    return (key, head) -> isOwed.test(key.id(), head) ? DELAY_NANOS : Debt.NEVER;
   }
 
   /** The name's next object has the mark too, and may be made before the directory has heard. */
@@ -134,13 +138,6 @@ public final class LooseEnds {
         : Async.DONE;
   }
 
-  private void note(ServedShard served, int seat, String id, Head head) {
-    boolean isOwed = head.getCarrying() != Head.Kind.NONE;
-    if (isOwed || isForgettable(id, head) || isUnclaimed(head)) {
-      enqueue(served, seat, id, isOwed, 0);
-    }
-  }
-
   /** An erased id keeps its tombstone and the pointers to it, for a restore to find. */
   private boolean isForgettable(String id, Head head) {
     return head.getKind() == Head.Kind.DELETED
@@ -166,86 +163,49 @@ public final class LooseEnds {
     if (!isUnclaimed(record.head())) {
       return record.change(record.head().toBuilder(), ByteString.EMPTY);
     }
-    ports.probe().count("reservation_cancelled");
+    probe.count("reservation_cancelled");
     return record.change(record.head().toBuilder().clearReserved(), ByteString.EMPTY);
   }
 
-  /** What is owed is tried for as long as it takes, while half of the room is free for new work. */
-  private void enqueue(ServedShard served, int seat, String id, boolean isOwed, int tries) {
-    if (!served.serving()) {
-      return;
-    }
-    long room = Memory.mostNotes(ports.heapBytes(), END_BYTES);
-    if (tries < MAX_TRIES ? queue.size() < room : isOwed && queue.size() < room / 2) {
-      long dueNanos = ports.scheduler().nowNanos() + DELAY_NANOS;
-      queue.add(new End(served, seat, id, isOwed, dueNanos, tries));
-      setTimer();
-    } else if (isOwed) {
-      sweepAgain.accept(served.primary());
-    }
+  private Async<Head> currentHead(ServedShard served, Key key) {
+    return records.enter(
+        served, key.subject(), key.id(), Access.CURRENT, record -> Async.of(record.head()));
   }
 
-  private void setTimer() {
-    if (!timerSet && running < MAX_AT_ONCE && !queue.isEmpty()) {
-      timerSet = true;
-      long delayNanos = queue.element().dueNanos() - ports.scheduler().nowNanos();
-      ports.scheduler().after(Math.max(delayNanos, 5_000_000), this::startDue);
-    }
-  }
-
-  private void startDue() {
-    long now = ports.scheduler().nowNanos();
-    // A few dozen at a time, so that a backlog does not stall clients.
-    for (int i = 0; i < 64 && !queue.isEmpty() && queue.element().dueNanos() - now <= 0; i++) {
-      End end = queue.remove();
-      running++;
-      Async<Done> tied = Async.attempt(() -> tie(end));
-      tied.whenDone(
-          done -> {}, refusal -> enqueue(end.served, end.seat, end.id, end.isOwed, end.tries + 1));
-      tied.always(
-          () -> {
-            running--;
-            setTimer();
-          });
-    }
-    timerSet = false;
-    setTimer();
-  }
-
-  private Async<Done> tie(End end) {
-    long version = configView.version();
-    return records
-        .enter(end.served, end.seat, end.id, Access.CURRENT, record -> Async.of(record.head()))
+  private Async<Done> haveCollected(ServedShard served, Key key) {
+    return currentHead(served, key)
         .then(
-            head -> {
-              if (head.getCarrying() != Head.Kind.NONE) {
-                return ask(request(end, head.getMovedTo()).setCollectFrom(end.seat));
-              }
-              if (head.getReserved()) {
-                return records.enter(end.served, end.seat, end.id, Access.CURRENT, this::review);
-              }
-              if (isUnnotedErasure(head)) {
-                return noteErasure(end.served, end.seat, end.id);
-              }
-              if (!isForgettable(end.id, head)) {
-                return Async.DONE;
-              }
-              return forgetAlong(head.getTrailList(), end, head.getGeneration(), version)
-                  .then(
-                      done ->
-                          records.enter(end.served, end.seat, end.id, Access.CURRENT, this::purge));
-            });
+            head ->
+                head.getCarrying() == Head.Kind.NONE
+                    ? Async.DONE
+                    : ask(request(served, head.getMovedTo(), key).setCollectFrom(key.subject())));
   }
 
   /**
    * In the order of the trail, so that no seat forgets while another could still send it the state.
    */
-  private Async<Done> forgetAlong(List<Integer> trail, End end, long generation, long version) {
+  private Async<Done> forgetEverywhere(ServedShard served, Key key) {
+    long version = configView.version();
+    return currentHead(served, key)
+        .then(
+            head -> {
+              if (!isForgettable(key.id(), head)) {
+                return Async.DONE;
+              }
+              Async<Done> told = stillIn(version);
+              for (int seat : head.getTrailList()) {
+                told =
+                    told.then(_ -> ask(request(served, seat, key).setForget(head.getGeneration())))
+                        .then(_ -> stillIn(version));
+              }
+              return told.then(
+                  _ -> records.enter(served, key.subject(), key.id(), Access.CURRENT, this::purge));
+            });
+  }
+
+  private Async<Done> stillIn(long version) {
     requireVersion(version);
-    return trail.isEmpty()
-        ? Async.DONE
-        : ask(request(end, trail.getFirst()).setForget(generation))
-            .then(done -> forgetAlong(trail.subList(1, trail.size()), end, generation, version));
+    return Async.DONE;
   }
 
   private Async<ClusterAnswer> forget(ServedShard served, ClusterRequest remote) {
@@ -293,7 +253,7 @@ public final class LooseEnds {
         .purge()
         .map(
             purged -> {
-              ports.probe().count("minted_id_forgotten");
+              probe.count("minted_id_forgotten");
               return purged;
             });
   }
@@ -318,8 +278,8 @@ public final class LooseEnds {
                     : mark);
   }
 
-  private static ClusterRequest.Builder request(End end, int seat) {
-    return ClusterRpc.request(end.served.table(), seat, end.id);
+  private static ClusterRequest.Builder request(ServedShard served, int seat, Key key) {
+    return ClusterRpc.request(served.table(), seat, key.id());
   }
 
   private Async<Done> ask(ClusterRequest.Builder remote) {

@@ -5,7 +5,10 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
+import io.tenure.core.record.Debt;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.OwedWork;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -14,12 +17,8 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
-import io.tenure.core.work.Memory;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -27,11 +26,10 @@ import java.util.function.Predicate;
 
 /**
  * A change waits for one standby, and its head says that another may have missed it. This clears
- * that note once all have it, and sends it again if need be. What a new primary finds, or what does
- * not fit in memory, is left to the {@link Housekeeper}.
+ * that note once all have it, and sends it again if need be, which is a {@link Debt}.
  */
 public final class Recopier {
-  private static final long ROUND_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Few, as their states may be large and nobody waits for them. */
   private static final int MOST_AT_ONCE = 4;
@@ -42,8 +40,6 @@ public final class Recopier {
   /** A record that changes again within so long needs no commit for its last change's notes. */
   private static final long QUIET_NANOS = Duration.ofMillis(700).toNanos();
 
-  private static final int NOTE_BYTES = 200;
-
   private record Missed(ServedShard served, Key key) {}
 
   private record Copied(Head change, long atNanos) {}
@@ -52,30 +48,29 @@ public final class Recopier {
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final SeatRecords records;
-  private final Set<Missed> missed = new LinkedHashSet<>();
-  private final ArrayDeque<Missed> round = new ArrayDeque<>(0);
-  private final Coalesced nextRound;
+  private final Debt copying;
   private final Coalesced nextClearing;
 
   /** Each change that every standby has. */
   private final SequencedMap<Missed, Copied> copied = new LinkedHashMap<>();
 
-  private int running;
-
-  public Recopier(Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records) {
+  public Recopier(
+      Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records, OwedWork owed) {
     this.ports = ports;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
-    nextRound = new Coalesced(ports.scheduler(), ROUND_NANOS, this::beginRound);
+    copying =
+        owed.open(
+            Debt.Stake.AWAITED,
+            MOST_AT_ONCE,
+            (_, head) -> mayBeMissed(head) ? DELAY_NANOS : Debt.NEVER,
+            (served, key) -> send(new Missed(served, key)));
     nextClearing = new Coalesced(ports.scheduler(), CLEARING_NANOS, this::clearAll);
-    records.onChange(this::watch);
   }
 
-  void note(ServedShard served, Key key, Head head) {
-    if (mayBeMissed(head)) {
-      remember(new Missed(served, key));
-    }
+  public void serve() {
+    records.onChange(this::watch);
   }
 
   /** A change is acknowledged before its head says that one standby has it. */
@@ -98,49 +93,18 @@ public final class Recopier {
   }
 
   private void remember(Missed record) {
-    if (missed.size() + round.size() < Memory.mostNotes(ports.heapBytes(), NOTE_BYTES)) {
-      missed.add(record);
-      nextRound.request();
-    }
-  }
-
-  private void beginRound() {
-    if (round.isEmpty()) {
-      List<Missed> due = missed.stream().filter(each -> !mustWait(each)).toList();
-      due.forEach(missed::remove);
-      round.addAll(due);
-      startMore();
-    }
-    if (!missed.isEmpty()) {
-      nextRound.request();
-    }
-  }
-
-  private boolean mustWait(Missed record) {
-    return record.served().serving()
-        && ConfigView.standbys(currentList(record)).stream().anyMatch(rpc::seemsDark);
+    copying.owe(record.served(), record.key(), DELAY_NANOS);
   }
 
   private KeeperList currentList(Missed record) {
     return ConfigView.current(configView.chain(record.served().table(), record.key().subject()));
   }
 
-  private void startMore() {
-    while (running < MOST_AT_ONCE && !round.isEmpty()) {
-      Missed record = round.remove();
-      running++;
-      Async<Done> sent = record.served().serving() ? Async.attempt(() -> send(record)) : Async.DONE;
-      sent.whenDone(_ -> {}, _ -> remember(record));
-      sent.always(
-          () -> {
-            running--;
-            ports.scheduler().after(0, this::startMore);
-          });
-    }
-  }
-
   /** The turn ends once the copies are on their way, so that no owner waits for them. */
   private Async<Done> send(Missed record) {
+    if (ConfigView.standbys(currentList(record)).stream().anyMatch(rpc::seemsDark)) {
+      throw Refusals.unavailable("a standby seems dark");
+    }
     return records
         .enter(
             record.served(),

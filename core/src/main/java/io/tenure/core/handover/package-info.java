@@ -3,8 +3,9 @@
  * paced sweep for the rest, which also clears away what nobody needs.
  *
  * <p>On demand, the {@code Heir} asks its {@code Predecessor}. {@code BulkHandover} does the rest
- * and {@code Housekeeper} the clearing, each as a {@code Pass} of {@code Chores} over a shard.
- * {@code HandoverTally} announces a list that this cluster has swept to the end.
+ * and {@code Housekeeper} the clearing, each as a {@code Pass} of {@code Chores} over a shard. The
+ * latter's scans also find what {@code LooseEnds}, {@code Recopier} and later layers owe. {@code
+ * HandoverTally} announces a list that this cluster has swept to the end.
  *
  * <p>A list is <b>finished</b> once its holder, all its standbys, or all who are not gone have
  * swept every shard. Its members then delete their copies, and the next configuration drops it.

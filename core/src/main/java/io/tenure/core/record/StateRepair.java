@@ -16,8 +16,11 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.work.Agenda;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Empty;
 import java.util.List;
 
@@ -29,50 +32,56 @@ import java.util.List;
  * also give way to a later one, as it would if the holder had sent that.
  */
 public final class StateRepair {
-  private static final long FIRST_PAUSE_NANOS = SECONDS.toNanos(2);
-  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(64);
+  /** Lets the shard's other replicas, which are nearer, supply the record first. */
+  private static final long DELAY_NANOS = SECONDS.toNanos(2);
+
+  private static final Agenda.Terms TERMS = new Agenda.Terms(Work.OWED, 64, SECONDS.toNanos(64));
 
   private final Ports ports;
   private final ConfigView configView;
   private final ServedShards servedShards;
   private final ClusterRpc rpc;
+  private final Agenda<PrimaryHandle> damagedShards;
 
   public StateRepair(
-      Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc) {
+      Ports ports,
+      WorkScheduler work,
+      ConfigView configView,
+      ServedShards servedShards,
+      ClusterRpc rpc) {
     this.ports = ports;
     this.configView = configView;
     this.servedShards = servedShards;
     this.rpc = rpc;
+    damagedShards = new Agenda<>(ports.scheduler(), work, TERMS, this::mend);
   }
 
   /** Lends this cluster's copies to others, and mends the shards that this host comes to serve. */
   public void serve(Shards shards) {
     rpc.serve(ClusterRequest.KindCase.LEND_COPY, StateRepair::lend);
-    shards.onServe(primary -> watch(primary, FIRST_PAUSE_NANOS));
+    shards.onServe(this::watch);
   }
 
-  private void watch(PrimaryHandle primary, long pauseNanos) {
-    // The pause lets the shard's other replicas, which are nearer, supply the record first.
-    primary.onDamage(() -> ports.scheduler().after(pauseNanos, () -> mend(primary, pauseNanos)));
+  private void watch(PrimaryHandle primary) {
+    primary.onDamage(() -> damagedShards.add(primary, DELAY_NANOS));
   }
 
-  private void mend(PrimaryHandle primary, long pauseNanos) {
+  private Async<Done> mend(PrimaryHandle primary) {
     if (!primary.serving()) {
-      return;
+      return Async.DONE;
     }
     Async<Done> pass = Async.DONE;
     for (ShardEntry damaged : primary.headsOfDamaged()) {
       pass = pass.then(_ -> Async.attempt(() -> mend(primary, damaged)).recover(_ -> Async.DONE));
     }
-    pass.then(_ -> mendKeyless(primary))
-        .always(
-            () -> {
-              boolean stuck =
-                  primary.serving()
-                      && (primary.hasUnreadable() || !primary.headsOfDamaged().isEmpty());
-              watch(
-                  primary,
-                  stuck ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : FIRST_PAUSE_NANOS);
+    return pass.then(_ -> mendKeyless(primary))
+        .map(
+            done -> {
+              if (primary.hasUnreadable() || !primary.headsOfDamaged().isEmpty()) {
+                throw Refusals.unavailable("the shard still has damage");
+              }
+              watch(primary);
+              return done;
             });
   }
 

@@ -3,7 +3,10 @@ package io.tenure.core.transfer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Debt;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Key;
+import io.tenure.core.record.OwedWork;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -12,6 +15,7 @@ import io.tenure.core.wire.Booking;
 import io.tenure.core.wire.DecidedWrite;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Outbound;
 import io.tenure.core.wire.PreparedWrite;
 import io.tenure.core.wire.StepAnswer;
@@ -35,9 +39,9 @@ import org.jspecify.annotations.Nullable;
  * Closes the tickets of the objects that this host serves, with no help from game servers. It goes
  * by the envelope alone, holds no lock while it asks, and may repeat any step.
  *
- * <p>It has room for only so many records. Those that make no progress may keep half of it, and a
- * sweep may fill it to three quarters, so the rest is there for new work. A shard whose work it
- * drops is swept again.
+ * <p>It has room for only so many records. Those that make no progress may keep half of it, and
+ * those that come back may fill it to three quarters, so the rest is there for new work. What it
+ * drops is a {@link Debt}.
  */
 final class Courier {
   private static final long FIRST_REVIEW_NANOS = Duration.ofMillis(500).toNanos();
@@ -50,14 +54,14 @@ final class Courier {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int ROUND_BYTES = 2_000;
+  private static final int MOST_WAITING_FOR_ROOM = 32;
 
   private final Ports ports;
   private final ConfigView configView;
   private final Steps steps;
   private final Finder finder;
   private final Map<Place, Round> rounds = new HashMap<>();
-
-  private Consumer<ServedShard> sweepAgain = _ -> {};
+  private final Debt openTickets;
 
   private enum Kind {
     TELL_SURE,
@@ -70,15 +74,17 @@ final class Courier {
 
   private record Task(Kind kind, long number) {}
 
-  Courier(Ports ports, ConfigView configView, Steps steps, Finder finder) {
+  Courier(Ports ports, ConfigView configView, Steps steps, Finder finder, OwedWork owed) {
     this.ports = ports;
     this.configView = configView;
     this.steps = steps;
     this.finder = finder;
-  }
-
-  void onDropped(Consumer<ServedShard> listener) {
-    sweepAgain = listener;
+    openTickets =
+        owed.open(
+            Debt.Stake.AWAITED,
+            MOST_WAITING_FOR_ROOM,
+            (_, head) -> hasWork(head) ? 0 : Debt.NEVER,
+            (served, key) -> admit(new Place(served, key.subject(), key.id())));
   }
 
   static boolean hasWork(Head head) {
@@ -87,7 +93,7 @@ final class Courier {
             || head.getWrapping() == Head.Wrapping.PREPARED);
   }
 
-  /** For a record that came with tickets open, or that a sweep has met. */
+  /** For a record that came with tickets open. */
   void note(Place place) {
     if (rounds.containsKey(place)) {
       return;
@@ -95,12 +101,12 @@ final class Courier {
     if (rounds.size() < mostRounds()) {
       round(place).reviewIn(0);
     } else {
-      leaveToSweep(place);
+      putOff(place);
     }
   }
 
-  /** The same, for a sweep that waits for room, and so comes to every record in its turn. */
-  Async<Done> admit(Place place) {
+  /** The same, once there is room, so that every record has its turn. */
+  private Async<Done> admit(Place place) {
     var admitted = new Async<Done>();
     admit(place, admitted);
     return admitted;
@@ -127,7 +133,7 @@ final class Courier {
     if (open && (known != null || rounds.size() < mostRounds())) {
       round(place).follow(envelope, fence);
     } else if (open) {
-      leaveToSweep(place);
+      putOff(place);
     } else if (known != null) {
       known.end();
     }
@@ -176,10 +182,14 @@ final class Courier {
     return Memory.mostNotes(ports.heapBytes(), ROUND_BYTES);
   }
 
-  private void leaveToSweep(Place place) {
-    ports.probe().count("transfer_left_to_sweep");
+  private void putOff(Place place) {
+    ports.probe().count("transfer_put_off");
     hintAtTickets(place.served());
-    sweepAgain.accept(place.served());
+    ListChain chain = configView.chain(place.served().table(), place.seat());
+    var key =
+        new Key(
+            Key.Kind.HOME, place.seat(), ConfigView.current(chain).getHolderSince(), place.id());
+    openTickets.owe(place.served(), key, LAST_REVIEW_NANOS / 2);
   }
 
   /**
@@ -263,7 +273,7 @@ final class Courier {
       started.values().removeIf(Async::isDone);
       if (isStalled() && rounds.size() > mostRounds() / 2) {
         end();
-        leaveToSweep(place);
+        putOff(place);
         return;
       }
       delayNanos = Math.min(2 * delayNanos, LAST_REVIEW_NANOS);

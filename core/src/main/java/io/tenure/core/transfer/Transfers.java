@@ -9,7 +9,8 @@ import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
-import io.tenure.core.record.Key;
+import io.tenure.core.record.OwedWork;
+import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -30,7 +31,6 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Where clients' calls enter this package. An object that has no envelope never comes here. */
 public final class Transfers {
@@ -49,41 +49,27 @@ public final class Transfers {
       Owners owners,
       OwnerCalls ownerCalls,
       Directory directory,
-      Inspector inspector) {
+      Inspector inspector,
+      OwedWork owed) {
     this.configView = configView;
     var mail = new Mail(ports);
     var tickets = new Tickets();
     var steps = new Steps(ports.scheduler(), configView, sessions, records, owners);
     finder = new Finder(ports, configView, rpc, directory, inspector);
-    courier = new Courier(ports, configView, steps, finder);
+    courier = new Courier(ports, configView, steps, finder, owed);
     saves = new Saves(configView, ownerCalls, mail, courier);
     atomicWrites = new AtomicWrites(configView, rpc, mail, tickets, saves);
     steps.onMade(courier::follow);
-    records.onChange(record -> note(record.served(), record.key(), record.head()));
+    records.onChange(this::note);
     rpc.serve(
         ClusterRequest.KindCase.STEP,
         new Reception(configView, sessions, steps, courier, saves, mail, tickets)::receive);
   }
 
-  /** For a record that has changed, or that a sweep has met. */
-  public void note(ServedShard served, Key key, Head head) {
-    if (Courier.hasWork(head)) {
-      courier.note(new Place(served, key.subject(), key.id()));
+  private void note(SeatRecord changed) {
+    if (Courier.hasWork(changed.head())) {
+      courier.note(Place.of(changed));
     }
-  }
-
-  public static boolean hasOpenTickets(Head head) {
-    return Courier.hasWork(head);
-  }
-
-  /** Completes once there has been room to start on the record's open tickets. */
-  public Async<?> admit(ServedShard served, Key key) {
-    return courier.admit(new Place(served, key.subject(), key.id()));
-  }
-
-  /** The listener is told of a shard with open tickets for which there was no room. */
-  public void onDropped(Consumer<ServedShard> listener) {
-    courier.onDropped(listener);
   }
 
   /** A write, read or delete that has met an envelope, or a call that is about letters. */

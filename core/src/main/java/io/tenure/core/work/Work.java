@@ -17,6 +17,8 @@ public enum Work {
   FEED(0.4),
   /** Copying for a shard that lacks a sound copy. */
   REFILL(0.04, Manner.INSISTENT),
+  /** Finishing what calls have left behind. It must keep up with them. */
+  OWED(0.04),
   /** Keeping replicas in order: copying for balance or a drain, and compaction. */
   REPAIR(0.04),
   /** Moving records and directory entries between clusters. */

@@ -3,14 +3,11 @@ package io.tenure.core.work;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -371,47 +368,5 @@ class WorkSchedulerTest {
 
   private double share(Work kind) {
     return (double) usedNanos.getOrDefault(kind, 0L) / SECOND;
-  }
-
-  /** Each turn is other work of a given length, and then the timers that were due by its end. */
-  private static final class Turns implements Scheduler {
-    private record Task(long due, Runnable work) {}
-
-    private final PriorityQueue<Task> tasks =
-        new PriorityQueue<>(Comparator.comparingLong(Task::due));
-    private long now;
-
-    void run(long nanos, long turnNanos) {
-      for (long end = now + nanos; now < end; ) {
-        now += turnNanos;
-        var due = new ArrayList<Task>();
-        while (!tasks.isEmpty() && tasks.element().due() <= now) {
-          due.add(tasks.remove());
-        }
-        due.forEach(task -> task.work().run());
-      }
-    }
-
-    @Override
-    public long nowNanos() {
-      return now;
-    }
-
-    @Override
-    public long wallMillis() {
-      return now / MILLI;
-    }
-
-    @Override
-    public Timer after(long delayNanos, Runnable work) {
-      var task = new Task(now + delayNanos, work);
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public void soon(Runnable work) {
-      after(0, work);
-    }
   }
 }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.wire.ClusterAnswer;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.ClusterRequest.KindCase;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +36,7 @@ class LongWaitsTest {
     stage.await(story.give("a", story.holding("a", RACK, "ann", "sword"), "bob"));
     stage.run(1);
     assertThat(story.inbox("b", bob)).containsExactly("sword");
-    assertThat(stage.world.probe("transfer_left_to_sweep")).isPositive();
+    assertThat(stage.world.probe("transfer_put_off")).isPositive();
 
     outOfReach.heal();
     stage.run(30);
@@ -60,6 +63,33 @@ class LongWaitsTest {
     outOfReach.heal();
     stage.run(30);
     assertThat(story.inbox("b", bank)).containsExactlyInAnyOrderElementsOf(coins);
+  }
+
+  @Test
+  void moreUnfinishedMovesThanHostsCanNoteAllEndSoonAfterTheCut() {
+    Stage stage = withSmallHeaps();
+    List<String> ids = IntStream.range(0, 2_400).mapToObj(i -> "p" + i).toList();
+    ids.forEach(id -> stage.put("a", RACK, id, "sword"));
+    var told = new HashSet<String>();
+    SimNetwork.Fault unheard = stage.drop(KindCase.RECEIVED, (_, _) -> true);
+    SimNetwork.Fault unasked = stage.drop(KindCase.COLLECT_FROM, (_, _) -> true);
+    ids.forEach(id -> stage.get("b", RACK, id));
+    stage.run(60);
+    assertThat(stage.world.probe("owed_work_left_to_scan")).isPositive();
+
+    unheard.heal();
+    unasked.heal();
+    new Exchanges(stage)
+        .drop(
+            flight -> {
+              if (flight.body() instanceof ClusterRequest request && request.hasReceived()) {
+                told.add(request.getId());
+              }
+              return false;
+            });
+    stage.run(150);
+
+    assertThat(told).hasSameSizeAs(ids);
   }
 
   private static Stage withSmallHeaps() {
