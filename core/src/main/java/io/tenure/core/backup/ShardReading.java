@@ -6,6 +6,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.Absence;
@@ -42,6 +43,7 @@ final class ShardReading {
   private long token;
   private long nextToken;
   private Async<CutPage> page;
+  private Async<Done> fetched = Async.DONE;
   private long bytesLeft;
 
   /** The page's last record, if that lacks its state. */
@@ -105,8 +107,8 @@ final class ShardReading {
   }
 
   private Async<CutPage> fill(CutPage.Builder draft) {
-    return cut.work
-        .run(Work.BULK, () -> Async.of(step(draft)))
+    return fetchNext()
+        .then(_ -> cut.work.run(Work.BULK, () -> Async.of(step(draft))))
         .then(full -> full ? Async.of(draft.build()) : fill(draft));
   }
 
@@ -114,17 +116,31 @@ final class ShardReading {
   private boolean step(CutPage.Builder draft) {
     cut.requireLive();
     while (bytesLeft > 0) {
-      if (met.isEmpty() && !met.addAll(scan.now().fronts(KEYS_PER_STEP))) {
-        draft.clearNext();
-        return true;
+      if (met.isEmpty()) {
+        if (!met.addAll(scan.now().fronts(KEYS_PER_STEP))) {
+          draft.clearNext();
+          return true;
+        }
+      } else {
+        int bytes = KEY_BYTES + visit(met.removeLast(), draft);
+        bytesLeft -= bytes;
+        if (!cut.work.moved(bytes)) {
+          return false;
+        }
       }
-      int bytes = KEY_BYTES + visit(met.removeLast(), draft);
-      bytesLeft -= bytes;
-      if (!cut.work.moved(bytes)) {
+      if (!fetchNext().isDone()) {
         return false;
       }
     }
     return true;
+  }
+
+  /** The next keys, or else the next record's state. */
+  private Async<Done> fetchNext() {
+    if (fetched.isDone()) {
+      fetched = met.isEmpty() ? scan.now().fetch() : served.primary().fetch(met.getLast().key());
+    }
+    return fetched;
   }
 
   /** Returns the bytes of state that it added. */

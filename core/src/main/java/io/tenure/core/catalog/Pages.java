@@ -64,7 +64,11 @@ public final class Pages {
   private final LinkedHashMap<Long, Cursor> cursors = new LinkedHashMap<>();
 
   /** A scan under way, with the keys that it has met but not yet listed. */
-  private record Cursor(ServedShard served, PrimaryHandle.Scan scan, List<ByteString> met) {}
+  private record Cursor(ServedShard served, PrimaryHandle.Scan scan, List<ByteString> met) {
+    Async<?> fetchStates() {
+      return Async.all(met.stream().map(served.primary()::fetch).toList());
+    }
+  }
 
   /** A cluster to read. */
   public record Source(int seat, String cluster) {}
@@ -337,7 +341,15 @@ public final class Pages {
           .expectedSinceBefore(served, remote.getVersion())
           .forEach(id -> page.addListed(PageAnswer.Listed.newBuilder().setId(id)));
     }
-    if (fill(page, cursor, request, permit)) {
+    Cursor reached = cursor;
+    return fill(page, reached, request, permit, KEYS_PER_PAGE, BYTES_PER_PAGE)
+        .then(hasMore -> answer(page, reached, request, hasMore));
+  }
+
+  private Async<ClusterAnswer> answer(
+      PageAnswer.Builder page, Cursor cursor, PageRequest request, boolean hasMore) {
+    ServedShard served = cursor.served();
+    if (hasMore) {
       page.setCursor(ports.random().nextLong(1, Long.MAX_VALUE));
       cursors.put(page.getCursor(), cursor);
       if (cursors.size() > MAX_CURSORS) {
@@ -355,11 +367,27 @@ public final class Pages {
   }
 
   /** True if the shard has more. */
-  private boolean fill(PageAnswer.Builder page, Cursor cursor, PageRequest request, Permit permit) {
-    int bytes = 0;
-    for (int keys = 0; keys < KEYS_PER_PAGE && bytes < BYTES_PER_PAGE; keys++) {
-      if (cursor.met().isEmpty() && !cursor.met().addAll(cursor.scan().next(KEYS_PER_STEP))) {
-        return false;
+  private Async<Boolean> fill(
+      PageAnswer.Builder page,
+      Cursor cursor,
+      PageRequest request,
+      Permit permit,
+      int keys,
+      int bytes) {
+    for (; keys > 0 && bytes > 0; keys--) {
+      if (cursor.met().isEmpty()) {
+        Async<?> fetched = cursor.scan().fetch();
+        if (fetched.isDone()) {
+          if (!cursor.met().addAll(cursor.scan().next(KEYS_PER_STEP))) {
+            return Async.of(false);
+          }
+          fetched = request.getStates() ? cursor.fetchStates() : fetched;
+        }
+        if (!fetched.isDone()) {
+          int keysLeft = keys;
+          int bytesLeft = bytes;
+          return fetched.then(_ -> fill(page, cursor, request, permit, keysLeft, bytesLeft));
+        }
       }
       Key key = Key.parse(cursor.met().removeLast());
       long hash = Ids.hash(key.id());
@@ -368,10 +396,10 @@ public final class Pages {
           && hash < request.getEndHash()
           && list(listed, cursor.served(), key, request, permit)) {
         page.addListed(listed);
-        bytes += listed.getState().size();
+        bytes -= listed.getState().size();
       }
     }
-    return true;
+    return Async.of(true);
   }
 
   private boolean list(

@@ -24,6 +24,10 @@ import java.util.stream.Collectors;
 final class Pass {
   /** What a pass is for. */
   interface Chore {
+    default Store.Keys scan(ServedShard served) {
+      return served.primary().scan();
+    }
+
     boolean concerns(Scanned record);
 
     /** Whether doing it reads and sends each record's state. */
@@ -58,7 +62,8 @@ final class Pass {
   private static final int MAX_FAILED = 1024;
 
   private final Pace pace;
-  private final PrimaryHandle.Scan scan;
+  private final ServedShard served;
+  private final Store.Keys scan;
   private final Chore chore;
   private final BooleanSupplier wanted;
   private final int batch;
@@ -70,7 +75,8 @@ final class Pass {
 
   Pass(Pace pace, ServedShard served, Chore chore, BooleanSupplier wanted) {
     this.pace = pace;
-    this.scan = served.primary().scan();
+    this.served = served;
+    scan = chore.scan(served);
     this.chore = chore;
     lots = new Lots(this::bytes, pace::lotBytes);
     this.wanted = () -> served.serving() && wanted.getAsBoolean();
@@ -116,8 +122,7 @@ final class Pass {
     } else if (lots.hasFull() || (scanned && !lots.isEmpty())) {
       started = runTogether(lots.take());
     } else {
-      scanSome();
-      return Async.DONE;
+      return scanSome();
     }
     if (running < MOST_STEPS_AT_ONCE) {
       next(result);
@@ -125,19 +130,30 @@ final class Pass {
     return started;
   }
 
-  private void scanSome() {
+  /** Ends early at what must come from the device, and completes once that is here. */
+  private Async<?> scanSome() {
+    var fetches = new ArrayList<Async<Done>>(0);
     boolean inTime = true;
-    while (inTime && !scanned && !lots.hasFull()) {
+    while (inTime && !scanned && !lots.hasFull() && fetches.isEmpty()) {
+      Async<Done> fetched = scan.fetch();
+      if (!fetched.isDone()) {
+        return fetched;
+      }
       List<Store.Front> fronts = scan.fronts(KEYS_PER_READ);
       for (Store.Front front : fronts) {
         Scanned record = Scanned.of(front);
         if (chore.concerns(record)) {
           lots.add(record);
+          if (chore.movesStates() && served.table() != ShardId.DIRECTORY) {
+            fetches.add(served.primary().fetch(front.key()));
+          }
         }
       }
+      fetches.removeIf(Async::isDone);
       scanned = fronts.isEmpty();
       inTime = pace.moved((long) KEY_BYTES * fronts.size());
     }
+    return Async.all(fetches);
   }
 
   private Async<Done> runTogether(List<Scanned> lot) {

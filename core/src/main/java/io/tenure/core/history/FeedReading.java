@@ -102,7 +102,8 @@ final class FeedReading {
   }
 
   private Async<Done> scan(PrimaryHandle.Scan scan) {
-    return work.run(Work.FEED, () -> Async.of(scanSome(scan)))
+    return scan.fetch()
+        .then(_ -> work.run(Work.FEED, () -> Async.of(scanSome(scan))))
         .then(ended -> ended ? Async.DONE : scan(scan));
   }
 
@@ -111,7 +112,9 @@ final class FeedReading {
     do {
       fronts = feed.equals(served.feed()) ? scan.fronts(KEYS_PER_STEP) : List.of();
       fronts.forEach(this::meet);
-    } while (!fronts.isEmpty() && work.moved((long) KEY_BYTES * fronts.size()));
+    } while (!fronts.isEmpty()
+        && work.moved((long) KEY_BYTES * fronts.size())
+        && scan.fetch().isDone());
     return fronts.isEmpty();
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * change, a standby's copy, one carried for another cluster. Each goes by itself, in time.
  */
 public record Remains(Store store, WorkScheduler work) {
-  private static final int KEYS_PER_STEP = 256;
+  private static final int KEYS_PER_STEP = Store.Keys.FETCHED;
 
   /** A before-image's id is its cut's, its record's kind and its record's id. */
   private static final int CUT_DIGITS = 16;
@@ -59,7 +59,9 @@ public record Remains(Store store, WorkScheduler work) {
               }
               return Async.of(fronts.isEmpty());
             })
-        .then(ended -> ended ? Async.DONE : search(replica, keys, generations));
+        .then(
+            ended ->
+                ended ? Async.DONE : keys.fetch().then(_ -> search(replica, keys, generations)));
   }
 
   /** Empty, as no id is, for a record that is no object's. */

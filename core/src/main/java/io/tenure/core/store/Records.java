@@ -235,6 +235,15 @@ final class Records {
       private int left = state.index().size();
       private int unread = left;
 
+      // Where the reads that were begun last end. The rows from here on were read before.
+      private int read = left;
+
+      @Override
+      public Async<Done> fetch() {
+        readAhead();
+        return read == 0 || left - read >= FETCHED ? Async.DONE : ahead.latest();
+      }
+
       @Override
       public List<Store.Front> fronts(int limit) {
         var keys = new ArrayList<Store.Front>();
@@ -251,12 +260,16 @@ final class Records {
         }
         // Only now, so that a call that meets damage can be made again and miss nothing.
         left = number;
-        if (left - unread < KEYS_AHEAD && ahead.latest().isDone()) {
-          int to = Math.min(unread, left);
-          unread = Math.max(0, to - KEYS_AHEAD);
-          ahead.begin(IntStream.range(unread, to).mapToObj(state.index()::get).toList(), false);
-        }
+        readAhead();
         return keys;
+      }
+
+      private void readAhead() {
+        if (left - unread < KEYS_AHEAD && ahead.latest().isDone()) {
+          read = Math.min(Math.min(unread, left), state.index().size());
+          unread = Math.max(0, read - KEYS_AHEAD);
+          ahead.begin(IntStream.range(unread, read).mapToObj(state.index()::get).toList(), false);
+        }
       }
     };
   }

@@ -322,6 +322,17 @@ public interface Store {
 
   /** A pass over a replica's keys, which may be spread over time. */
   interface Keys {
+    /** How many records one {@link #fetch} is good for. */
+    int FETCHED = 64;
+
+    /**
+     * Completes once reading the next records is unlikely to hold the thread up. It is never
+     * refused.
+     */
+    default Async<Done> fetch() {
+      return Async.DONE;
+    }
+
     /** About {@code limit} more records, as they are now; empty only at the end. */
     List<Front> fronts(int limit);
 

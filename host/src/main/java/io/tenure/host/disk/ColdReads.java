@@ -34,14 +34,10 @@ final class ColdReads implements AutoCloseable {
   private static final int ASKS_PER_MISS = 256;
 
   private final Executor core;
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("read-", 0).daemon().factory());
+  private final ThreadPoolExecutor threads = pool(THREADS, "read-");
+
+  /** Apart, so that no client's read queues behind those of scans and copies. */
+  private final ThreadPoolExecutor aheadThreads = pool(THREADS / 2, "read-ahead-");
 
   /** A bit for each of the latest reads, set if it was slow. */
   private long latest;
@@ -52,7 +48,19 @@ final class ColdReads implements AutoCloseable {
 
   ColdReads(Executor core) {
     this.core = core;
-    threads.allowCoreThreadTimeOut(true);
+  }
+
+  private static ThreadPoolExecutor pool(int size, String name) {
+    var pool =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name, 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   boolean areCommon() {
@@ -113,13 +121,13 @@ final class ColdReads implements AutoCloseable {
         });
   }
 
-  /** The same for many. They leave half of the threads to the reads that clients wait for. */
+  /** The same for many, which no client waits for. */
   <T> void shareOut(List<T> reads, Consumer<T> read, Runnable done) {
     int shares = Math.clamp(reads.size() / LEAST_SHARE, 1, THREADS / 2);
     var left = new AtomicInteger(shares);
     for (int n = 0; n < shares; n++) {
       List<T> share = reads.subList(reads.size() * n / shares, reads.size() * (n + 1) / shares);
-      threads.execute(
+      aheadThreads.execute(
           () -> {
             try {
               share.forEach(read);
@@ -135,6 +143,7 @@ final class ColdReads implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    aheadThreads.close();
   }
 
   private void note(long nanos, int bytes) {

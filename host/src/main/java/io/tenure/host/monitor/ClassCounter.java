@@ -6,6 +6,8 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
@@ -121,6 +123,11 @@ final class ClassCounter {
     while (counting != null || !due.isEmpty()) {
       if (scheduler.freshNanos() - began > SLICE_NANOS) {
         scheduler.after(STEP_NANOS, this::step);
+        return;
+      }
+      Async<Done> fetched = counting == null ? Async.DONE : counting.scan.fetch();
+      if (!fetched.isDone()) {
+        fetched.always(this::step);
         return;
       }
       try {

@@ -319,15 +319,23 @@ final class LiveHandle implements PrimaryHandle {
   @Override
   public Scan scan() {
     Store.Keys keys = disk().keys();
-    return limit -> {
-      if (!serving) {
-        throw ended();
+    return new Scan() {
+      @Override
+      public Async<Done> fetch() {
+        return serving ? keys.fetch() : Async.DONE;
       }
-      damage.requireAllKnown();
-      if (hasPostponedGrants) {
-        throw Store.damage();
+
+      @Override
+      public List<Store.Front> fronts(int limit) {
+        if (!serving) {
+          throw ended();
+        }
+        damage.requireAllKnown();
+        if (hasPostponedGrants) {
+          throw Store.damage();
+        }
+        return keys.fronts(limit);
       }
-      return keys.fronts(limit);
     };
   }
 
