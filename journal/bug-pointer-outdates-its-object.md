@@ -40,4 +40,4 @@ To take every unmarked pointer for an inferred one would undo writes that anothe
 **Tests.** `VerificationTest` has the rule. `UncommittedHeirTest` tells the story, and ends in `UNAVAILABLE` without the fix. Its first four versions passed either way, since
 the object was verified before the pointer, or the uncommitted copy was never read. The seed passed with the fix, on the build where it failed. It was not tried on real hosts.
 
-**Since 0.5.0** a survey [no longer shows such a copy](bug-uncopied-arrival-is-lost.md), so the story passes without this rule, and its three planted bugs went. The rule stays for pointers that are already stored.
+**Since 0.5.0** a survey [no longer shows such a copy](bug-uncopied-arrival-is-lost.md), and the rule stays for pointers that are already stored. The test makes one by taking the `unconfirmed` mark out of the survey's answers, as 0.4.1 took no notice of it.
