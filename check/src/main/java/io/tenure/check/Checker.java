@@ -18,6 +18,7 @@ public final class Checker {
 
   private final long toleranceUs;
   private final Set<String> steadyClusters;
+  private final OlderCopies olderCopies;
   private final Map<String, Map<Integer, List<Call>>> byObjectAndClock = new LinkedHashMap<>();
   private final Map<Promise, Long> broken = new EnumMap<>(Promise.class);
   private final List<Violation> examples = new ArrayList<>();
@@ -31,6 +32,12 @@ public final class Checker {
    * @param steadyClusters those that stayed joined and met no fault, and so may evict no owner
    */
   public Checker(Duration tolerance, Set<String> steadyClusters) {
+    this(tolerance, steadyClusters, OlderCopies.NONE);
+  }
+
+  /** The same for a group in which operators may have kept older copies. */
+  public Checker(Duration tolerance, Set<String> steadyClusters, OlderCopies olderCopies) {
+    this.olderCopies = olderCopies;
     this.toleranceUs = tolerance.toNanos() / 1000;
     this.steadyClusters = steadyClusters;
     for (Promise promise : Promise.values()) {
@@ -94,10 +101,10 @@ public final class Checker {
       var timeline = new Timeline(all, byClock.size() > 1 ? toleranceUs : 0, findings);
       timeline.checkOrder();
       timeline.checkNotFound();
-      timeline.checkLooks();
+      timeline.checkLooks(olderCopies);
       timeline.checkPrefetched();
       timeline.checkEvictions(steadyClusters);
-      new Succession(all, findings).check();
+      new Succession(all, olderCopies, findings).check();
       calls += all.size();
       objects++;
       findings.all().forEach(this::note);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
 
   private final List<Call> calls;
+  private final OlderCopies olderCopies;
   private final Findings findings;
 
   /** The last state that the previous owner is known to have had; null before the first. */
@@ -27,7 +28,8 @@ final class Succession {
   private @Nullable Call deleted;
   private boolean maybeDeleted;
 
-  Succession(List<Call> calls, Findings findings) {
+  Succession(List<Call> calls, OlderCopies olderCopies, Findings findings) {
+    this.olderCopies = olderCopies;
     this.calls = calls;
     this.findings = findings;
   }
@@ -47,7 +49,7 @@ final class Succession {
     if (!known.isEmpty()) {
       Call first = known.firstEntry().getValue();
       // A history that starts in the middle of a tenancy has no grant to compare.
-      if (tenancy.stream().anyMatch(call -> call.ok(Op.ACTIVATE))) {
+      if (tenancy.stream().anyMatch(call -> call.ok(Op.ACTIVATE)) && !goesOnFromOlderCopy(first)) {
         checkInherited(first);
       }
       checkWritten(tenancy, known);
@@ -83,6 +85,13 @@ final class Succession {
       }
     }
     return known;
+  }
+
+  /** A copy that was kept begins a new era, so that no epoch is given out twice. */
+  private boolean goesOnFromOlderCopy(Call grant) {
+    return last != null
+        && grant.era() > last.era()
+        && olderCopies.explain(grant, calls, call -> call.epoch() < grant.epoch());
   }
 
   private void checkInherited(Call grant) {

@@ -64,10 +64,12 @@ final class Timeline {
   }
 
   /** Needs the object's whole history, since any client's write would explain the answer. */
-  void checkLooks() {
+  void checkLooks(OlderCopies olderCopies) {
     for (Call look : calls) {
       Call floor = look.ok(Op.LOOK) ? shown.before(look.startUs() - toleranceUs) : null;
-      if (floor != null && calls.stream().noneMatch(call -> explains(call, look, floor))) {
+      if (floor != null
+          && calls.stream().noneMatch(call -> explains(call, look, floor))
+          && !olderCopies.explain(look, calls, call -> call.endUs() < look.startUs())) {
         findings.add(Promise.OWNER_SEES_EVERYTHING, floor, look);
       }
     }

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -300,6 +302,34 @@ class CheckerTest {
     }
     assertThat(broken(first, saved, plain(Op.LOOK, 0, "NOT_FOUND")))
         .containsExactly(Promise.WRITTEN_NEVER_LOST);
+  }
+
+  @Test
+  void anOlderCopyUndoesOnlyWholeTenanciesThatAnOperatorGaveUpAndBeginsAnEra() {
+    long nextEra = 1L << 54;
+    List<Call> past =
+        List.of(
+            grant(1, 0, 0),
+            write(1, 1, 11, OK),
+            grant(2, 1, 11),
+            write(2, 2, 22, OK),
+            grant(3, 2, 22),
+            write(3, 3, 33, OK),
+            write(3, 4, 44, OK));
+    Function<Call, List<Promise>> brokenBy =
+        answer ->
+            broken(
+                new Checker(Duration.ZERO, Set.of(), (kept, undone, shown) -> undone.epoch() == 3)
+                    .check(Stream.concat(past.stream(), Stream.of(answer)).toList()));
+
+    assertThat(brokenBy.apply(grant(nextEra, 2, 22))).isEmpty();
+    assertThat(brokenBy.apply(look(2, 22))).isEmpty();
+    for (Call wrong :
+        List.of(grant(4, 2, 22), grant(nextEra, 1, 11), grant(nextEra, 3, 33), look(1, 11))) {
+      assertThat(brokenBy.apply(wrong)).containsExactly(Promise.OWNER_SEES_EVERYTHING);
+    }
+    assertThat(brokenBy.apply(grant(nextEra, 0, 0))).containsExactly(Promise.WRITTEN_NEVER_LOST);
+    assertThat(brokenBy.apply(grant(nextEra, 2, 99))).containsExactly(Promise.ONLY_WRITES_APPEAR);
   }
 
   private Call look(long version, long state) {

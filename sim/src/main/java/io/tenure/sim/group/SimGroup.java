@@ -2,6 +2,7 @@ package io.tenure.sim.group;
 
 import io.tenure.check.Call;
 import io.tenure.check.Checker;
+import io.tenure.check.OlderCopies;
 import io.tenure.check.Report;
 import io.tenure.check.Violation;
 import io.tenure.client.Options;
@@ -61,7 +62,7 @@ public final class SimGroup {
       new ConfigurationWatch(hosts, () -> world().probe("controller_recovered") > 0);
   private final ControllerWatch controllers = new ControllerWatch();
   private final DropWatch drops = new DropWatch(this);
-  private final Attendant attendant = new Attendant(this);
+  private final Attendant attendant;
   private final List<ClientSocket> sockets = new ArrayList<>();
   private boolean comparesMaps = true;
   private boolean checksDrops;
@@ -72,6 +73,7 @@ public final class SimGroup {
   public SimGroup(World world, Settings settings) {
     this.world = world;
     this.settings = settings;
+    attendant = new Attendant(this, new HeardReports(world, settings));
   }
 
   /**
@@ -191,7 +193,11 @@ public final class SimGroup {
 
   /** Holds every call so far against the promises. The clusters named must have evicted nobody. */
   public Report check(String... steadyClusters) {
-    Report report = new Checker(Duration.ZERO, Set.of(steadyClusters)).check(history);
+    return check(OlderCopies.NONE, steadyClusters);
+  }
+
+  public Report check(OlderCopies olderCopies, String... steadyClusters) {
+    Report report = new Checker(Duration.ZERO, Set.of(steadyClusters), olderCopies).check(history);
     if (!report.passed()) {
       Violation first = report.examples().getFirst();
       throw new BrokenInvariant(first.promise().name(), first.describe());

@@ -1,7 +1,5 @@
 package io.tenure.sim.run;
 
-import static java.util.stream.Collectors.toCollection;
-
 import io.tenure.check.Call;
 import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.ChainIndex;
@@ -10,8 +8,8 @@ import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
-import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.BrokenInvariant;
@@ -19,11 +17,9 @@ import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +36,9 @@ final class LossWatch {
    * A request to move an object. Its claimant may have died, and so be missing from the history.
    */
   private record Request(int table, String id, int forSeat, long sentUs) {}
+
+  /** A rebuild of a cluster that had a seat's records. */
+  private record Rebuilt(int seat, Rebuild rebuild) {}
 
   private final SimGroup group;
   private final List<Call> history;
@@ -148,30 +147,59 @@ final class LossWatch {
    */
   private boolean leftAnOlderTombstone(Call delete, Call claim) {
     Configuration then = versionsByUs.floorEntry(claim.endUs()).getValue();
-    Set<Integer> seats = askersAfter(delete).collect(toCollection(HashSet::new));
-    seats.add(Ids.seatOf(delete.session()));
-    return new ChainIndex(then)
-        .all().stream()
-            .filter(chain -> !ChainId.isDirectory(chain) && seats.contains(chain.getSubject()))
-            .filter(
-                chain ->
-                    delete
-                        .object()
-                        .startsWith(then.getClasses(chain.getTable() - 1).getName() + "/"))
-            .anyMatch(chain -> isOfOlderCopies(then, chain));
+    int table = classOf(delete.object()).getTable();
+    return rebuildsThatMayHave(delete, then)
+        .filter(met -> met.rebuild().getKeptTablesList().contains(table))
+        .anyMatch(
+            met ->
+                lacksStandbys(then, table, met.seat())
+                    || !met.rebuild().getMergedTablesList().contains(table));
   }
 
-  private static boolean isOfOlderCopies(Configuration then, ListChain chain) {
-    int table = chain.getTable();
-    boolean lacksStandbys =
-        then.getWriteOffsList().stream()
-            .anyMatch(
-                each ->
-                    each.getTable() == table
-                        && each.getSubjectsList().contains(chain.getSubject()));
-    return Rebuilds.along(then, chain).stream()
-        .filter(rebuild -> rebuild.getKeptTablesList().contains(table))
-        .anyMatch(rebuild -> lacksStandbys || !rebuild.getMergedTablesList().contains(table));
+  /**
+   * A rebuilt cluster may have forgotten that an object went on to a seat that is lost. An operator
+   * who says {@code --keep-older} after that loss undoes what was saved there, and nothing else.
+   */
+  boolean mayUndo(Call kept, Call undone, Call answer) {
+    Configuration then = versionsByUs.floorEntry(answer.endUs()).getValue();
+    int seat = Ids.seatOf(undone.session());
+    ObjectClass type = classOf(undone.object());
+    return group.configurations().decided().stream()
+        .filter(word -> word.getVersion() <= then.getVersion() && seat <= word.getSeatsCount())
+        .filter(
+            word ->
+                rebuildsThatMayHave(kept, word)
+                    .anyMatch(met -> met.rebuild().getTrustedIn() == word.getVersion()))
+        .anyMatch(
+            word ->
+                mayBeLostAt(word, seat, undone.object())
+                    && (!alwaysHadStandbys(type) || lacksStandbys(word, type.getTable(), seat)));
+  }
+
+  /** Those that the call's outcome may have been through, where it was or in a seat that asked. */
+  private Stream<Rebuilt> rebuildsThatMayHave(Call seen, Configuration then) {
+    int table = classOf(seen.object()).getTable();
+    return new ChainIndex(then)
+        .all().stream()
+            .filter(chain -> !ChainId.isDirectory(chain) && chain.getTable() == table)
+            .flatMap(
+                chain ->
+                    Rebuilds.along(then, chain).stream()
+                        .map(rebuild -> new Rebuilt(chain.getSubject(), rebuild)))
+            .filter(met -> met.seat() == Ids.seatOf(seen.session()) || askedInTime(met, seen));
+  }
+
+  /** What a seat asked for after the rebuild is in none of the survivors' copies. */
+  private boolean askedInTime(Rebuilt met, Call seen) {
+    return requestsAfter(seen)
+        .filter(request -> request.forSeat() == met.seat())
+        .map(request -> versionsByUs.floorEntry(request.sentUs()).getValue())
+        .anyMatch(asked -> asked.getVersion() < met.rebuild().getVersion());
+  }
+
+  private static boolean lacksStandbys(Configuration then, int table, int seat) {
+    return then.getWriteOffsList().stream()
+        .anyMatch(each -> each.getTable() == table && each.getSubjectsList().contains(seat));
   }
 
   /** The last call to succeed under the grant. The object had not left when that was sent. */
@@ -183,29 +211,34 @@ final class LossWatch {
   }
 
   private boolean askedAwayAfter(Call seen) {
-    return askersAfter(seen).anyMatch(seat -> mayBeLostAt(seat, seen.object()));
+    return requestsAfter(seen).anyMatch(request -> mayBeLostAt(request.forSeat(), seen.object()));
   }
 
-  /** The seats that the call's object may have moved to since. */
-  private Stream<Integer> askersAfter(Call seen) {
+  /** Those that may have moved the call's object since. */
+  private Stream<Request> requestsAfter(Call seen) {
     List<ObjectClass> classes = group.configurations().latest().getClassesList();
     return requests.stream()
         .filter(request -> request.sentUs() > seen.startUs() - UNDER_WAY_US)
         .filter(
             request ->
                 seen.object()
-                    .equals(classes.get(request.table() - 1).getName() + "/" + request.id()))
-        .map(Request::forSeat);
+                    .equals(classes.get(request.table() - 1).getName() + "/" + request.id()));
+  }
+
+  private ObjectClass classOf(String object) {
+    return group.configurations().latest().getClassesList().stream()
+        .filter(each -> object.startsWith(each.getName() + "/"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private boolean mayBeLostAt(int seat, String object) {
+    return mayBeLostAt(group.configurations().latest(), seat, object);
   }
 
   /** Whether the seat, or one in its line of heirs, was abandoned or lost the object's shard. */
-  private boolean mayBeLostAt(int seat, String object) {
-    Configuration latest = group.configurations().latest();
-    ObjectClass type =
-        latest.getClassesList().stream()
-            .filter(each -> object.startsWith(each.getName() + "/"))
-            .findAny()
-            .orElseThrow();
+  private boolean mayBeLostAt(Configuration latest, int seat, String object) {
+    ObjectClass type = classOf(object);
     long hash = Ids.hash(object.substring(type.getName().length() + 1));
     Gone gone = Gone.in(latest);
     long clustersGone =
@@ -218,7 +251,8 @@ final class LossWatch {
     boolean copySurvives = clustersGone < 2 && alwaysHadStandbys(type);
     IntStream heirs =
         group.configurations().decided().stream()
-            .filter(each -> each.getSeatsCount() >= seat)
+            .filter(
+                each -> each.getSeatsCount() >= seat && each.getVersion() <= latest.getVersion())
             .mapToInt(each -> heirOf(each.getSeats(seat - 1), type))
             .distinct()
             .flatMap(

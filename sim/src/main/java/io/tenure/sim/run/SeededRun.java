@@ -13,6 +13,7 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -35,6 +36,10 @@ public final class SeededRun {
 
   /** Most past bugs lay where two features met, so a market has more of both. */
   private static final int EITHER_BESIDE_A_MARKET_ONE_IN = 4;
+
+  /** Those that bring packets to another host than they were meant for. */
+  private static final Set<Trouble> MISDIRECTING =
+      EnumSet.of(Trouble.ADDRESS_SWAP, Trouble.STRANGER, Trouble.CLONE);
 
   private final long seed;
   private final Dice dice;
@@ -63,7 +68,8 @@ public final class SeededRun {
     if (seed % 4 == 3) {
       group.keepIdFromClients();
     }
-    if (seed % 4 == 0) {
+    // TLS would keep from the hosts all that these troubles are there to deliver.
+    if (seed % 4 == 0 && MISDIRECTING.stream().noneMatch(plan::allows)) {
       world.network().certify();
     }
     losses = new LossWatch(group);
@@ -107,7 +113,7 @@ public final class SeededRun {
     Outcome.Failure wrong =
         failureOf(
             () -> {
-              group.check(steadyClusters());
+              group.check(losses::mayUndo, steadyClusters());
               losses.check();
               if (feeds != null) {
                 feeds.check(!plan.allows(Trouble.CLOCKS));

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -81,6 +83,74 @@ class LossWatchTest {
 
     group.history().add(call(Op.ACTIVATE, 0, deletedUs + 1).ended(deletedUs + 2, "LOST"));
     assertThatThrownBy(watch::check).hasMessageContaining("though the object was last at");
+  }
+
+  @Test
+  void keepingOlderCopiesMayUndoWhatWasSavedInAnAbandonedCluster() {
+    var kept = keepOlderAfterSavingIn("c");
+
+    kept.group().check(kept.watch()::mayUndo);
+    assertThatThrownBy(kept.group()::check).hasMessageContaining("OWNER_SEES_EVERYTHING");
+  }
+
+  /** One rack has every write, so a seed's disaster never does what these disks do. */
+  @Test
+  void keepingOlderCopiesExcusesNoLossInTheRebuiltCluster() {
+    var kept = keepOlderAfterSavingIn("b");
+
+    assertThatThrownBy(() -> kept.group().check(kept.watch()::mayUndo))
+        .hasMessageContaining("OWNER_SEES_EVERYTHING");
+  }
+
+  private record Watched(SimGroup group, LossWatch watch) {}
+
+  /** Cluster b forgets all since its save of "old", and c is abandoned. */
+  private static Watched keepOlderAfterSavingIn(String cluster) {
+    var world = new World(1);
+    Settings usual = Settings.DEFAULTS;
+    var group =
+        new SimGroup(
+            world,
+            new Settings(
+                usual.gossipInterval(),
+                usual.sessionTtl(),
+                usual.hostLease(),
+                usual.standing(),
+                Duration.ofSeconds(5),
+                true));
+    List<String> clusters = List.of("a", "b", "c");
+    clusters.forEach(each -> group.addCluster(each, 1, 1));
+    group.init(2);
+    group.skipComparingMaps();
+    group.found(clusters, List.of(new ClassSpec("inventory", 1, false, List.of())));
+    var watch = new LossWatch(group);
+    save(group, "b", "old");
+    Machine<Node> host = group.host("b/h1");
+    SimDisk.Snapshot older = host.disk().snapshot();
+    save(group, cluster, "new");
+    host.powerOff();
+    host.disk().restore(older);
+    host.start();
+    world.runFor(Duration.ofSeconds(15));
+    world.await(host.get().controller().recover(List.of(), false, RecoveryOption.PUT_BACK));
+    world.runFor(Duration.ofSeconds(40));
+    group.isolate(group.site("c"));
+    group.change("a", new ConfigChange.Retire(List.of("c"), true, "a"));
+    world.runFor(Duration.ofSeconds(60));
+    group.change("a", new ConfigChange.Abandon("c"));
+    group.change("b", new ConfigChange.KeepOlder("b", host.get().controller().clusterId()));
+    world.runFor(Duration.ofSeconds(10));
+    world.await(group.client("b").activate("inventory", "p", Claim.FAIL));
+    return new Watched(group, watch);
+  }
+
+  private static void save(SimGroup group, String cluster, String state) {
+    SimClient game = group.client(cluster);
+    World world = group.world();
+    Holding held = world.await(game.activate("inventory", "p", Claim.FAIL.orCreate()));
+    world.await(game.write(held, state));
+    world.await(game.release(held));
+    world.runFor(Duration.ofSeconds(10));
   }
 
   private static boolean mayHaveDeleted(Call... others) {
