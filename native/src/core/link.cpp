@@ -151,7 +151,7 @@ void Link::received(Response response) {
     close("its answer does not fit the request");
     return;
   }
-  redial_.cancel();
+  redial_.heard();
   health_.answered(ports_.now());
   probes_.received(response);
   if (response.id() == 0) {
@@ -175,7 +175,7 @@ void Link::received(Response response) {
 }
 
 void Link::receiving() {
-  redial_.cancel();
+  redial_.heard();
   health_.silence_ended(ports_.now());
 }
 

@@ -71,6 +71,17 @@ Redial::Redial(Ports& ports, Home& home, const Probes& probes, std::string addre
       take_over_(std::move(take_over)),
       late_(std::move(late)) {}
 
+void Redial::heard() {
+  if (!replacement_.expired()) return;
+  const auto beside = [](const auto& dial) { return dial->beside_another; };
+  const bool outlived = saw_outage_ && std::any_of(dials_.begin(), dials_.end(), beside);
+  cancel();
+  if (outlived) {
+    open(true);
+    replacement_ = dials_.back();
+  }
+}
+
 void Redial::cancel() {
   dials_.clear();
   sounded_ = false;
@@ -94,6 +105,10 @@ void Redial::dial(bool beside_another) {
   const auto accepted = [](const auto& dial) { return dial->connection->is_connected(); };
   if (std::any_of(dials_.begin(), dials_.end(), accepted)) return;
   saw_outage_ = saw_outage_ || !dials_.empty();
+  open(beside_another);
+}
+
+void Redial::open(bool beside_another) {
   const auto& dial = dials_.emplace_back(std::make_shared<Dial>(*this, beside_another));
   Request ping = probes_.ping();
   ping.set_id(kPing);

@@ -28,6 +28,9 @@ class Redial {
 
   /// Does nothing once a dial has been accepted, since then it is the host that is slow.
   void dial(bool beside_another);
+  /// The link's connection has spoken. After an outage its other direction may still be backing
+  /// off, so it is replaced all the same.
+  void heard();
   void cancel();
   /// For `take_over`.
   void listen_to(std::shared_ptr<VettedConnection> silent, bool had_calls);
@@ -39,6 +42,7 @@ class Redial {
   struct Dial;
   struct Overtaken;
 
+  void open(bool beside_another);
   void drop(const Dial* dial);
   /// Not while it is open whether the last one was dead, nor soon after one that was not.
   bool may_overtake() const;
@@ -54,6 +58,7 @@ class Redial {
   bool saw_outage_ = false;
   /// One has answered in this silence, and was not allowed to take over.
   bool sounded_ = false;
+  std::weak_ptr<Dial> replacement_;
   std::shared_ptr<Overtaken> overtaken_;
   bool in_doubt_ = false;
   Time slow_until_ = Time::min();

@@ -362,7 +362,7 @@ final class Link implements Connection.Listener {
 
   @Override
   public void receiving() {
-    redial.cancel();
+    redial.heard();
     noteSilence();
   }
 

@@ -40,6 +40,7 @@ final class Redial {
   /** One has answered in this silence, and was not allowed to take over. */
   private boolean sounded;
 
+  private @Nullable Dial replacement;
   private @Nullable Overtaken overtaken;
   private long slowUntil;
 
@@ -69,10 +70,15 @@ final class Redial {
     boolean inVain = besideAnother && sounded && !mayOvertake();
     if (!inVain && dials.stream().noneMatch(dial -> dial.connection.isConnected())) {
       sawOutage |= !dials.isEmpty();
-      var dial = new Dial(besideAnother);
-      dials.add(dial);
-      ports.after(GIVE_UP_NANOS, dial::drop);
+      open(besideAnother);
     }
+  }
+
+  private Dial open(boolean besideAnother) {
+    var dial = new Dial(besideAnother);
+    dials.add(dial);
+    ports.after(GIVE_UP_NANOS, dial::drop);
+    return dial;
   }
 
   /** Not while it is open whether the last one was dead, nor soon after one that was not. */
@@ -100,6 +106,21 @@ final class Redial {
   void stopListening() {
     if (overtaken != null) {
       overtaken.drop();
+    }
+  }
+
+  /**
+   * The link's connection has spoken. After an outage its other direction may still be backing off,
+   * so it is replaced all the same.
+   */
+  void heard() {
+    if (dials.contains(replacement)) {
+      return;
+    }
+    boolean outlived = sawOutage && dials.stream().anyMatch(dial -> dial.besideAnother);
+    cancel();
+    if (outlived) {
+      replacement = open(true);
     }
   }
 

@@ -77,6 +77,30 @@ class RedialTest {
   }
 
   @Test
+  void aConnectionThatSpeaksAfterAnOutageIsReplacedThoughItCannotHear() {
+    rig.congested = true;
+    rig.write(holding, "x");
+    Rig.Sent first = rig.next(WRITE);
+    rig.unanswered.add(first);
+    rig.pass(900);
+    rig.unanswered.remove(first);
+    first.succeed();
+    rig.congested = false;
+
+    rig.forgetConnections();
+    rig.noNewConnections = true;
+    rig.write(holding, "y");
+    rig.pass(1_600);
+    rig.noNewConnections = false;
+    long ended = rig.nowNanos();
+    first.client().receiving();
+
+    rig.next(WRITE).succeed();
+
+    assertThat(rig.nowNanos() - ended).isLessThan(200_000_000L);
+  }
+
+  @Test
   void aPathThatDropsLargePacketsDelaysOneSaveAndGetsTheNextOnceItIsMended() {
     rig.narrow.add("b:1");
     for (int saves = 0; saves < 40; saves++) {
