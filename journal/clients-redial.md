@@ -4,7 +4,7 @@
 
 **The decision.** Ask the network. After a second of silence the client opens a second connection and pings on it. If that answers while the first is still silent, it takes over, and nothing is held against the host. If the first answers, the second is closed. A dial that no machine has accepted gets another beside it every half second, so no back-off of TCP's is waited out.
 
-Four real hosts and six Java game servers in network namespaces, with nftables between them. Each figure is the longest call around one fault, in seconds, and the faults of a row came 7 to 11 s apart. One run each, on four cores, before the change below; [faults that come closer together](trying-callers-and-networks.md) still lengthen waits. No object was lost in either.
+Four real hosts and six Java game servers in network namespaces, with nftables between them. Each figure is the longest call around one fault, in seconds, and the faults of a row came 7 to 11 s apart. One run each, on four cores, before the change below; faults that come closer together are [below](#outages-in-a-row-and-narrow-paths). No object was lost in either.
 
 | Fault | 0.4.1 | Now |
 |---|---|---|
@@ -26,5 +26,34 @@ So the connection that lost is now listened to for 10 s. An open renewal is sent
 **Cost.** A host that stalls for over a second gets one more dial from each client that is waiting for it. It did before too, a little later. On a slow path the open calls may be repeated once more in every 15 s.
 
 The native client does the same. The Python client is simpler: its other calls stay on the old connection until their attempt's 2 s are up.
+
+## Outages in a row, and narrow paths
+
+[A tester](trying-callers-and-networks.md) found that outages a few seconds apart still lengthened waits, and that a path which drops only large packets held saves for 12 s.
+Both were repeated with five hosts and six Java game servers on three or four cores, and each dial and attempt was logged. A cell is the slowest call, in seconds after each of five outages of 4 s in every 9. One run each, unless there are two.
+
+| Client | Seconds late |
+|---|---|
+| As above | 1.5, 2.8, 3.3, 3.0, 3.1; and 0.8, 0.9, 2.3, 3.4, 3.3 |
+| It dials even while it may not overtake, and an unanswered dial lifts that bar | 0.7, 1.9, 1.8, 2.2, 2.0; and 1.0, 1.8, 1.7, 1.4, 2.9 |
+| And a connection that lived through an outage is replaced, even if it speaks | **1.1, 0.6, 0.5, 0.5, 0.5** |
+
+The first guess was the growing patience. It only exposed the two causes, since it keeps the old connection for longer:
+
+- TCP backs off in each direction by itself. After an outage the host's side often recovered first, and delivered one old notice. The client took that for the end of the silence and cancelled its dials, while its own calls still waited for the next retransmission.
+- It then overtook that connection at the first dial, heard it answer late, and so took the path for slow. For 15 s it dialled no more, and so could not notice the next outage.
+
+A dial that nobody accepts is the one sign that tells an outage from a slow path, so the client must dial in order to see it. The price is one more dial for each silence on a path that is really slow.
+
+**Narrow paths.** A new connection proved itself by a small ping, so it took over and jammed at its first save. Now a dial's ping, and any ping to a host that has failed, is padded each way to the largest state that this client has moved, up to 3,000 bytes.
+A fixed size would have broken games with small states on a narrow network, which work.
+
+| Packets of over 1,300 bytes to one host are dropped | The slowest save of each 6 s |
+|---|---|
+| Small pings | 2.7, 3.8, 8.3, 8.3, 9.1 |
+| Padded pings | **1.3, 0.02, 0.02, 0.02, 0.01** |
+
+The host gets its calls again within 10 s of the path's mending, and until then another passes them on. `status` does not name such a path, since no host sees it. The Python client does neither.
+The tester's third fault, answers that are dropped on open connections, took 1.0 s each time before and after, in a script that may differ from theirs.
 
 **Tests.** `RedialTest`, the native `Hosts.EachForgottenConnection…`, and a conformance case for every client.

@@ -31,11 +31,11 @@ The rest only delay calls. They had five hosts and 48 Java owners, and no cause 
 | Answers to game servers are dropped on open connections every 6 s | 1.2, 2.0, 4.2, 1.3 and 4.3 s | 1.5 s if both ways are |
 | With TLS, three clusters on four cores lose each other for 4 s | Saves 1.9 to 2.7 s after the end, and one activation 15.8 s | 0.5 to 1.7 s without TLS |
 
-The first three point at [the client's redialling](clients-redial.md). It judges a new connection by a small ping, and still gives a host longer after it has given it up. Its own figures were taken before it listened to overtaken connections, and with faults further apart.
+The first three point at [the client's redialling](clients-redial.md). It judges a new connection by a small ping, and still gives a host longer after it has given it up. That entry has their causes and fixes.
 
 ## Messages that mislead
 
-Seen once each.
+Seen once each. The first two and the fourth are mended.
 
 - `top` blamed some waits for a slow disk on the host's standing still.
 - `remove` says that `status` lists the hosts, which it does only for those in trouble. A removed host logs that it was declared lost.
