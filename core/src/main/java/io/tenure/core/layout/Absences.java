@@ -46,11 +46,9 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
    * @param awaited those for which copying waits
    * @param keeping those that keep their copies
    * @param gradual those that leave only a few shards at a time
-   * @param demoted those that are absent only as primaries
    */
-  record Outlook(
-      Set<String> awaited, Set<String> keeping, Set<String> gradual, Set<String> demoted) {
-    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of(), Set.of());
+  record Outlook(Set<String> awaited, Set<String> keeping, Set<String> gradual) {
+    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of());
 
     boolean mayReturn(String host) {
       return awaited.contains(host) || keeping.contains(host);
@@ -96,7 +94,7 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   }
 
   Outlook outlook() {
-    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>(), health.demoted());
+    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>());
     long now = scheduler.nowNanos();
     byHost.forEach(
         (host, absence) -> {

@@ -7,21 +7,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Chooses which host leads each shard of a table: evenly, and with as few changes as may be. */
+/**
+ * Chooses which host leads each shard of a table: in proportion to the hosts' shares, and with as
+ * few changes as may be.
+ */
 final class PrimaryChooser {
   private final Terrain terrain;
   private final Map<String, Integer> led = new HashMap<>();
   private final Comparator<String> fittest;
   private final Ramp.Ages ages;
-  private final Set<String> demoted;
 
-  PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages, Set<String> demoted) {
-    this.demoted = demoted;
+  PrimaryChooser(Terrain terrain, List<ShardState> shards, Ramp.Ages ages) {
     this.ages = ages;
     this.terrain = terrain;
-    fittest = Comparator.comparingInt(this::unfitness).thenComparingInt(this::count);
+    fittest = Comparator.comparingInt(this::unfitness).thenComparingDouble(this::priceOfOneMore);
     shards.forEach(shard -> moved(List.of(), shard.getPlacement().getHostsList()));
   }
 
@@ -47,7 +47,7 @@ final class PrimaryChooser {
         .min(
             complete
                 .thenComparing(h -> !terrain.well(h))
-                .thenComparing(demoted::contains)
+                .thenComparing(this::isDemoted)
                 .thenComparing(warm)
                 .thenComparing(fittest))
         .map(h -> ledBy(h, hosts))
@@ -58,18 +58,23 @@ final class PrimaryChooser {
   List<String> evened(List<String> hosts) {
     String now = hosts.getFirst();
     String best = hosts.stream().min(fittest).orElse(now);
-    boolean better = unfitness(now) != unfitness(best) || count(now) > count(best) + 1;
-    return better ? ledBy(best, hosts) : hosts;
+    return isBetter(best, now) ? ledBy(best, hosts) : hosts;
   }
 
-  /** The same hosts, under another complete member if the first is demoted and one is not. */
+  /** Whether the first host leads far fewer shards than the second, for their shares. */
+  boolean lagsFarBehind(String host, String other) {
+    return 4 * count(host) * terrain.leadShare(other) < 3 * count(other) * terrain.leadShare(host);
+  }
+
+  /** The same hosts, under another complete member if the first leads more than its lesser share. */
   List<String> relieved(ShardState shard, List<String> hosts) {
-    if (hosts.isEmpty() || !demoted.contains(hosts.getFirst())) {
+    if (hosts.isEmpty() || terrain.leadShare(hosts.getFirst()) >= 1) {
       return hosts;
     }
     return hosts.stream()
-        .filter(h -> terrain.well(h) && !demoted.contains(h) && shard.getCompleteList().contains(h))
+        .filter(h -> terrain.well(h) && !isDemoted(h) && shard.getCompleteList().contains(h))
         .min(fittest)
+        .filter(h -> isBetter(h, hosts.getFirst()))
         .map(h -> ledBy(h, hosts))
         .orElse(hosts);
   }
@@ -86,8 +91,27 @@ final class PrimaryChooser {
   /** Sick is worse than drained, or evening out would undo what {@link #order} does. */
   private int unfitness(String host) {
     return (terrain.well(host) ? 0 : 4)
-        + (demoted.contains(host) ? 2 : 0)
+        + (isDemoted(host) ? 2 : 0)
         + (terrain.draining(host) ? 1 : 0);
+  }
+
+  private boolean isBetter(String host, String now) {
+    return unfitness(host) != unfitness(now)
+        ? unfitness(host) < unfitness(now)
+        : priceOfOneMore(host) < price(now, count(now));
+  }
+
+  private double priceOfOneMore(String host) {
+    return price(host, count(host) + 1);
+  }
+
+  /** What the last of so many shards adds to the square of the host's load, over its share. */
+  private double price(String host, int shards) {
+    return (2 * shards - 1) / (isDemoted(host) ? 1 : terrain.leadShare(host));
+  }
+
+  private boolean isDemoted(String host) {
+    return terrain.leadShare(host) == 0;
   }
 
   int count(String host) {

@@ -98,8 +98,10 @@ final class Surveyor {
         HostSurvey.newBuilder()
             .setPosition(controller.position())
             .addAllBrokenPaths(controller.paths().ofCluster().all());
+    Map<String, Double> leadShares = health.leadShares();
     for (Roster.Host host : roster.hosts()) {
       SurveyedHost.Builder entry = survey.addHostsBuilder().setName(host.peer().name());
+      entry.setLeadRelief(1 - leadShares.getOrDefault(entry.getName(), 1.0));
       String why = health.whyUnusable(entry.getName());
       if (why != null) {
         entry.setWhyUnusable(why);

@@ -148,6 +148,12 @@ public final class Terrain {
     return host != null && usable(name) && host.surveyed().getWhySick().isEmpty();
   }
 
+  /** How many shards the host should lead, as a fraction of what most hosts do. */
+  double leadShare(String name) {
+    Host host = hosts.get(name);
+    return host == null ? 1 : 1 - host.surveyed().getLeadRelief();
+  }
+
   /** Those that are up, and have been set aside. */
   List<SickHost> sick() {
     var sick = new ArrayList<SickHost>();
