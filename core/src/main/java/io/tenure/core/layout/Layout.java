@@ -111,7 +111,6 @@ public final class Layout {
   /** Off this thread, which keeps leases alive: a large cluster's shards take up to a second. */
   private Async<LayoutStatus> tally(Terrain now) {
     List<Table> all = List.copyOf(tables.all());
-    var outages = shards.unavailable();
     var withheld = room.withheld(now.survey(), all);
     RepairPace pace = pace();
     var drains = orders.drained().stream().map(target -> departure(now, target)).toList();
@@ -119,7 +118,7 @@ public final class Layout {
     return Delays.elsewhere(
         scheduler,
         () ->
-            new ShardTally(now, all, outages, withheld)
+            new ShardTally(now, all, shards.unavailable(), withheld)
                 .status(
                     cluster,
                     pace,
@@ -175,12 +174,12 @@ public final class Layout {
                 refuseIfDrainedOtherwise(now, target);
               }
               return order(LayoutCommand.newBuilder().setUndrain(target.toString()))
-                  .map(_ -> progress(now, target));
+                  .then(_ -> progress(now, target));
             });
   }
 
   public Async<DrainProgress> drainProgress(String target) {
-    return rollCall().map(now -> progress(now, resolve(now, target)));
+    return rollCall().then(now -> progress(now, resolve(now, target)));
   }
 
   public Async<StopCheck> safeToStop(String target) {
@@ -226,10 +225,11 @@ public final class Layout {
     }
   }
 
-  private DrainProgress progress(Terrain now, HostSelector target) {
-    return departure(now, target)
-        .get()
-        .progress(orders.drained().contains(target), orders.paused());
+  private Async<DrainProgress> progress(Terrain now, HostSelector target) {
+    Supplier<Departure> leaving = departure(now, target);
+    boolean ordered = orders.drained().contains(target);
+    boolean paused = orders.paused();
+    return Delays.elsewhere(scheduler, () -> leaving.get().progress(ordered, paused));
   }
 
   /** It goes through every shard, and any thread may work it out. */
@@ -264,12 +264,8 @@ public final class Layout {
     Set<Integer> withheld = room.withheld(survey, tables.all()).keySet();
     List<Tables.Table> opened =
         tables.all().stream().filter(table -> !withheld.contains(table.number())).toList();
-    List<Roster.Host> hosts = roster.hosts();
-    List<HostSelector> drained = List.copyOf(orders.drained());
-    List<ShardState> states = List.copyOf(map.states());
-    return Delays.elsewhere(
-        scheduler,
-        () -> SavingTables.of(new Terrain(survey, hosts, drained, states), opened, planned));
+    Supplier<Terrain> terrain = Terrain.later(survey, roster, orders, map);
+    return Delays.elsewhere(scheduler, () -> SavingTables.of(terrain.get(), opened, planned));
   }
 
   private List<Integer> lostTables() {
@@ -293,11 +289,7 @@ public final class Layout {
     return asked.then(
         survey ->
             group.configuration().getVersion() >= orders.plannedVersion()
-                ? Async.of(terrain(survey))
+                ? Delays.elsewhere(scheduler, Terrain.later(survey, roster, orders, map))
                 : group.catchUp(orders.plannedVersion()).then(_ -> current(asked)));
-  }
-
-  private Terrain terrain(HostSurvey survey) {
-    return new Terrain(survey, roster.hosts(), orders.drained(), map.states());
   }
 }

@@ -66,7 +66,9 @@ final class PrimaryChooser {
     return 4 * count(host) * terrain.leadShare(other) < 3 * count(other) * terrain.leadShare(host);
   }
 
-  /** The same hosts, under another complete member if the first leads more than its lesser share. */
+  /**
+   * The same hosts, under another complete member if the first leads more than its lesser share.
+   */
   List<String> relieved(ShardState shard, List<String> hosts) {
     if (hosts.isEmpty() || terrain.leadShare(hosts.getFirst()) >= 1) {
       return hosts;

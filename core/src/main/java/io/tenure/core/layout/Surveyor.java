@@ -24,6 +24,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what only the leader knows of the hosts, their health and disks, and hands it out. */
@@ -34,6 +35,11 @@ final class Surveyor {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
   private static final long CALL_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * From so many hosts on, the office takes enough of the leader's machine to spare it primaries.
+   */
+  private static final int LARGE_CLUSTER = 48;
+
   private record Heard(Peer from, DiskNotice notice, long atNanos) {}
 
   private final Scheduler scheduler;
@@ -42,7 +48,7 @@ final class Surveyor {
   private final Roster roster;
   private final HostHealth health;
   private final Map<String, Heard> notices = new HashMap<>();
-  private Runnable onNotice = () -> {};
+  private Consumer<SurveyedHost> onNotice = _ -> {};
 
   Surveyor(
       Scheduler scheduler,
@@ -88,7 +94,7 @@ final class Surveyor {
             });
   }
 
-  void onNotice(Runnable listener) {
+  void onNotice(Consumer<SurveyedHost> listener) {
     onNotice = listener;
   }
 
@@ -99,27 +105,33 @@ final class Surveyor {
             .setPosition(controller.position())
             .addAllBrokenPaths(controller.paths().ofCluster().all());
     Map<String, Double> leadShares = health.leadShares();
-    for (Roster.Host host : roster.hosts()) {
-      SurveyedHost.Builder entry = survey.addHostsBuilder().setName(host.peer().name());
-      entry.setLeadRelief(1 - leadShares.getOrDefault(entry.getName(), 1.0));
-      String why = health.whyUnusable(entry.getName());
-      if (why != null) {
-        entry.setWhyUnusable(why);
-      }
-      Verdict verdict = health.verdict(entry.getName());
-      if (verdict != null) {
-        entry
-            .setWhySick(verdict.getReason())
-            .setSickness(verdict.getKind().name().toLowerCase(Locale.ROOT));
-      }
-      Roster.DiskReading reading = roster.disk(entry.getName());
-      entry.setHeapBytes(reading == null ? 0 : reading.heapBytes());
-      DiskNotice disk = disk(host.peer());
-      if (disk != null) {
-        entry.setDisk(disk);
-      }
-    }
+    roster.hosts().forEach(host -> survey.addHosts(survey(host.peer(), leadShares)));
     return survey.build();
+  }
+
+  private SurveyedHost survey(Peer host, Map<String, Double> leadShares) {
+    String name = host.name();
+    SurveyedHost.Builder entry = SurveyedHost.newBuilder().setName(name);
+    boolean busyLeading =
+        roster.hosts().size() >= LARGE_CLUSTER && host.address().equals(controller.leader());
+    entry.setLeadRelief(busyLeading ? 1 : 1 - leadShares.getOrDefault(name, 1.0));
+    String why = health.whyUnusable(name);
+    if (why != null) {
+      entry.setWhyUnusable(why);
+    }
+    Verdict verdict = health.verdict(name);
+    if (verdict != null) {
+      entry
+          .setWhySick(verdict.getReason())
+          .setSickness(verdict.getKind().name().toLowerCase(Locale.ROOT));
+    }
+    Roster.DiskReading reading = roster.disk(name);
+    entry.setHeapBytes(reading == null ? 0 : reading.heapBytes());
+    DiskNotice disk = disk(host);
+    if (disk != null) {
+      entry.setDisk(disk);
+    }
+    return entry.build();
   }
 
   /** From any host; completes once this host's state machines are as new as the survey. */
@@ -197,7 +209,7 @@ final class Surveyor {
     Roster.Host host = roster.host(from.name());
     if (host != null && host.peer().equals(from)) {
       notices.put(from.name(), new Heard(from, notice, scheduler.nowNanos()));
-      onNotice.run();
+      onNotice.accept(survey(from, Map.of()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.SickHost;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Peer;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster at one moment, in the placer's terms. Plans and reports both start from it. */
@@ -70,6 +72,14 @@ public final class Terrain {
     }
   }
 
+  /** The cluster as it is now, for another thread to work out, as that goes through every shard. */
+  static Supplier<Terrain> later(HostSurvey survey, Roster roster, Orders orders, ShardMap map) {
+    List<Roster.Host> hosts = roster.hosts();
+    List<HostSelector> drained = orders.drained();
+    List<ShardState> states = List.copyOf(map.states());
+    return () -> new Terrain(survey, hosts, drained, states);
+  }
+
   private Terrain(Terrain other) {
     survey = other.survey;
     hosts.putAll(other.hosts);
@@ -103,6 +113,10 @@ public final class Terrain {
 
   List<ShardState> shards(int table) {
     return shards.getOrDefault(table, List.of());
+  }
+
+  List<ShardState> shards() {
+    return shards.values().stream().flatMap(List::stream).toList();
   }
 
   HostSurvey survey() {

@@ -22,6 +22,7 @@ import io.tenure.core.shard.replication.Reports;
 import io.tenure.core.shard.terms.Receipts;
 import io.tenure.core.shard.terms.TermIssuer;
 import io.tenure.core.store.Store;
+import io.tenure.core.view.ClusterView;
 import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.DiskInquiry;
@@ -146,11 +147,12 @@ public final class ShardControl {
     return new Retreat(ports, controller, map).await();
   }
 
-  /** The cluster's shards that refuse all requests, in order. */
+  /** The cluster's shards that refuse all requests, in order. Any thread may ask. */
   public List<Outage> unavailable() {
+    ClusterView view = views.current();
     var outages = new ArrayList<Outage>();
-    for (ShardState state : views.current().shards().values()) {
-      String reason = Outage.reason(state, views.current().hosts());
+    for (ShardState state : view.shards().values()) {
+      String reason = Outage.reason(state, view.hosts());
       if (reason != null) {
         outages.add(new Outage(ShardId.of(state.getPlacement()), state.getLost(), reason));
       }
