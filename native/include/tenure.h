@@ -184,6 +184,24 @@ typedef struct tenure_claim {
 TENURE_API tenure_code tenure_activate(tenure_client client, tenure_bytes class_name,
                                        tenure_bytes id, const tenure_claim* claim, uint64_t tag);
 
+/** An object's class and id. This struct never grows. */
+typedef struct tenure_name {
+  tenure_bytes class_name;
+  tenure_bytes id;
+} tenure_name;
+
+/**
+ * Becomes the owner of 1 to 100 different objects, of any classes, or of none. Rivals for the same
+ * objects neither split them nor deadlock. The claim's `wait_ms` is for the whole call. The event
+ * has the handles as `objects`, or else the failure of the first object to be refused or lost.
+ *
+ * On the way an object may be granted and released again, and a creation, move or eviction is not
+ * undone. So know a new object by its version, 0, and not by TENURE_CREATED.
+ */
+TENURE_API tenure_code tenure_activate_together(tenure_client client, const tenure_name* names,
+                                                size_t count, const tenure_claim* claim,
+                                                uint64_t tag);
+
 /**
  * Creates and owns an object under an id that Tenure chooses. `state` may be NULL; otherwise it is
  * saved as version 1 in the same commit.
@@ -390,7 +408,8 @@ enum {
   TENURE_CALL_ATOMIC_WRITE = 12,
   TENURE_CALL_INBOX = 13,
   TENURE_CALL_POST = 14,
-  TENURE_CALL_LOOK = 15
+  TENURE_CALL_LOOK = 15,
+  TENURE_CALL_ACTIVATE_TOGETHER = 16
 };
 
 /** The flags of an event. */
@@ -424,10 +443,14 @@ typedef struct tenure_event {
   int32_t loss;
   /** With a failure, if the host said when to try again. */
   uint32_t retry_after_ms;
-  uint32_t reserved;
+  /** With a failure of a call on several objects: the index of the one that it came from. */
+  uint32_t part;
   /** With tenure_inbox. NULL if there are none. */
   const tenure_letter* letters;
   size_t letter_count;
+  /** With tenure_activate_together: new handles, in the order asked. NULL if it failed. */
+  const tenure_object* objects;
+  size_t object_count;
 } tenure_event;
 
 /**

@@ -36,6 +36,7 @@ class Adapter {
   std::string answer(const Words& words) {
     const std::string& verb = words.at(0);
     if (verb == "activate") return activate(words);
+    if (verb == "activate-together") return activate_together(words);
     if (verb == "mint") return mint(words);
     if (verb == "prefetch") return prefetch(words);
     if (verb == "post") return post(words);
@@ -94,10 +95,30 @@ class Adapter {
     return value.empty() ? "ok" : "ok " + value;
   }
 
-  std::string activate(const Words& words) {
+  static Claim claim_of(const std::string& word) {
     const std::map<std::string, Claim> claims{
         {"fail", Claim::fail()}, {"wait", Claim::wait()}, {"take", Claim::take()}};
-    Claim claim = claims.at(words.at(3));
+    return claims.at(word);
+  }
+
+  std::string activate_together(const Words& words) {
+    std::vector<Name> names;
+    for (size_t i = 2; i < words.size(); i += 2) names.push_back({words[i], words.at(i + 1)});
+    const auto start = [&](auto done) {
+      client_.activate_together(names, claim_of(words.at(1)), done);
+    };
+    return call<std::vector<Owned>>(start, [&](std::vector<Owned> all) {
+      std::string versions;
+      for (Owned& granted : all) {
+        versions += versions.empty() ? "" : " ";
+        versions += std::to_string(keep(std::move(granted)).snapshot().version);
+      }
+      return versions;
+    });
+  }
+
+  std::string activate(const Words& words) {
+    Claim claim = claim_of(words.at(3));
     if (words.size() > 4) claim = claim.or_create();
     const auto start = [&](auto done) { client_.activate(words[1], words[2], claim, done); };
     return call<Owned>(start,

@@ -54,6 +54,9 @@ internal sealed class Adapter(Client client)
     {
         ["activate", var type, var id, var mode, .. var create] =>
             Shown(Keep(await client.ActivateAsync(type, id, Words.Claim(mode, create.Length > 0))).Snapshot()),
+        ["activate-together", var mode, .. var names] => string.Join(' ',
+            (await client.ActivateTogetherAsync(names.Chunk(2).Select(name => (name[0], name[1])), Words.Claim(mode, false)))
+                .All.Select(granted => Keep(granted).Snapshot().Version)),
         ["mint", var type] => Keep(await client.MintAsync(type)).Id,
         ["mint", var type, var state] => Keep(await client.MintAsync(type, Bytes(state))).Id,
         ["prefetch", var type, var id] => await client.PrefetchAsync(type, id, Claim.Fail.OrCreate()) ? "true" : "false",

@@ -23,6 +23,7 @@ internal sealed class LayerTests(string hosts)
         await tests.AnOwnerHearsThatItIsWantedAndThenThatItHasLost();
         await tests.APartyHasAnOutcomeForEachAndAFailedOneKeepsNothing();
         await tests.ACancelledClaimLeavesTheObjectFree();
+        await tests.AJointClaimThatIsRefusedOrCancelledKeepsNothing();
         await tests.ATokenThatIsCancelledAlreadyStartsNothing();
         await tests.MailIsDueAgainAfterAnInboxCallThatFailed();
         await tests.DisposingOfAClientEndsItsWritesFirst();
@@ -171,6 +172,25 @@ internal sealed class LayerTests(string hosts)
         await first.ReleaseAsync();
         using var again = await one.ActivateAsync(Class, first.Id, Claim.Wait);
         Check(again.IsOwned);
+    }
+
+    private async Task AJointClaimThatIsRefusedOrCancelledKeepsNothing()
+    {
+        await using Client one = Connect(), other = Connect();
+        string id = Guid.NewGuid().ToString();
+        (string, string)[] both = [(Class, id + "a"), (Class, id + "b")];
+        using var busy = await one.ActivateAsync(Class, id + "b", Claim.Fail.OrCreate());
+        var refusal = await Thrown<TenureException>(() => other.ActivateTogetherAsync(both, Claim.Fail.OrCreate()));
+        Check(refusal is { Code: ErrorCode.Owned, Part: 1 });
+        using var giveUp = new CancellationTokenSource();
+        var claim = other.ActivateTogetherAsync(both, Claim.Wait.OrCreate(), giveUp.Token);
+        await busy.Wanted;
+        giveUp.Cancel();
+        await Thrown<OperationCanceledException>(() => claim);
+        await busy.ReleaseAsync();
+        using var again = await one.ActivateTogetherAsync(both, Claim.Wait);
+        Check(again.All.Select(each => each.Id).SequenceEqual([id + "a", id + "b"]) && again.All.All(each => each.IsOwned));
+        Check((await Thrown<TenureException>(() => one.ActivateTogetherAsync([]))).Code == ErrorCode.Invalid);
     }
 
     private async Task ATokenThatIsCancelledAlreadyStartsNothing()

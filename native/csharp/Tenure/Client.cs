@@ -1,6 +1,7 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
+using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -76,6 +77,24 @@ namespace Tenure
                     handle, new Native.Bytes(typeAt, type.Length), new Native.Bytes(nameAt, name.Length), claim.Raw, call.Tag);
                 return Claimed(call, code, cancel);
             }
+        }
+
+        /// <summary>
+        /// Becomes the owner of 1 to 100 objects, of any classes, or of none. Rivals for the same objects neither split
+        /// them nor deadlock. The claim's patience is for the whole call. A creation, move or eviction on the way is
+        /// not undone, so know a new object by its version, 0.
+        /// </summary>
+        public Task<OwnedSet> ActivateTogetherAsync(
+            IEnumerable<(string ClassName, string Id)> names, Claim claim = default, CancellationToken cancel = default)
+        {
+            using var pins = new Pins();
+            var raw = names.Select(name => new Native.Name { ClassName = pins.Text(name.ClassName), Id = pins.Text(name.Id) }).ToArray();
+            if (cancel.IsCancellationRequested)
+            {
+                return Task.FromCanceled<OwnedSet>(cancel);
+            }
+            var call = dispatcher.Expect<OwnedSet>(OwnedSet.Of);
+            return Claimed(call, Native.ActivateTogether(handle, pins.Of(raw), (UIntPtr)raw.Length, claim.Raw, call.Tag), cancel);
         }
 
         /// <summary>
@@ -210,7 +229,7 @@ namespace Tenure
         private Dispatcher.Call<Owned> ExpectGrant() =>
             dispatcher.Expect((Dispatcher owner, in Native.Event done) => owner.Own(done.Object));
 
-        private Task<Owned> Claimed(Dispatcher.Call<Owned> call, ErrorCode code, CancellationToken cancel)
+        private Task<T> Claimed<T>(Dispatcher.Call<T> call, ErrorCode code, CancellationToken cancel)
         {
             var claim = dispatcher.Started(call, code);
             if (cancel.CanBeCanceled)
@@ -220,7 +239,7 @@ namespace Tenure
             return claim;
         }
 
-        private void CancelBy(Dispatcher.Call<Owned> call, CancellationToken cancel)
+        private void CancelBy<T>(Dispatcher.Call<T> call, CancellationToken cancel)
         {
             var registration = cancel.Register(() => Native.Cancel(handle, call.Tag));
             call.Task.ContinueWith(_ => registration.Dispose(), TaskScheduler.Default);

@@ -72,9 +72,17 @@ namespace Tenure
             internal Bytes State, Message, OwnerLabel, OwnerCluster;
             internal uint Flags;
             internal Loss Loss;
-            internal uint RetryAfterMs, Reserved;
+            internal uint RetryAfterMs, Part;
             internal Letter* Letters;
             internal UIntPtr LetterCount;
+            internal ulong* Objects;
+            internal UIntPtr ObjectCount;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        internal struct Name
+        {
+            internal Bytes ClassName, Id;
         }
 
         [StructLayout(LayoutKind.Sequential)]
@@ -118,6 +126,9 @@ namespace Tenure
 
         [DllImport(Library, EntryPoint = "tenure_activate", CallingConvention = C)]
         internal static extern ErrorCode Activate(ulong client, Bytes className, Bytes id, in Claim claim, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_activate_together", CallingConvention = C)]
+        internal static extern ErrorCode ActivateTogether(ulong client, Name* names, UIntPtr count, in Claim claim, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_mint", CallingConvention = C)]
         internal static extern ErrorCode Mint(ulong client, Bytes className, Bytes* state, ulong tag);

@@ -57,6 +57,9 @@ namespace Tenure
         /// <summary>When to try again, if the host said; otherwise zero.</summary>
         public TimeSpan RetryAfter { get; private set; }
 
+        /// <summary>Of a call on several objects: the index of the one that it came from.</summary>
+        public int Part { get; private set; }
+
         /// <summary>Why a function of the library has just failed on this thread.</summary>
         internal static TenureException Last(ErrorCode code) =>
             new TenureException(code, Marshal.PtrToStringUTF8(Native.LastError()));
@@ -67,6 +70,7 @@ namespace Tenure
                 OwnerLabel = failed.OwnerLabel.ToText(),
                 OwnerCluster = failed.OwnerCluster.ToText(),
                 RetryAfter = TimeSpan.FromMilliseconds(failed.RetryAfterMs),
+                Part = (int)failed.Part,
             };
     }
 }

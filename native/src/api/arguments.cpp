@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 #include <sstream>
 
 #include "api/utf8.h"
@@ -133,6 +134,23 @@ core::Claim activation_from(tenure_bytes class_name, tenure_bytes id, const tenu
   claim.accept_loss = (given->flags & TENURE_ACCEPT_LOSS) != 0;
   if (given->wait_ms != 0) claim.patience = given->wait_ms * 1ms;
   return claim;
+}
+
+std::vector<core::Claim> activations_from(const tenure_name* names, size_t count,
+                                          const tenure_claim* given) {
+  require(names != nullptr && count > 0, "name one object or more, once each");
+  if (count > core::kMaxJointObjects) {
+    throw Refusal(TENURE_TOO_LARGE, "at most " + std::to_string(core::kMaxJointObjects) +
+                                        " objects are activated together");
+  }
+  std::vector<core::Claim> claims;
+  std::set<std::pair<std::string, std::optional<std::string>>> seen;
+  for (size_t i = 0; i < count; i++) {
+    claims.push_back(activation_from(names[i].class_name, names[i].id, given));
+    require(seen.emplace(claims.back().class_name, claims.back().id).second,
+            "name one object or more, once each");
+  }
+  return claims;
 }
 
 core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state) {

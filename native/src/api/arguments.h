@@ -20,8 +20,7 @@ template <>
 inline constexpr size_t kFirstSize<tenure_claim> = offsetof(tenure_claim, wait_ms) +
                                                    sizeof(uint32_t);
 template <>
-inline constexpr size_t kFirstSize<tenure_event> = offsetof(tenure_event, reserved) +
-                                                   sizeof(uint32_t);
+inline constexpr size_t kFirstSize<tenure_event> = offsetof(tenure_event, part) + sizeof(uint32_t);
 template <>
 inline constexpr size_t kFirstSize<tenure_object_info> = offsetof(tenure_object_info, reserved) +
                                                          sizeof(uint32_t);
@@ -45,6 +44,8 @@ void copy_out(Struct filled, Struct* given) {
 
 core::Options options_from(const tenure_options* given);
 core::Claim activation_from(tenure_bytes class_name, tenure_bytes id, const tenure_claim* given);
+std::vector<core::Claim> activations_from(const tenure_name* names, size_t count,
+                                          const tenure_claim* given);
 core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state);
 std::string state_from(tenure_bytes state);
 Part draft_from(const tenure_part& given);

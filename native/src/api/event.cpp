@@ -57,7 +57,12 @@ tenure_event Event::view() const {
   view.call = call;
   view.code = outcome.failure ? why.code() + 1 : TENURE_OK;
   view.tag = tag;
-  view.object = outcome.granted != 0 ? outcome.granted : object;
+  if (call == TENURE_CALL_ACTIVATE_TOGETHER && !outcome.failure) {
+    view.objects = outcome.granted.data();
+    view.object_count = outcome.granted.size();
+  } else {
+    view.object = outcome.granted.empty() ? object : outcome.granted.front();
+  }
   view.version = outcome.saved.version;
   view.state = outcome.saved.state ? view_of(*outcome.saved.state) : tenure_text("");
   view.message = view_of(why.message());
@@ -66,6 +71,7 @@ tenure_event Event::view() const {
   view.flags = outcome.flags;
   view.loss = static_cast<int32_t>(loss);
   view.retry_after_ms = why.retry_after_ms();
+  view.part = why.part();
   view.letters = outcome.letters.data();
   view.letter_count = outcome.letters.size();
   return view;

@@ -21,12 +21,15 @@ struct Event {
     /// The views point into the inbox.
     std::shared_ptr<const Inbox> inbox;
     std::vector<tenure_letter> letters;
-    /// A new handle.
-    tenure_object granted = 0;
+    /// New handles.
+    std::vector<tenure_object> granted;
     uint32_t flags = 0;
   };
 
-  bool is_claim() const { return call == TENURE_CALL_ACTIVATE || call == TENURE_CALL_MINT; }
+  bool is_claim() const {
+    return call == TENURE_CALL_ACTIVATE || call == TENURE_CALL_MINT ||
+           call == TENURE_CALL_ACTIVATE_TOGETHER;
+  }
   /// Such a call is never refused for the number of others, which would keep an object owned.
   bool lets_go() const {
     return call == TENURE_CALL_CLOSE || call == TENURE_CALL_RELEASE || call == TENURE_CALL_DELETE ||
@@ -49,13 +52,15 @@ struct Event {
 
   /// The call's arguments. Once it has begun, only the client's thread touches them.
   core::Claim claim;
+  std::vector<core::Claim> claims;
   /// A delete that undoes a cancelled mint, and so is repeated if it fails.
   bool undoes_mint = false;
   std::shared_ptr<core::Holding> holding;
   Part draft;
   std::vector<core::AtomicWrite::Entry> entries;
   std::shared_ptr<Request> request;
-  std::optional<std::weak_ptr<core::Claimant>> claimant;
+  /// Set once a claim has started.
+  core::Task withdraw;
 };
 
 using EventPtr = std::shared_ptr<Event>;

@@ -16,8 +16,8 @@ namespace tenure::api {
 /// call has exactly one. Any thread may use it.
 class Mailbox {
  public:
-  /// A claim that was cancelled, and the handle of a grant that the game will never see, or 0.
-  using Cancelled = std::pair<EventPtr, tenure_object>;
+  /// A claim that was cancelled, and the handles of any grants that the game will never see.
+  using Cancelled = std::pair<EventPtr, std::vector<tenure_object>>;
 
   /// Opens a call, or throws a Refusal. After TENURE_CALL_CLOSE it opens no other. True if the
   /// client's thread has to be told, which is once for all the calls that it will find together.

@@ -6,6 +6,18 @@
 #include "net/event_loop.h"
 
 namespace tenure::api {
+namespace {
+
+using Holdings = std::vector<std::shared_ptr<core::Holding>>;
+
+template <typename Claim>
+core::Task cancelling(std::weak_ptr<Claim> claim) {
+  return [weak = std::move(claim)] {
+    if (const auto open = weak.lock()) open->cancel();
+  };
+}
+
+}  // namespace
 
 RunningClient::RunningClient(const char* tls_file)
     : loop_(std::make_unique<net::EventLoop>(
@@ -89,18 +101,18 @@ void RunningClient::start(const EventPtr& call) {
 
 // A claim comes here a second time when it is cancelled.
 void RunningClient::start_claim(const EventPtr& call) {
-  if (call->claimant) {
-    if (const auto claimant = call->claimant->lock()) claimant->cancel();
-    return;
+  if (call->withdraw) {
+    call->withdraw();
+  } else if (call->call == TENURE_CALL_ACTIVATE_TOGETHER) {
+    call->withdraw = cancelling(core_->claim_together(
+        std::move(call->claims),
+        [this, call](const Holdings& all, Failure why) { end_claim(call, all, std::move(why)); }));
+  } else {
+    call->withdraw = cancelling(
+        core_->claim(std::move(call->claim), [this, call](const std::shared_ptr<core::Holding>& holding, Failure why) {
+          end_claim(call, holding ? Holdings{holding} : Holdings{}, std::move(why));
+        }));
   }
-  call->claimant =
-      core_->claim(std::move(call->claim), [this, call](const auto& holding, Failure why) {
-        if (holding) {
-          hand_over(call, holding);
-        } else {
-          end(call, Event::Outcome::of(std::move(why)));
-        }
-      });
 }
 
 core::Reply RunningClient::ending(const EventPtr& call) {
@@ -132,27 +144,41 @@ void RunningClient::wake_game_soon() {
   });
 }
 
-void RunningClient::hand_over(const EventPtr& call, const std::shared_ptr<core::Holding>& holding) {
-  const tenure_object handle = new_handle();
-  Handles<Object>::all().add(handle,
-                             std::make_shared<Object>(Object{handle, shared_from_this(), holding}));
+void RunningClient::end_claim(const EventPtr& call, const Holdings& granted, Failure why) {
+  if (granted.empty()) {
+    end(call, Event::Outcome::of(std::move(why)));
+    return;
+  }
   Event::Outcome outcome;
-  outcome.granted = handle;
-  outcome.saved = holding->ownership().saved();
-  if (end(call, std::move(outcome))) {
-    holding->listen(
-        [this, handle](core::Demand demand) {
-          const bool takes = demand == core::Demand::kTake;
-          notify(takes ? TENURE_EVENT_TAKING : TENURE_EVENT_WANTED, handle, core::Loss::kNone);
-        },
-        [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); },
-        [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
-  } else {
-    Handles<Object>::all().remove(handle);
+  for (const auto& holding : granted) {
+    const tenure_object handle = outcome.granted.emplace_back(new_handle());
+    Handles<Object>::all().add(
+        handle, std::make_shared<Object>(Object{handle, shared_from_this(), holding}));
+  }
+  if (call->call != TENURE_CALL_ACTIVATE_TOGETHER) outcome.saved = granted[0]->ownership().saved();
+  const std::vector<tenure_object> handles = outcome.granted;
+  const bool seen = end(call, std::move(outcome));
+  for (size_t i = 0; i < granted.size(); i++) {
+    core::Holding& holding = *granted[i];
+    if (seen) {
+      listen(handles[i], holding);
+      continue;
+    }
+    Handles<Object>::all().remove(handles[i]);
     // At once, since a close may be waiting only for this claim.
     const core::Reply unheard = [](const Response&) {};
-    call->call == TENURE_CALL_MINT ? core_->delete_unclaimed(*holding) : holding->release(unheard);
+    call->call == TENURE_CALL_MINT ? core_->delete_unclaimed(holding) : holding.release(unheard);
   }
+}
+
+void RunningClient::listen(tenure_object handle, core::Holding& holding) {
+  holding.listen(
+      [this, handle](core::Demand demand) {
+        const bool takes = demand == core::Demand::kTake;
+        notify(takes ? TENURE_EVENT_TAKING : TENURE_EVENT_WANTED, handle, core::Loss::kNone);
+      },
+      [this, handle](core::Loss why) { notify(TENURE_EVENT_LOST, handle, why); },
+      [this, handle] { notify(TENURE_EVENT_MAIL, handle, core::Loss::kNone); });
 }
 
 bool RunningClient::cancel(uint64_t first_tag, uint64_t last_tag) {
@@ -160,8 +186,10 @@ bool RunningClient::cancel(uint64_t first_tag, uint64_t last_tag) {
   const auto cancelled = mailbox_.cancel(first_tag, last_tag);
   for (const auto& [call, unseen] : cancelled) {
     // Nobody has learned a minted id, so nobody else could delete its object.
-    if (const auto object = Handles<Object>::all().remove(unseen))
-      discard(object->holding, call->call == TENURE_CALL_MINT);
+    for (const tenure_object handle : unseen) {
+      if (const auto object = Handles<Object>::all().remove(handle))
+        discard(object->holding, call->call == TENURE_CALL_MINT);
+    }
     pass_on(call);
   }
   return !cancelled.empty();

@@ -57,7 +57,9 @@ class RunningClient : public std::enable_shared_from_this<RunningClient> {
   bool end(const EventPtr& call, Event::Outcome outcome);
   void notify(int32_t kind, tenure_object object, core::Loss loss);
   void wake_game_soon();
-  void hand_over(const EventPtr& call, const std::shared_ptr<core::Holding>& holding);
+  void end_claim(const EventPtr& call, const std::vector<std::shared_ptr<core::Holding>>& granted,
+                 Failure why);
+  void listen(tenure_object handle, core::Holding& holding);
 
   /// Its tasks hold no share of this, so that this is never destroyed on its own thread.
   const std::unique_ptr<net::EventLoop> loop_;

@@ -179,6 +179,15 @@ tenure_code tenure_activate(tenure_client client, tenure_bytes class_name, tenur
   });
 }
 
+tenure_code tenure_activate_together(tenure_client client, const tenure_name* names, size_t count,
+                                     const tenure_claim* claim, uint64_t tag) {
+  return guarded([&] {
+    const api::EventPtr call = api::new_call(TENURE_CALL_ACTIVATE_TOGETHER, tag);
+    call->claims = api::activations_from(names, count, claim);
+    live(Clients::all().find(client))->begin(call);
+  });
+}
+
 tenure_code tenure_mint(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
                         uint64_t tag) {
   return guarded(

@@ -49,6 +49,13 @@ std::weak_ptr<Claimant> Client::claim(Claim claim, ClaimReply reply) {
   return claimant;
 }
 
+std::weak_ptr<JointClaim> Client::claim_together(std::vector<Claim> claims, JointReply reply) {
+  const auto joint =
+      std::make_shared<JointClaim>(*this, context_, std::move(claims), std::move(reply));
+  joint->start();
+  return joint;
+}
+
 void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
   const auto session = keeper_.current();
   if (!session) {

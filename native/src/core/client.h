@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/claimant.h"
+#include "core/joint_claim.h"
 
 namespace tenure::core {
 
@@ -17,6 +17,8 @@ class Client {
   void await_session(const Reply& reply);
   /// Activates or mints. The result is for cancelling.
   std::weak_ptr<Claimant> claim(Claim claim, ClaimReply reply);
+  /// Activates all or none. The claims are for different objects, and otherwise alike.
+  std::weak_ptr<JointClaim> claim_together(std::vector<Claim> claims, JointReply reply);
   /// For the grant of a mint that was given up. Nobody else knows its id, to delete it by.
   void delete_unclaimed(Holding& minted) { Claimant::delete_orphan(context_, keeper_, minted); }
   /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It

@@ -13,6 +13,8 @@ constexpr size_t kMaxQueuedCalls = 1024;
 /// How long a game has to answer an unknown write with another call, while someone waits.
 constexpr Duration kTimeToAttend = 1s;
 
+}  // namespace
+
 Response no_longer_owned(const Ownership& ownership) {
   const auto as = [&](ErrorCode code, const char* cause) {
     return failed(
@@ -36,8 +38,6 @@ Response no_longer_owned(const Ownership& ownership) {
   }
   return as(STALE_EPOCH, "it was released or deleted");
 }
-
-}  // namespace
 
 Holding::Holding(std::shared_ptr<Slot> slot, Grant grant)
     : slot_(std::move(slot)),

@@ -11,6 +11,9 @@ namespace tenure::core {
 class Slot;
 struct Context;
 
+/// What a call on a grant that has ended is told.
+Response no_longer_owned(const Ownership& ownership);
+
 /// One grant of one object. Its calls run one at a time, in the order made. Any thread may use its
 /// Ownership; the rest belongs to the client's thread.
 class Holding : public std::enable_shared_from_this<Holding> {

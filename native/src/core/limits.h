@@ -11,6 +11,7 @@ constexpr size_t kMaxFrameBytes = kMaxStateBytes + (size_t{64} << 10);
 constexpr size_t kMaxIdBytes = 256;
 constexpr size_t kMaxLabelBytes = 256;
 constexpr size_t kMaxAtomicObjects = 8;
+constexpr size_t kMaxJointObjects = 100;
 constexpr size_t kMaxTransactionBytes = kMaxStateBytes + (size_t{32} << 10);
 constexpr size_t kMaxLetterBytes = size_t{16} << 10;
 constexpr size_t kMaxInboxLetters = 2048;

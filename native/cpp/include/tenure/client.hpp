@@ -74,6 +74,25 @@ class Client {
     });
   }
 
+  /// Becomes the owner of all the objects, given in the order asked, or of none. Rivals neither
+  /// split them nor deadlock. See tenure_activate_together.
+  Ticket activate_together(const std::vector<Name>& names, const Claim& claim,
+                           Callback<std::vector<Owned>> done) {
+    std::vector<tenure_name> raw;
+    for (const Name& name : names)
+      raw.push_back({detail::bytes_of(name.class_name), detail::bytes_of(name.id)});
+    const auto begin = [&](uint64_t tag) {
+      return tenure_activate_together(handle_, raw.data(), raw.size(), &claim.raw_, tag);
+    };
+    const auto own = [dispatcher = dispatcher_](const tenure_event& event) {
+      std::vector<Owned> all;
+      for (size_t i = 0; i < event.object_count; i++)
+        all.push_back(Owned(dispatcher, event.objects[i]));
+      return all;
+    };
+    return Ticket{dispatcher_->start(std::move(done), begin, own)};
+  }
+
   /// Activates a party side by side, so that it takes as long as the slowest. Some may fail.
   std::vector<Ticket> activate_all(std::string_view class_name, const std::set<std::string>& ids,
                                    const Claim& claim, Callback<Party> done) {

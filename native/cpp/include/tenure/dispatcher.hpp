@@ -43,7 +43,7 @@ class Dispatcher {
   }
 
   /// Why a function of tenure.h has just failed on this thread.
-  static Error refusal(tenure_code code) { return {code, tenure_last_error(), {}, {}, {}}; }
+  static Error refusal(tenure_code code) { return {code, tenure_last_error(), {}, {}, {}, 0}; }
 
   /// Sets the listener for a kind of notice. It hears of one that has already been polled, too.
   void listen(tenure_object object, int32_t kind, Listener listener) {
@@ -146,8 +146,12 @@ class Dispatcher {
 
   static Result<tenure_event> outcome_of(const tenure_event& event) {
     if (event.code == TENURE_OK) return event;
-    return Error{event.code, copy_of(event.message), copy_of(event.owner_label),
-                 copy_of(event.owner_cluster), std::chrono::milliseconds(event.retry_after_ms)};
+    return Error{event.code,
+                 copy_of(event.message),
+                 copy_of(event.owner_label),
+                 copy_of(event.owner_cluster),
+                 std::chrono::milliseconds(event.retry_after_ms),
+                 event.part};
   }
 
   void finish(uint64_t tag, Result<tenure_event> outcome) {

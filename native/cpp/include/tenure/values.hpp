@@ -45,6 +45,12 @@ struct Options {
   std::chrono::milliseconds timeout = std::chrono::seconds(15);
 };
 
+/// An object's class and id. It refers to text that need only outlast the call.
+struct Name {
+  std::string_view class_name;
+  std::string_view id;
+};
+
 /// What an activation does if the object has an owner, is absent, or is lost.
 class Claim {
  public:
@@ -85,6 +91,8 @@ struct Error {
   std::string owner_cluster;
   /// When to try again, if the host said.
   std::chrono::milliseconds retry_after{0};
+  /// Of a call on several objects: the index of the one that it came from.
+  size_t part = 0;
 
   const char* name() const { return tenure_code_name(code); }
 };

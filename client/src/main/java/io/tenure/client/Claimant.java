@@ -212,7 +212,7 @@ final class Claimant implements Callback<Session> {
 
   void granted(Holding holding) {
     if (mayHaveCreated && !holding.grant().getCreated() && holding.contents().getVersion() == 0) {
-      holding.release(Callback.of(released -> {}, keepsTrying -> {}));
+      holding.releaseUnwatched();
       failed(
           Failures.of(
               ErrorCode.UNKNOWN,

@@ -15,6 +15,7 @@ import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,12 @@ public final class ClientCore {
     }
     callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
     return () -> {};
+  }
+
+  /** Activates all of the objects or none, and gives them in that order. Returns what cancels it. */
+  public Runnable activateTogether(
+      List<ObjectName> names, Claim claim, Callback<List<Holding>> callback) {
+    return JointClaim.start(this, context, names, claim, callback);
   }
 
   /** Creates and activates an object under an id that Tenure chooses. Returns what withdraws it. */

@@ -204,6 +204,11 @@ public final class Holding {
     advance();
   }
 
+  /** For a grant whose release nobody waits for. */
+  void releaseUnwatched() {
+    release(Callback.of(done -> {}, keepsTrying -> {}));
+  }
+
   /** Ends ownership even if it fails. */
   public void delete(Callback<Empty> callback) {
     delete(false, callback);
@@ -352,7 +357,7 @@ public final class Holding {
   private Consumer<Failure> releasingOnFailure(Callback<?> callback) {
     return failure -> {
       if (!lettingGo) {
-        release(Callback.of(done -> {}, keepsTrying -> {}));
+        releaseUnwatched();
       }
       callback.failed(failure);
     };

@@ -1,7 +1,14 @@
 package io.tenure.client;
 
-/** An object's class and id: what a session keeps its dealings under. */
-record ObjectName(String className, String id) {
+import java.util.Objects;
+
+/** An object's class and id. */
+public record ObjectName(String className, String id) {
+  public ObjectName {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+  }
+
   @Override
   public String toString() {
     return className + "/" + id;

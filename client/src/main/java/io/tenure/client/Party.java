@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +32,6 @@ public record Party(Map<String, Owned> owned, Map<String, TenureException> faile
   /** Releases them all side by side, as {@link Owned#close} does one. */
   @Override
   public void close() {
-    owned
-        .values()
-        .forEach(
-            each -> {
-              var unused = each.releaseAsync();
-            });
-    owned.values().forEach(Owned::close);
+    new OwnedSet(List.copyOf(owned.values())).close();
   }
 }

@@ -79,12 +79,35 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(claim, "claim");
-    return claim(
-        done -> core.activate(className, id, claim, done),
-        unclaimed -> unclaimed.release(Callback.of(done -> {}, keepsTrying -> {})));
+    return claimOne(done -> core.activate(className, id, claim, done), Holding::releaseUnwatched);
   }
 
-  /** Activates objects side by side, so that it takes as long as the slowest. Some may fail. */
+  /**
+   * Becomes the owner of up to 100 objects, of any classes, or of none. Rivals for the same objects
+   * neither split them nor deadlock. The claim's patience is for the whole call.
+   *
+   * <p>On the way an object may be granted and released again, and a creation, move or eviction is
+   * not undone. So know a new object by {@code version() == 0}, and not by {@link Owned#created}.
+   *
+   * @throws TenureException that of the first object to be refused or lost, whose index is the
+   *     failure's {@code part}. The others are released
+   */
+  public OwnedSet activateTogether(Claim claim, ObjectName... names) {
+    return bridge.await(() -> activateTogetherAsync(claim, List.of(names)));
+  }
+
+  /** If the future is given up, each claim is withdrawn, and what is granted is released. */
+  public CompletableFuture<OwnedSet> activateTogetherAsync(Claim claim, List<ObjectName> names) {
+    Objects.requireNonNull(claim, "claim");
+    List<ObjectName> copy = List.copyOf(names);
+    return claim(
+        (Callback<List<Holding>> done) -> core.activateTogether(copy, claim, done),
+        all -> new OwnedSet(all.stream().map(each -> new Owned(bridge, each)).toList()),
+        unclaimed -> unclaimed.forEach(Holding::releaseUnwatched));
+  }
+
+  /** Activates objects side by side, so that it takes as long as the slowest. Some may fail, and
+   * rivals may end with some each: see {@link #activateTogether}. */
   public Party activateAll(String className, Collection<String> ids, Claim claim) {
     return bridge.await(() -> activateAllAsync(className, ids, claim));
   }
@@ -157,7 +180,7 @@ public final class Tenure implements AutoCloseable {
 
   public CompletableFuture<Owned> mintAsync(String className) {
     Objects.requireNonNull(className, "className");
-    return claim(done -> core.mint(className, done), core::deleteUnclaimed);
+    return claimOne(done -> core.mint(className, done), core::deleteUnclaimed);
   }
 
   /** Mints an object whose first state is saved, as version 1, in the same commit. */
@@ -168,7 +191,7 @@ public final class Tenure implements AutoCloseable {
   public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
     Objects.requireNonNull(className, "className");
     ByteString copy = ByteString.copyFrom(state);
-    return claim(done -> core.mint(className, copy, done), core::deleteUnclaimed);
+    return claimOne(done -> core.mint(className, copy, done), core::deleteUnclaimed);
   }
 
   /**
@@ -283,16 +306,21 @@ public final class Tenure implements AutoCloseable {
         });
   }
 
+  private CompletableFuture<Owned> claimOne(
+      Function<Callback<Holding>, Runnable> call, Consumer<Holding> unclaimed) {
+    return claim(call, holding -> new Owned(bridge, holding), unclaimed);
+  }
+
   /** The call gives what withdraws it. {@code unclaimed} gets a grant that comes all the same. */
   @SuppressWarnings("FutureReturnValueIgnored") // The stage only watches the one that is returned.
-  private CompletableFuture<Owned> claim(
-      Function<Callback<Holding>, Runnable> call, Consumer<Holding> unclaimed) {
+  private <T, R> CompletableFuture<R> claim(
+      Function<Callback<T>, Runnable> call, Function<T, R> convert, Consumer<T> unclaimed) {
     var cancel = new CompletableFuture<Runnable>();
     var answered = new AtomicBoolean();
-    CompletableFuture<Owned> future =
+    CompletableFuture<R> future =
         bridge.call(
             done -> cancel.complete(call.apply(noting(answered, done))),
-            holding -> new Owned(bridge, holding),
+            convert,
             unclaimed);
     // If it ends with no answer, the application has given up, whatever it completed it with.
     future.whenComplete(

@@ -20,6 +20,9 @@ public final class Limits {
 
   public static final int ATOMIC_OBJECTS = 8;
 
+  /** Objects that one call activates or prefetches. */
+  public static final int JOINT_OBJECTS = 100;
+
   /** The largest state, with room for one letter. */
   public static final int TRANSACTION_BYTES = STATE_BYTES + (32 << 10);
 

@@ -3,6 +3,7 @@ package io.tenure.cli.conformance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.client.Claim;
+import io.tenure.client.ObjectName;
 import io.tenure.client.Options;
 import io.tenure.client.Owned;
 import io.tenure.client.Save;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Puts the Java client under the conformance suite, by the line protocol of docs/wire.md. */
 public final class JavaAdapter {
@@ -73,6 +76,15 @@ public final class JavaAdapter {
         claim = words.size() > 4 ? claim.orCreate() : claim;
         Owned granted = keep(tenure.activate(words.get(1), words.get(2), claim));
         yield granted.version() + " " + new String(granted.state(), UTF_8);
+      }
+      case "activate-together" -> {
+        ObjectName[] names =
+            IntStream.range(1, words.size() / 2)
+                .mapToObj(i -> new ObjectName(words.get(2 * i), words.get(2 * i + 1)))
+                .toArray(ObjectName[]::new);
+        yield tenure.activateTogether(CLAIMS.get(words.get(1)), names).all().stream()
+            .map(granted -> Long.toString(keep(granted).version()))
+            .collect(Collectors.joining(" "));
       }
       case "prefetch" -> Boolean.toString(tenure.prefetch(words.get(1), words.get(2), true));
       case "mint" ->

@@ -3,6 +3,8 @@ package io.tenure.cli.conformance;
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
@@ -18,11 +20,14 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
-/** The further duties of a client that has letters, posts, looks and atomic writes. */
+/** The further duties of a client that has letters, posts, atomic writes and the like. */
 abstract class TransferConformance extends Conformance {
   /** An adapter of one's own may know none of these lines. */
   @Target(ElementType.METHOD)
@@ -176,6 +181,79 @@ abstract class TransferConformance extends Conformance {
       assertThat(client.ask("look inventory nobody")).isEqualTo("error NOT_FOUND");
       assertThat(other.inbox()).hasSize(1);
     }
+  }
+
+  @Case
+  void activatesTogetherInTheOrderAskedThoughAnAnswerIsLost() {
+    createBoth();
+    assertThat(client.ask("write-and-release", other(), "sword")).isEqualTo("ok 1");
+    assertThat(client.ask("release", id)).isEqualTo("ok");
+    var lost = new AtomicBoolean();
+    tap.filter(
+        call ->
+            call.response().hasGrant() && !lost.getAndSet(true)
+                ? refuse(call, ErrorCode.UNKNOWN)
+                : call.response());
+    assertThat(client.ask(together("fail", other(), id))).isEqualTo("ok 1 0");
+    assertThat(status()).isEqualTo("ok owned");
+    assertThat(client.ask("write", other(), "shield")).isEqualTo("ok 2");
+  }
+
+  @Case
+  void keepsNothingOfAJointClaimThatIsRefused() {
+    own(id).release();
+    assertThat(client.ask(together("wait", id, other()))).isEqualTo("error NOT_FOUND");
+    until(() -> assertThatCode(() -> own(id).release()).doesNotThrowAnyException());
+    try (Owned _ = own(other())) {
+      assertThat(client.ask(together("fail", id, other()))).isEqualTo("error OWNED");
+      until(() -> assertThatCode(() -> own(id).release()).doesNotThrowAnyException());
+    }
+    assertThat(client.ask(together("fail", id, id))).isEqualTo("error INVALID");
+  }
+
+  /** In UTF-16 the last two ids have the other order, and as signed bytes both come first. */
+  @Case
+  void holdsOnlyEarlierObjectsWhileItWaitsAndTellsOfTheirClaimantsAfterwards() {
+    String first = id + "z";
+    String busy = id + "\uFFFD";
+    String last = id + "\uD83D\uDE00";
+    own(first).release();
+    own(last).release();
+    var wanted = new CompletableFuture<Boolean>();
+    Owned owner = own(busy).onWanted(() -> wanted.complete(true));
+    var answer =
+        CompletableFuture.supplyAsync(() -> client.ask(together("wait", last, busy, first)));
+    wanted.join();
+
+    rival.activate("inventory", last, Claim.WAIT).writeAndRelease("gem".getBytes(UTF_8));
+    assertThatThrownBy(() -> own(first)).hasMessageStartingWith("OWNED");
+    CompletableFuture<Owned> next = rival.activateAsync("inventory", first, Claim.WAIT);
+    owner.release();
+
+    assertThat(answer.join()).isEqualTo("ok 1 0 0");
+    until(() -> assertThat(client.ask("status", first)).isEqualTo("ok wanted"));
+    assertThat(client.ask("release", first)).isEqualTo("ok");
+    next.join().release();
+  }
+
+  @Case
+  void takesAllObjectsOfADeafOwnerSideBySide() {
+    var taken = new CountDownLatch(2);
+    List<Owned> owners = List.of(own(id), own(other()));
+    owners.forEach(owner -> owner.onWanted(taken::countDown));
+    var answer = CompletableFuture.supplyAsync(() -> client.ask(together("take", id, other())));
+    until(() -> assertThat(taken.getCount()).isZero());
+    assertThat(owners).allMatch(Owned::isOwned);
+    owners.reversed().forEach(owner -> owner.writeAndRelease("last".getBytes(UTF_8)));
+    assertThat(answer.join()).isEqualTo("ok 1 1");
+  }
+
+  private Owned own(String name) {
+    return rival.activate("inventory", name, Claim.FAIL.orCreate());
+  }
+
+  private static String together(String how, String... ids) {
+    return "activate-together " + how + " inventory " + String.join(" inventory ", ids);
   }
 
   private String other() {

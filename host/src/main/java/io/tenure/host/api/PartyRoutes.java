@@ -13,6 +13,7 @@ import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.json.Count;
 import io.tenure.host.net.Unread;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * a time, so on HTTP that needs a call of its own.
  */
 public final class PartyRoutes {
-  private static final int MOST_MEMBERS = 100;
   private static final int MOST_STATE_BYTES = 24 << 20;
 
   private final Memory memory;
@@ -115,8 +115,8 @@ public final class PartyRoutes {
   /** Every request is built before any is sent, so that a malformed one claims nothing. */
   private Async<Results> sendAll(
       GameCalls calls, Call call, List<Member> members, Function<Member, Request.Builder> request) {
-    if (members.size() > MOST_MEMBERS) {
-      throw new Refusal(ErrorCode.TOO_LARGE, "a party is at most " + MOST_MEMBERS + " objects");
+    if (members.size() > Limits.JOINT_OBJECTS) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "a party is at most " + Limits.JOINT_OBJECTS + " objects");
     }
     List<Request.Builder> requests =
         TransferRoutes.listed("objects", members).stream().map(request).toList();

@@ -7,6 +7,7 @@ import io.tenure.client.Callback;
 import io.tenure.client.Claim;
 import io.tenure.client.ClientCore;
 import io.tenure.client.Holding;
+import io.tenure.client.ObjectName;
 import io.tenure.client.Observer;
 import io.tenure.client.Options;
 import io.tenure.client.port.Connection;
@@ -87,6 +88,10 @@ public final class SimClient {
 
   public Async<Holding> activate(String className, String id, Claim claim) {
     return ask(callback -> machine.get().core().activate(className, id, claim, callback));
+  }
+
+  public Async<List<Holding>> activateTogether(List<ObjectName> names, Claim claim) {
+    return ask(callback -> machine.get().core().activateTogether(names, claim, callback));
   }
 
   public Async<Holding> mint(String className) {

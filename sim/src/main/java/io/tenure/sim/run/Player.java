@@ -3,11 +3,13 @@ package io.tenure.sim.run;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.client.ObjectName;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
+import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.World;
 import java.time.Duration;
@@ -58,6 +60,10 @@ final class Player {
   }
 
   private void claim(Catalog.Name name) {
+    if (dice.oneIn(8)) {
+      claimWithOthers(name);
+      return;
+    }
     Async<Holding> claimed;
     if (dice.oneIn(6)) {
       claimed = mint(load.catalog().anyClass());
@@ -68,6 +74,28 @@ final class Player {
       claimed = client.activate(name.className(), name.id(), anyClaim(name));
     }
     claimed.whenDone(this::hold, refusal -> next());
+  }
+
+  /** The strand goes on with the first of them. Each other is saved once, and let go. */
+  private void claimWithOthers(Catalog.Name first) {
+    List<ObjectName> names =
+        Stream.concat(Stream.of(first), Stream.generate(load.catalog()::pick))
+            .limit(dice.between(2, 4))
+            .map(name -> new ObjectName(name.className(), name.id()))
+            .distinct()
+            .toList();
+    client
+        .activateTogether(names, anyClaim(first))
+        .whenDone(
+            all -> {
+              if (all.size() != names.size() || !all.stream().allMatch(Holding::isOwned)) {
+                throw new BrokenInvariant("ALL_OR_NONE", "not all of " + names + " are owned");
+              }
+              world.count("activated_together");
+              all.stream().skip(1).forEach(this::leave);
+              hold(all.getFirst());
+            },
+            refusal -> next());
   }
 
   private Async<Holding> mint(String className) {
