@@ -109,9 +109,10 @@ void RunningClient::start_claim(const EventPtr& call) {
         [this, call](const Holdings& all, Failure why) { end_claim(call, all, std::move(why)); }));
   } else {
     call->withdraw = cancelling(
-        core_->claim(std::move(call->claim), [this, call](const std::shared_ptr<core::Holding>& holding, Failure why) {
-          end_claim(call, holding ? Holdings{holding} : Holdings{}, std::move(why));
-        }));
+        core_->claim(std::move(call->claim),
+                     [this, call](const std::shared_ptr<core::Holding>& holding, Failure why) {
+                       end_claim(call, holding ? Holdings{holding} : Holdings{}, std::move(why));
+                     }));
   }
 }
 

@@ -62,7 +62,8 @@ void JointClaim::ask(Member& member, Stage stage) {
   if (stage == Stage::kTrying) claim.if_owned = FAIL;
   claim.patience = std::max<Duration>(0ns, wait_end_ - context_.now());
   member.claimant = client_.claim(
-      std::move(claim), [self = shared_from_this(), &member](const std::shared_ptr<Holding>& holding, Failure why) {
+      std::move(claim),
+      [self = shared_from_this(), &member](const std::shared_ptr<Holding>& holding, Failure why) {
         holding ? self->granted(member, holding) : self->refused(member, std::move(why));
       });
 }

@@ -67,7 +67,9 @@ public final class ClientCore {
     return () -> {};
   }
 
-  /** Activates all of the objects or none, and gives them in that order. Returns what cancels it. */
+  /**
+   * Activates all of the objects or none, and gives them in that order. Returns what cancels it.
+   */
   public Runnable activateTogether(
       List<ObjectName> names, Claim claim, Callback<List<Holding>> callback) {
     return JointClaim.start(this, context, names, claim, callback);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class JointClaim {
   /** By UTF-8 bytes, as in every language. Java's own order of strings differs from that. */
   private static final Comparator<String> BY_BYTES =
-      Comparator.comparing(ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
+      Comparator.comparing(
+          ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
 
   private static final Comparator<ObjectName> ORDER =
       Comparator.comparing(ObjectName::className, BY_BYTES).thenComparing(ObjectName::id, BY_BYTES);

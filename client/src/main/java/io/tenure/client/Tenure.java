@@ -106,8 +106,10 @@ public final class Tenure implements AutoCloseable {
         unclaimed -> unclaimed.forEach(Holding::releaseUnwatched));
   }
 
-  /** Activates objects side by side, so that it takes as long as the slowest. Some may fail, and
-   * rivals may end with some each: see {@link #activateTogether}. */
+  /**
+   * Activates objects side by side, so that it takes as long as the slowest. Some may fail, and
+   * rivals may end with some each: see {@link #activateTogether}.
+   */
   public Party activateAll(String className, Collection<String> ids, Claim claim) {
     return bridge.await(() -> activateAllAsync(className, ids, claim));
   }
@@ -319,9 +321,7 @@ public final class Tenure implements AutoCloseable {
     var answered = new AtomicBoolean();
     CompletableFuture<R> future =
         bridge.call(
-            done -> cancel.complete(call.apply(noting(answered, done))),
-            convert,
-            unclaimed);
+            done -> cancel.complete(call.apply(noting(answered, done))), convert, unclaimed);
     // If it ends with no answer, the application has given up, whatever it completed it with.
     future.whenComplete(
         (owned, failure) -> {

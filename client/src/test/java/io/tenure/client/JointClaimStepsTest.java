@@ -83,7 +83,8 @@ class JointClaimStepsTest {
     if (request.hasRelease()) {
       granted.remove(request.getRelease().getId());
       sent.succeed();
-    } else if (claim.getWithdraw() && granted.getOrDefault(claim.getId(), 0L) != claim.getRequest()) {
+    } else if (claim.getWithdraw()
+        && granted.getOrDefault(claim.getId(), 0L) != claim.getRequest()) {
       sent.refuse(ErrorCode.STALE_EPOCH);
     } else if (claim.getIfOwned() == IfOwned.FAIL && contested.contains(claim.getId())) {
       sent.refuse(ErrorCode.OWNED);

@@ -116,7 +116,8 @@ public final class PartyRoutes {
   private Async<Results> sendAll(
       GameCalls calls, Call call, List<Member> members, Function<Member, Request.Builder> request) {
     if (members.size() > Limits.JOINT_OBJECTS) {
-      throw new Refusal(ErrorCode.TOO_LARGE, "a party is at most " + Limits.JOINT_OBJECTS + " objects");
+      throw new Refusal(
+          ErrorCode.TOO_LARGE, "a party is at most " + Limits.JOINT_OBJECTS + " objects");
     }
     List<Request.Builder> requests =
         TransferRoutes.listed("objects", members).stream().map(request).toList();
