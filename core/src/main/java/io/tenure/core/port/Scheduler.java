@@ -53,6 +53,17 @@ public interface Scheduler {
   }
 
   /**
+   * How far apart this thread's turns begin because its machine is short of CPU. Whatever comes to
+   * it, a timer too, may wait so long. It is zero on a host with cores of its own. From any thread.
+   */
+  default long restNanos() {
+    return 0;
+  }
+
+  /** A change has met another that is under way, so the two could have shared a turn. */
+  default void noteCrowd() {}
+
+  /**
    * Runs a long computation where it holds nothing up, and then hands over its result. It may read
    * only what nothing changes meanwhile, and use no port.
    */

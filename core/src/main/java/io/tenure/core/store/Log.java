@@ -52,6 +52,8 @@ final class Log {
   private long end;
   private long writtenEnd;
   private long syncedEnd;
+  private long lastEntry;
+  private int lastEntrySlot;
   private long appendedBytes;
 
   Log(Ports ports, Segments segments, Echoes echoes) {
@@ -110,9 +112,14 @@ final class Log {
 
   /** The same for a copy of the frame in a buffer, with the rest as in {@link Echoes#add}. */
   long append(ByteBuffer in, int at, long previous, long committed, int slot) {
+    if (slot != lastEntrySlot && lastEntry >= syncedEnd) {
+      ports.scheduler().noteCrowd();
+    }
     Batch batch = gathering(FrameCodec.bytesAt(in, at));
     batch.add(in, at, previous, committed, slot);
-    return appended(batch);
+    lastEntrySlot = slot;
+    lastEntry = appended(batch);
+    return lastEntry;
   }
 
   void allowVouches() {

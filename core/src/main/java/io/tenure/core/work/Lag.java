@@ -35,14 +35,15 @@ public final class Lag {
     return (long) averageNanos;
   }
 
-  /** A timer whose lateness is a reading. */
+  /** A timer whose lateness is a reading. One that is due at once waits for no rest. */
   Scheduler.Timer after(long delayNanos, Runnable task) {
     long due = scheduler.freshNanos() + delayNanos;
     return scheduler.after(
         delayNanos,
         () -> {
           long before = nanos();
-          averageNanos += WEIGHT * (Math.clamp(asOfNanos - due, 0, MOST_NANOS) - before);
+          long late = asOfNanos - due - (delayNanos > 0 ? scheduler.restNanos() : 0);
+          averageNanos += WEIGHT * (Math.clamp(late, 0, MOST_NANOS) - before);
           task.run();
         });
   }

@@ -1,0 +1,76 @@
+package io.tenure.host.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.condition.OS.LINUX;
+
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+
+class RestsTest {
+  private static final long MICROS = 1_000;
+  private static final long TURN_NANOS = 1_000 * MICROS;
+
+  private CoreWaits counted = CoreWaits.NONE;
+  private final Rests rests = new Rests(() -> counted, 0);
+  private long now;
+  private boolean crowded = true;
+  private double ownShare = 0.25;
+
+  @Test
+  void aThreadThatGetsACoreAtOnceNeverRests() {
+    assertThat(restAfter(5_000, 100)).isZero();
+  }
+
+  @Test
+  void theRestFollowsTheWaitForACoreUpToSixMilliseconds() {
+    assertThat(restAfter(5_000, 400)).isBetween(2_900 * MICROS, 3_000 * MICROS);
+    assertThat(restAfter(5_000, 20_000)).isBetween(5_900 * MICROS, 6_000 * MICROS);
+    assertThat(restAfter(5_000, 20)).isZero();
+  }
+
+  @Test
+  void oneLongWaitStartsOnlyAShortRest() {
+    restAfter(1_000, 20);
+    restAfter(1, 500_000);
+    assertThat(restAfter(100, 20)).isLessThan(1_000 * MICROS);
+  }
+
+  @Test
+  void aThreadThatWaitsOnlyForItsOwnProcessNeverRests() {
+    ownShare = 0.8;
+    assertThat(restAfter(5_000, 1_000)).isZero();
+  }
+
+  @Test
+  void aLoneCallerWaitsForNoRest() {
+    restAfter(5_000, 1_000);
+    crowded = false;
+    assertThat(restAfter(200, 1_000)).isZero();
+  }
+
+  @Test
+  @EnabledOnOs(LINUX)
+  void theKernelCountsEachTimeThatAThreadIsGivenACore() {
+    CoreWaits before = CoreWaits.ofThisThread();
+    LockSupport.parkNanos(TURN_NANOS);
+    LockSupport.parkNanos(TURN_NANOS);
+    assertThat(CoreWaits.ofThisThread().runs()).isGreaterThan(before.runs());
+  }
+
+  private long restAfter(int turns, long waitMicros) {
+    for (int turn = 0; turn < turns; turn++) {
+      now += TURN_NANOS;
+      counted =
+          new CoreWaits(
+              counted.waitedNanos() + waitMicros * MICROS,
+              counted.runs() + 1,
+              counted.processNanos() + (long) (ownShare * TURN_NANOS));
+      if (crowded) {
+        rests.noteCrowd();
+      }
+      rests.review(now);
+    }
+    return rests.nanos();
+  }
+}
