@@ -14,6 +14,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.FinishedMark;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.MissingRecord;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.SeatRecord;
@@ -102,7 +103,7 @@ public final class Heir implements SeatRecords.Inheritance {
         || !reading.rebuildsSince(first).isEmpty()) {
       return false;
     }
-    Head.Builder taken = inherited(sent.getHead());
+    Head.Builder taken = Heads.inherited(sent.getHead());
     if (sent.getHead().getLentToList().contains(missing.list().getHolderSince())) {
       taken.setBorrowedFrom(first.getIndex());
     }
@@ -110,20 +111,6 @@ public final class Heir implements SeatRecords.Inheritance {
     probe.count("handover_bequest_taken");
     probe.count("handover_inherited");
     return true;
-  }
-
-  static Head.Builder inherited(Head found) {
-    Head.Builder inherited =
-        found.toBuilder()
-            .clearOwned()
-            .clearSession()
-            .clearRequest()
-            .clearLentTo()
-            .clearBorrowedFrom();
-    if (found.getKind() == Head.Kind.HELD) {
-      inherited.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated();
-    }
-    return inherited;
   }
 
   private boolean wasRebuilt(int member) {
@@ -313,7 +300,7 @@ public final class Heir implements SeatRecords.Inheritance {
         return Async.DONE;
       }
       probe.count("handover_inherited");
-      Head.Builder next = terms.onward().apply(inherited(judged).build()).toBuilder();
+      Head.Builder next = terms.onward().apply(Heads.inherited(judged).build()).toBuilder();
       ByteString body = hasState(judged) ? answer.getBody() : ByteString.EMPTY;
       // A claim need not wait until the hosts that a rebuild lost have been replaced. A sweep does.
       boolean isAwaited = record.request().getPriority() == ClusterRequest.Priority.FOREGROUND;

@@ -10,6 +10,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.FinishedMark;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.Losses;
 import io.tenure.core.record.MissingRecord;
 import io.tenure.core.record.Refusals;
@@ -338,7 +339,7 @@ final class ListReader {
 
     /** A pointer stays one, because the object may be alive where it leads. */
     private Head.Builder asLost(Head copy) {
-      Head.Builder lost = Heir.inherited(copy).setLost(true).clearVersion();
+      Head.Builder lost = Heads.inherited(copy).setLost(true).clearVersion();
       long ofEra = Epochs.generationOfEra(configView.group().configuration().getEra());
       return copy.getKind() == Head.Kind.HELD
           ? lost.setKind(Head.Kind.DELETED).setGeneration(Math.max(lost.getGeneration(), ofEra))

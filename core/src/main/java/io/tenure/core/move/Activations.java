@@ -34,9 +34,14 @@ public record Activations(
     Announcements announcements) {
 
   public Async<Grant.Builder> activate(ServedShard served, Activate claim) {
+    earn();
+    return pursue(served, claim, grants.admit(claim.getSession()));
+  }
+
+  /** Each activation allows searches a little more that they could do without. */
+  public void earn() {
     scouts.earn();
     detours.earn();
-    return pursue(served, claim, grants.admit(claim.getSession()));
   }
 
   /** Of an activation or a prefetch that has been admitted. */

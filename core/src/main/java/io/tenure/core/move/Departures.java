@@ -10,6 +10,7 @@ import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
@@ -298,18 +299,8 @@ public final class Departures {
   }
 
   private Head.Builder pointerFor(Head head, int from, String id, Fetch fetch) {
-    var moved =
-        Head.newBuilder()
-            .setKind(Head.Kind.MOVED)
-            .setGeneration(head.getGeneration() + 1)
-            .setMovedTo(fetch.getForSeat())
-            .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
-            .setVersion(head.getVersion())
-            .setWrapping(head.getWrapping())
-            .setPostsAfterMs(head.getPostsAfterMs())
-            .setPostsAhead(head.getPostsAhead())
-            .setStamp(head.getStamp())
-            .setLost(grants.isLost(head, fetch.getClaim()));
+    Head.Builder moved =
+        Heads.departed(head, fetch.getForSeat()).setLost(grants.isLost(head, fetch.getClaim()));
     if (configView.minted(id).isPresent()) {
       head.getTrailList().stream().filter(s -> s != fetch.getForSeat()).forEach(moved::addTrail);
       moved.addTrail(from);

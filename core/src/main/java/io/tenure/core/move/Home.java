@@ -6,6 +6,7 @@ import io.tenure.core.ownership.Owners;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
@@ -112,7 +113,7 @@ record Home(
     if (Grants.isStrayOf(head, claim) && !waiters.isTurnOf(record.served(), record.seat(), claim)) {
       // Replacing it would pass those who wait, so it is only released.
       return record
-          .changeAtHome(head.toBuilder().clearOwned().build())
+          .changeAtHome(Heads.released(head))
           .then(released -> grantHere(record, claim, ifOwned));
     }
     return grantHere(record, claim, ifOwned);

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Heads;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.Head;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +18,7 @@ record Transfer(int from, Head head, ByteString state) {
     if (moved.getMovedTo() != receiver || moved.getCarrying() == Head.Kind.NONE) {
       return null;
     }
-    Head head =
-        Head.newBuilder()
-            .setKind(moved.getCarrying())
-            .setGeneration(moved.getGeneration())
-            .setVersion(moved.getVersion())
-            .setWrapping(
-                moved.getCarrying() == Head.Kind.HELD ? moved.getWrapping() : Head.Wrapping.BARE)
-            .setPostsAfterMs(moved.getPostsAfterMs())
-            .setPostsAhead(moved.getPostsAhead())
-            .setStamp(moved.getStamp())
-            .setLost(moved.getLost())
-            .addAllTrail(moved.getTrailList())
-            .build();
-    return new Transfer(from, head, answer.getBody());
+    return new Transfer(from, Heads.arrived(moved), answer.getBody());
   }
 
   boolean isNewerThan(Head record) {

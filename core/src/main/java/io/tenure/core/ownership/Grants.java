@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -198,12 +199,10 @@ public final class Grants {
     record.countersignAtStandby();
     ByteString state = record.body(Memory.Use.GRANTING);
     boolean stray = head.getOwned() && mayReplace(head, claim);
-    Head.Builder next = ownedBy(head.toBuilder(), claim).setCreated(inheritsCreation(head, claim));
+    Head.Builder next = granted(head, claim, inheritsCreation(head, claim));
     rememberLast(record);
     Async<Done> commit =
-        head.getGrant() < Epochs.LAST_GRANT
-            ? record.grant(next.build())
-            : record.changeHead(next.setGeneration(head.getGeneration() + 1).setGrant(1));
+        next.getGeneration() == head.getGeneration() ? record.grant(next.build()) : record.changeHead(next);
     Grant.Builder grant = describe(next, state).setTakenOver(head.getOwned() && !stray);
     return commit.map(_ -> grant);
   }
@@ -213,7 +212,7 @@ public final class Grants {
       SeatRecord record, Head arrived, ByteString state, Activate claim) {
     requireOpen(record, arrived, claim);
     rememberLast(record);
-    Head.Builder next = ownedBy(arrived.toBuilder(), claim);
+    Head.Builder next = granted(arrived, claim, arrived.getCreated());
     return record
         .change(
             arrived.getCreated() ? Stamps.version(record, next, Stamp.Cause.CREATE) : next, state)
@@ -236,7 +235,7 @@ public final class Grants {
     if (bar != null) {
       return record.refuse(bar);
     }
-    Head.Builder fresh = fresh(tombstone);
+    Head.Builder fresh = Heads.fresh(tombstone);
     if (isLost(tombstone, claim)) {
       // The keys of its posts were lost with it, and it may have passed on what they brought.
       fresh.setPostsAfterMs(PostFence.afterALoss(configView.group().configuration()).stored());
@@ -247,20 +246,8 @@ public final class Grants {
     }
     requireOpen(record, tombstone, claim);
     rememberLast(record);
-    return OwnerCalls.commitTombstone(record, ownedBy(fresh, claim), true)
+    return OwnerCalls.commitTombstone(record, granted(fresh.build(), claim, true), true)
         .map(_ -> describe(record.head(), ByteString.EMPTY));
-  }
-
-  /** The head of a new object, where there was this tombstone or blank. */
-  static Head.Builder fresh(Head before) {
-    return Head.newBuilder()
-        .setKind(Head.Kind.HELD)
-        .setGeneration(before.getGeneration() + 1)
-        .addAllTrail(before.getTrailList())
-        .setPostsAfterMs(before.getPostsAfterMs())
-        .setPostsAhead(before.getPostsAhead())
-        .setStamp(before.getStamp())
-        .setCreated(true);
   }
 
   /** The grant that this very claim already has. */
@@ -295,11 +282,8 @@ public final class Grants {
         "the activation with this request number has ended; use a new number to activate again");
   }
 
-  private static Head.Builder ownedBy(Head.Builder head, Activate claim) {
-    return head.setGrant(head.getGrant() + 1)
-        .setOwned(true)
-        .setSession(claim.getSession())
-        .setRequest(claim.getRequest());
+  private static Head.Builder granted(Head head, Activate claim, boolean created) {
+    return Heads.granted(head, claim.getSession(), claim.getRequest(), created);
   }
 
   private static Grant.Builder describe(HeadOrBuilder head, ByteString state) {

@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.SeatRecord;
@@ -41,7 +42,7 @@ public record Mints(SeatRecords records, Grants grants) {
           }
 
           requireNotForgotten(record, call);
-          Head fresh = Grants.fresh(head).setVersion(call.hasState() ? 1 : 0).build();
+          Head fresh = Heads.fresh(head).setVersion(call.hasState() ? 1 : 0).build();
           return grants.install(record, fresh, call.getState(), claim);
         });
   }

@@ -1,5 +1,7 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.record.Ownership;
+import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -77,7 +79,7 @@ public final class OwnerCalls {
   public Async<Written.Builder> save(
       SeatRecord record, Write write, boolean repeat, Head.Builder next, ByteString body) {
     PrimaryHandle primary = record.served().primary();
-    next.setVersion(write.getVersion()).setOwned(!write.getRelease());
+    Ownership.of(next).written(write.getVersion(), write.getRelease()).applyTo(next);
     Async<Done> commit =
         repeat && record.head().getOwned() != write.getRelease()
             ? record.saveAgain(body)
@@ -114,7 +116,7 @@ public final class OwnerCalls {
         Access.Owner.RELEASE,
         record ->
             record.head().getOwned()
-                ? letGo(record, record.changeAtHome(record.head().toBuilder().clearOwned().build()))
+                ? letGo(record, record.changeAtHome(Heads.released(record.head())))
                 : served.confirm());
   }
 
@@ -157,7 +159,7 @@ public final class OwnerCalls {
   }
 
   static Async<Done> commitTombstone(SeatRecord record, Head.Builder last, boolean erase) {
-    last.setKind(Head.Kind.DELETED).clearWrapping().clearOwned().clearCreated().clearVersion();
+    Heads.deleted(last);
     return record.change(
         erase
             ? Stamps.version(record, last.clearPostsAhead(), Stamp.Cause.ERASE)
@@ -193,8 +195,7 @@ public final class OwnerCalls {
         hold.getId(),
         access,
         record -> {
-          Head head = record.head();
-          if (head.getSession() != hold.getSession() || Epochs.of(head) != hold.getEpoch()) {
+          if (!Ownership.of(record.head()).isNamedBy(hold)) {
             return served.refuse(stale());
           }
           // The session may have died while this call waited for its turn.

@@ -32,7 +32,7 @@ final class Confirmations {
     }
     Head confirmed = unsaved.get(key);
     return confirmed != null && Standby.COPY_ORDER.compare(confirmed, stored) == 0
-        ? stored.toBuilder().clearUnconfirmed().setMissed(confirmed.getMissed()).build()
+        ? Heads.confirmed(stored, confirmed.getMissed())
         : stored;
   }
 }

@@ -15,7 +15,11 @@ public final class Epochs {
   private Epochs() {}
 
   public static long of(HeadOrBuilder head) {
-    return head.getGeneration() << GRANT_BITS | head.getGrant();
+    return of(head.getGeneration(), head.getGrant());
+  }
+
+  static long of(long generation, int grant) {
+    return generation << GRANT_BITS | grant;
   }
 
   public static long generationOf(long epoch) {

@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.core.rpc.Async;
@@ -32,6 +33,16 @@ public final class KeyBatch {
     return lock != null && locked.add(lock);
   }
 
+  /** Takes the key and runs the step. False if the key is in use, or the step says no or is refused. */
+  boolean offer(ByteString key, BooleanSupplier step) {
+    try {
+      return take(key) && step.getAsBoolean();
+    } catch (Refusal notNow) {
+      // Alone, it meets the same refusal and holds up no other.
+      return false;
+    }
+  }
+
   /** Takes the key and reads its head. Null if it is in use, or damaged. */
   public <M extends Message> @Nullable M takeAndRead(ByteString key, M absent) {
     try {
@@ -48,14 +59,6 @@ public final class KeyBatch {
 
   public void remove(ByteString key) {
     add(new Change.Remove(key));
-  }
-
-  void put(ByteString key, Head head, ByteString body) {
-    add(ServedShard.saving(key, head, body));
-  }
-
-  void amend(ByteString key, Head head) {
-    add(new Change.Amend(key, head.toByteString()));
   }
 
   /** Commits the changes since the last commit. Call it before giving up the thread. */
@@ -90,7 +93,7 @@ public final class KeyBatch {
     locked.forEach(served::unlock);
   }
 
-  private void add(Change.Single change) {
+  void add(Change.Single change) {
     Async<Done> wait = served.beforeChange(change);
     changes.add(change);
     if (!wait.isDone()) {

@@ -1,5 +1,7 @@
 package io.tenure.core.record;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
@@ -67,30 +69,11 @@ public final class Standby {
         key,
         () -> {
           requireOpen(served, request);
-          Head kept = served.readToReplace(key);
-          if (isOvertaken(served, request, request.getId(), kept, copy.getHead())) {
-            throw Refusals.unavailable("the copy was overtaken on its way");
-          }
-          // A repeat's first try may have reached too few replicas to count.
-          Async<Done> saved =
-              Custody.needsNoCommit(served, key) && has(served, key, kept, copy)
-                  ? served.confirm()
-                  : served.commit(
-                      ServedShard.saving(key, copy.getHead(), copy.getBody()),
-                      request.getPatient());
+          Change.Single change = keeping(served, request, request.getId(), copy.getHead(), copy.getBody());
+          Async<Done> saved = change == null ? served.confirm() : served.commit(change, request.getPatient());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
-          return saved.map(done -> requireOpen(served, request));
+          return saved.map(_ -> requireOpen(served, request));
         });
-  }
-
-  /** A state that turns out to be damaged is mended by the copy. */
-  private static boolean has(ServedShard served, ByteString key, Head kept, StandbyCopy copy) {
-    try {
-      return kept.equals(copy.getHead())
-          && served.primary().body(key, Permit.WITHIN_STEP).equals(copy.getBody());
-    } catch (Refusal damaged) {
-      return false;
-    }
   }
 
   private Async<Set<String>> keepAll(ServedShard served, ClusterRequest request) {
@@ -99,22 +82,43 @@ public final class Standby {
           requireOpen(served, request);
           var left = new HashSet<String>();
           for (Parcel.Item item : request.getParcel().getItemsList()) {
-            ByteString key = key(request, item.getId());
-            Head kept = batch.takeAndRead(key, Head.getDefaultInstance());
-            if (kept == null || isOvertaken(served, request, item.getId(), kept, item.getHead())) {
+            BooleanSupplier keep = () -> {
+              Change.Single change = keeping(served, request, item.getId(), item.getHead(), item.getBody());
+              if (change != null) {
+                batch.add(change);
+              }
+              return true;
+            };
+            if (!batch.offer(key(request, item.getId()), keep)) {
               left.add(item.getId());
-            } else {
-              batch.put(key, item.getHead(), item.getBody());
             }
           }
-          return batch.commit().map(committed -> requireOpen(served, request)).map(open -> left);
+          return batch.commitOrConfirm().map(_ -> requireOpen(served, request)).map(_ -> left);
         });
   }
 
-  private boolean isOvertaken(
-      ServedShard served, ClusterRequest request, String id, Head kept, Head copy) {
-    return COPY_ORDER.compare(kept, copy) > 0
-        || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request, id));
+  /** What keeps one copy, whose key is locked. Null for a repeat that would add nothing. */
+  private Change.@Nullable Single keeping(
+      ServedShard served, ClusterRequest request, String id, Head head, ByteString body) {
+    ByteString key = key(request, id);
+    Head kept = served.readToReplace(key);
+    if (COPY_ORDER.compare(kept, head) > 0
+        || (kept.getKind() == Head.Kind.NONE && mayBePurged(served, request, id))) {
+      throw Refusals.unavailable("the copy was overtaken on its way");
+    }
+    // A repeat's first try may have reached too few replicas to count.
+    return kept.equals(head) && Custody.needsNoCommit(served, key) && has(served, key, body)
+        ? null
+        : ServedShard.saving(key, head, body);
+  }
+
+  /** A state that turns out to be damaged is mended by the copy. */
+  private static boolean has(ServedShard served, ByteString key, ByteString body) {
+    try {
+      return served.primary().body(key, Permit.WITHIN_STEP).equals(body);
+    } catch (Refusal damaged) {
+      return false;
+    }
   }
 
   /**

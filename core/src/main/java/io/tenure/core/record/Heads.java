@@ -1,0 +1,127 @@
+package io.tenure.core.record;
+
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.KeeperList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules by which a head changes, as pure functions, and what every head must satisfy. A grant's
+ * and a write's are in {@link Ownership}. Each gives a draft, which a {@link SeatRecord} numbers,
+ * {@linkplain #requireSound checks} and commits.
+ */
+public final class Heads {
+  private Heads() {}
+
+  /** A new object, where there was this tombstone or blank. */
+  public static Head.Builder fresh(Head before) {
+    return ofName(Head.Kind.HELD, before.getGeneration() + 1, before)
+        .addAllTrail(before.getTrailList())
+        .setCreated(true);
+  }
+
+  public static Head.Builder granted(Head head, long session, long request, boolean created) {
+    return Ownership.of(head).grantedTo(session, request, created).applyTo(head.toBuilder());
+  }
+
+  public static Head released(Head head) {
+    return Ownership.of(head).released().applyTo(head.toBuilder()).build();
+  }
+
+  /** It keeps the last grant, by which a repeat of the deletion is known. */
+  public static Head.Builder deleted(Head.Builder last) {
+    return last.setKind(Head.Kind.DELETED).clearWrapping().clearOwned().clearCreated().clearVersion();
+  }
+
+  /** What stays where the object, or its tombstone or blank, leaves for that seat. */
+  public static Head.Builder departed(Head head, int seat) {
+    return ofName(Head.Kind.MOVED, head.getGeneration() + 1, head)
+        .setMovedTo(seat)
+        .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
+        .setVersion(head.getVersion())
+        .setWrapping(head.getWrapping());
+  }
+
+  /** What such a pointer brings to the seat that it names. */
+  public static Head arrived(Head pointer) {
+    boolean held = pointer.getCarrying() == Head.Kind.HELD;
+    return ofName(pointer.getCarrying(), pointer.getGeneration(), pointer)
+        .setVersion(pointer.getVersion())
+        .setWrapping(held ? pointer.getWrapping() : Head.Wrapping.BARE)
+        .setLost(pointer.getLost())
+        .addAllTrail(pointer.getTrailList())
+        .build();
+  }
+
+  /** A later holder's record. It has no owner, and outranks every grant that it may not know of. */
+  public static Head.Builder inherited(Head found) {
+    Head.Builder next =
+        found.toBuilder().clearOwned().clearSession().clearRequest().clearLentTo().clearBorrowedFrom();
+    return found.getKind() == Head.Kind.HELD
+        ? next.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated()
+        : next;
+  }
+
+  /** Everything that a name takes along into its next object or seat. */
+  private static Head.Builder ofName(Head.Kind kind, long generation, Head from) {
+    return Head.newBuilder()
+        .setKind(kind)
+        .setGeneration(generation)
+        .setPostsAfterMs(from.getPostsAfterMs())
+        .setPostsAhead(from.getPostsAhead())
+        .setStamp(from.getStamp());
+  }
+
+  /** The draft as the change that follows that head, made in that list. */
+  static Head numbered(Head before, Head.Builder draft, KeeperList list) {
+    return draft
+        .setList(list.getIndex())
+        .setSequence(before.getSequence() + 1)
+        .setUnconfirmed(list.getMembersCount() > 1)
+        .clearReadBy()
+        .clearMissed()
+        .build();
+  }
+
+  /**
+   * Once a standby has the change. Until all do it says so, or a primary that stopped meanwhile
+   * would leave the next one no sign of it.
+   */
+  static Head confirmed(Head sent, boolean missed) {
+    return sent.toBuilder().clearUnconfirmed().setMissed(missed).build();
+  }
+
+  /** Stops the host rather than commit a head that no rule should have given. */
+  static void requireSound(Head before, Head next) {
+    String flaw = flaw(before, next);
+    if (flaw != null) {
+      throw new IllegalStateException("%s: {%s} follows {%s}".formatted(flaw, next, before));
+    }
+  }
+
+  private static @Nullable String flaw(Head before, Head next) {
+    Head.Kind kind = next.getKind();
+    if (kind == Head.Kind.NONE) {
+      return "a record has no kind";
+    }
+    if (next.getOwned() && kind != Head.Kind.HELD) {
+      return "what is no object has an owner";
+    }
+    if (!Ownership.of(next).mayFollow(Ownership.of(before))) {
+      return "a new owner has no new epoch";
+    }
+    if ((kind == Head.Kind.MOVED) != (next.getMovedTo() != 0)
+        || (kind != Head.Kind.MOVED && next.getCarrying() != Head.Kind.NONE)) {
+      return "a pointer names no seat, or another record does";
+    }
+    if (next.getGeneration() < before.getGeneration()) {
+      return "the generation falls";
+    }
+    if (next.getList() < before.getList()) {
+      return "a change is made in an earlier list";
+    }
+    boolean unnumbered = next.getSequence() == before.getSequence();
+    return unnumbered && (kind != before.getKind() || next.getVersion() != before.getVersion())
+        ? "the object changes, and its standbys would not hear"
+        : null;
+  }
+}

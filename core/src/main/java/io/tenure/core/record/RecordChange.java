@@ -1,0 +1,90 @@
+package io.tenure.core.record;
+
+import java.util.Objects;
+import com.google.protobuf.ByteString;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.shard.Change;
+import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.core.wire.Parcel;
+import io.tenure.core.wire.StandbyCopy;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to a record at its holder, checked and ready to commit. All take one path, alone or in a
+ * {@link RecordBatch}: here first, and then on a standby. So the holder alone always has the latest
+ * record, and a sequence number never stands for two different ones.
+ *
+ * @param stored what the shard commits
+ * @param copied the body for the standbys; null if they need not hear of the change
+ */
+record RecordChange(SeatRecord record, Head next, Change.Single stored, @Nullable ByteString copied) {
+  RecordChange {
+    Heads.requireSound(record.head(), next);
+  }
+
+  /**
+   * Follows the changes' commit at home. They were numbered at one time, and so for one list.
+   *
+   * @param asParcel or else there is one change, and its copy may be urgent
+   * @return the ids that the first standby to answer did not take
+   */
+  static Async<Set<String>> finish(List<RecordChange> changes, boolean asParcel) {
+    changes.forEach(change -> change.record.committed(change.next));
+    List<RecordChange> copies = changes.stream().filter(change -> change.copied != null).toList();
+    if (copies.isEmpty()) {
+      return Async.of(Set.of());
+    }
+    RecordChange first = copies.getFirst();
+    List<Async<Set<String>>> receipts =
+        first.record.standbys(first.next.getList()).stream()
+            .map(asParcel ? parcel(copies) : first.alone())
+            .toList();
+    Async<Set<String>> missed = Async.all(receipts).map(Parcels::union);
+    // What waits for a standby must not keep the states.
+    List<SeatRecord> sent = copies.stream().map(RecordChange::record).toList();
+    sent.forEach(record -> record.willBeOnEveryStandby(unlessLeft(missed, record.id())));
+    return Async.first(1, receipts)
+        .map(
+            receipt -> {
+              Set<String> left = receipt.getFirst();
+              sent.stream().filter(each -> !left.contains(each.id())).forEach(SeatRecord::confirmed);
+              return left;
+            });
+  }
+
+  private ByteString body() {
+    return Objects.requireNonNull(copied);
+  }
+
+  private static Async<Done> unlessLeft(Async<Set<String>> missed, String id) {
+    return missed.then(
+        left ->
+            left.contains(id)
+                ? Async.refused(Refusals.unavailable("a standby left the copy"))
+                : Async.DONE);
+  }
+
+  private Function<Integer, Async<Set<String>>> alone() {
+    ClusterRequest.Builder request = record.copy(next, body()).setList(next.getList());
+    return seat -> record.rpc().ask(seat, request).map(_ -> Set.of());
+  }
+
+  private static Function<Integer, Async<Set<String>>> parcel(List<RecordChange> copies) {
+    SeatRecord first = copies.getFirst().record;
+    ClusterRequest.Builder request =
+        first
+            .request()
+            .setList(first.head().getList())
+            .setCopy(StandbyCopy.newBuilder().setStamp(first.served().nextStamp()));
+    Parcel.Builder parcel = request.getParcelBuilder();
+    for (RecordChange copy : copies) {
+      parcel.addItemsBuilder().setId(copy.record.id()).setHead(copy.next).setBody(copy.body());
+    }
+    return seat -> first.rpc().sendParcel(seat, request);
+  }
+}
