@@ -1,12 +1,12 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -202,7 +202,9 @@ public final class Grants {
     Head.Builder next = granted(head, claim, inheritsCreation(head, claim));
     rememberLast(record);
     Async<Done> commit =
-        next.getGeneration() == head.getGeneration() ? record.grant(next.build()) : record.changeHead(next);
+        next.getGeneration() == head.getGeneration()
+            ? record.grant(next.build())
+            : record.changeHead(next);
     Grant.Builder grant = describe(next, state).setTakenOver(head.getOwned() && !stray);
     return commit.map(_ -> grant);
   }

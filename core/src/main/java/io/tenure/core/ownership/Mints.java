@@ -1,8 +1,8 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;

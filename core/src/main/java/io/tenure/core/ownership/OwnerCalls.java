@@ -1,12 +1,11 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Ownership;
-import io.tenure.core.record.Heads;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.Custody;
-import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Heads;
+import io.tenure.core.record.Ownership;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;

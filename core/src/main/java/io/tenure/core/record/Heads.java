@@ -29,7 +29,11 @@ public final class Heads {
 
   /** It keeps the last grant, by which a repeat of the deletion is known. */
   public static Head.Builder deleted(Head.Builder last) {
-    return last.setKind(Head.Kind.DELETED).clearWrapping().clearOwned().clearCreated().clearVersion();
+    return last.setKind(Head.Kind.DELETED)
+        .clearWrapping()
+        .clearOwned()
+        .clearCreated()
+        .clearVersion();
   }
 
   /** What stays where the object, or its tombstone or blank, leaves for that seat. */
@@ -55,7 +59,12 @@ public final class Heads {
   /** A later holder's record. It has no owner, and outranks every grant that it may not know of. */
   public static Head.Builder inherited(Head found) {
     Head.Builder next =
-        found.toBuilder().clearOwned().clearSession().clearRequest().clearLentTo().clearBorrowedFrom();
+        found.toBuilder()
+            .clearOwned()
+            .clearSession()
+            .clearRequest()
+            .clearLentTo()
+            .clearBorrowedFrom();
     return found.getKind() == Head.Kind.HELD
         ? next.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated()
         : next;

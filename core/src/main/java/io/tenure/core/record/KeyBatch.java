@@ -1,15 +1,14 @@
 package io.tenure.core.record;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
-import io.tenure.core.wire.Head;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,9 @@ public final class KeyBatch {
     return lock != null && locked.add(lock);
   }
 
-  /** Takes the key and runs the step. False if the key is in use, or the step says no or is refused. */
+  /**
+   * Takes the key and runs the step. False if the key is in use, or the step says no or is refused.
+   */
   boolean offer(ByteString key, BooleanSupplier step) {
     try {
       return take(key) && step.getAsBoolean();

@@ -1,20 +1,14 @@
 package io.tenure.core.record;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Refusal;
-import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
-import io.tenure.core.wire.KeeperList;
-import io.tenure.core.wire.Parcel;
-import io.tenure.core.wire.StandbyCopy;
-import io.tenure.core.work.Memory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -10,6 +9,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.StandbyCopy;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param stored what the shard commits
  * @param copied the body for the standbys; null if they need not hear of the change
  */
-record RecordChange(SeatRecord record, Head next, Change.Single stored, @Nullable ByteString copied) {
+record RecordChange(
+    SeatRecord record, Head next, Change.Single stored, @Nullable ByteString copied) {
   RecordChange {
     Heads.requireSound(record.head(), next);
   }
@@ -52,7 +53,9 @@ record RecordChange(SeatRecord record, Head next, Change.Single stored, @Nullabl
         .map(
             receipt -> {
               Set<String> left = receipt.getFirst();
-              sent.stream().filter(each -> !left.contains(each.id())).forEach(SeatRecord::confirmed);
+              sent.stream()
+                  .filter(each -> !left.contains(each.id()))
+                  .forEach(SeatRecord::confirmed);
               return left;
             });
   }

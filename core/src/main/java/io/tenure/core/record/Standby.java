@@ -1,7 +1,5 @@
 package io.tenure.core.record;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
@@ -22,6 +20,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** This cluster as the keeper of other clusters' {@code survive: cluster} records. */
 public final class Standby {
@@ -69,8 +69,10 @@ public final class Standby {
         key,
         () -> {
           requireOpen(served, request);
-          Change.Single change = keeping(served, request, request.getId(), copy.getHead(), copy.getBody());
-          Async<Done> saved = change == null ? served.confirm() : served.commit(change, request.getPatient());
+          Change.Single change =
+              keeping(served, request, request.getId(), copy.getHead(), copy.getBody());
+          Async<Done> saved =
+              change == null ? served.confirm() : served.commit(change, request.getPatient());
           // A seal that was under way commits first, and whoever made it may have missed this copy.
           return saved.map(_ -> requireOpen(served, request));
         });
@@ -82,13 +84,15 @@ public final class Standby {
           requireOpen(served, request);
           var left = new HashSet<String>();
           for (Parcel.Item item : request.getParcel().getItemsList()) {
-            BooleanSupplier keep = () -> {
-              Change.Single change = keeping(served, request, item.getId(), item.getHead(), item.getBody());
-              if (change != null) {
-                batch.add(change);
-              }
-              return true;
-            };
+            BooleanSupplier keep =
+                () -> {
+                  Change.Single change =
+                      keeping(served, request, item.getId(), item.getHead(), item.getBody());
+                  if (change != null) {
+                    batch.add(change);
+                  }
+                  return true;
+                };
             if (!batch.offer(key(request, item.getId()), keep)) {
               left.add(item.getId());
             }
