@@ -32,27 +32,27 @@ Fault = Callable[[Lab, float], object]
 
 def late(bench: Bench) -> Json:
     """One host of 15 sends 20 ms late."""
-    return _measure(bench, lambda lab, _: _slow(_follower(lab), LATE))
+    return _measure(bench, lambda lab, _: _slow(follower(lab), LATE))
 
 
 def late_leader(bench: Bench) -> Json:
     """The controller's leader does."""
-    return _measure(bench, lambda lab, _: _slow(_leader(lab), LATE))
+    return _measure(bench, lambda lab, _: _slow(leader(lab), LATE))
 
 
 def disk(bench: Bench) -> Json:
     """One host's syncs take 40 ms longer."""
-    return _measure(bench, lambda lab, _: _slow(_follower(lab), SLOW_DISK))
+    return _measure(bench, lambda lab, _: _slow(follower(lab), SLOW_DISK))
 
 
 def stalls(bench: Bench) -> Json:
     """One host stands still for 0.2 s of each second."""
-    return _measure(bench, lambda lab, _: _slow(_follower(lab), STALLS))
+    return _measure(bench, lambda lab, _: _slow(follower(lab), STALLS))
 
 
 def starved(bench: Bench) -> Json:
     """One host runs for only 5 ms in each 50."""
-    return _measure(bench, lambda lab, _: _slow(_follower(lab), STARVED))
+    return _measure(bench, lambda lab, _: _slow(follower(lab), STARVED))
 
 
 def brief(bench: Bench) -> Json:
@@ -90,7 +90,7 @@ def restart(bench: Bench) -> Json:
     """One host gets SIGTERM, and is started 10 s later."""
 
     def fault(lab: Lab, _: float) -> None:
-        host = _follower(lab)
+        host = follower(lab)
         os.kill(host.pid, signal.SIGTERM)
         time.sleep(10)
         lab.control("kill", host.id)
@@ -101,23 +101,23 @@ def restart(bench: Bench) -> Json:
 
 def killed(bench: Bench) -> Json:
     """One host is killed."""
-    return _measure(bench, lambda lab, _: lab.control("kill", _follower(lab).id), seconds=8)
+    return _measure(bench, lambda lab, _: lab.control("kill", follower(lab).id), seconds=8)
 
 
 def rack(bench: Bench) -> Json:
     """A rack without the controller's leader goes silent."""
-    return _measure(bench, lambda lab, _: _silence(lab, _follower(lab).rack), seconds=8)
+    return _measure(bench, lambda lab, _: silence(lab, follower(lab).rack), seconds=8)
 
 
 def leaders_rack(bench: Bench) -> Json:
     """The leader's rack goes silent."""
-    return _measure(bench, lambda lab, _: _silence(lab, _leader(lab).rack), seconds=8)
+    return _measure(bench, lambda lab, _: silence(lab, leader(lab).rack), seconds=8)
 
 
 def disk_returns(bench: Bench) -> Json:
     """One host's syncs take 0.7 s longer, so it is replaced and should stay out."""
     very_slow = WELL | {"diskMs": 700}
-    return _measure(bench, lambda lab, _: _slow(_follower(lab), very_slow), seconds=25)
+    return _measure(bench, lambda lab, _: _slow(follower(lab), very_slow), seconds=25)
 
 
 def half_speed(bench: Bench) -> Json:
@@ -134,12 +134,12 @@ def half_speed(bench: Bench) -> Json:
         for host in lab.hosts()[:3]:
             _slow(host, WELL | {"speed": full / 2})
         slowed = cycle(lab, workload, 15, 8)
-        events = _events(lab)
+        counted = events(lab, "shard_")
     return {
         "wellCyclesPerSecond": well["cyclesPerSecond"],
         "slowedCyclesPerSecond": slowed["cyclesPerSecond"],
         "shareOfAllowed": slowed["cyclesPerSecond"] / well["cyclesPerSecond"] / 0.75,
-        "setAside": events["shard_host_set_aside"],
+        "setAside": counted["shard_host_set_aside"],
     }
 
 
@@ -154,12 +154,12 @@ def _measure(bench: Bench, fault: Fault, seconds: int = 0) -> Json:
         load.wait_until(0)
         first = _usage(lab)
         load.wait_until(CALM_SECONDS - 0.5)
-        calm, events = _usage(lab), _events(lab)
+        calm, counted = _usage(lab), events(lab, "shard_")
         load.wait_until(CALM_SECONDS)
         began = load.start() + CALM_SECONDS
         fault(lab, began + seconds)
         load.wait_until(CALM_SECONDS + seconds)
-        sick, events = _usage(lab), _events(lab) - events
+        sick, counted = _usage(lab), events(lab, "shard_") - counted
         report = load.report()
     steady = report.typical_5s(before=began)
     later = [at["localP99Ms"] for at in report.seconds(began + SETTLING_SECONDS, began + seconds)]
@@ -174,7 +174,7 @@ def _measure(bench: Bench, fault: Fault, seconds: int = 0) -> Json:
         "calmCpuMicros": _spent(first, calm) / (CALM_SECONDS - 0.5) / rate * 1e6,
         "sickCpuMicros": _spent(calm, sick) / (seconds + 0.5) / rate * 1e6,
         "p99MsEachSecond": " ".join(f"{at['localP99Ms']:.0f}" for at in report.json["series"]),
-        "events": dict(sorted(events.items())),
+        "events": dict(sorted(counted.items())),
     }
 
 
@@ -187,12 +187,12 @@ def _spent(before: dict[int, float], after: dict[int, float]) -> float:
     return sum(seconds - before.get(pid, 0) for pid, seconds in after.items())
 
 
-def _events(lab: Lab) -> "Counter[str]":
-    """What the shards have done, such as changing terms and copying."""
+def events(lab: Lab, prefix: str) -> "Counter[str]":
+    """What the hosts have counted under names that begin so."""
     total: Counter[str] = Counter()
     for host in lab.hosts():
         counts = ask(host, "/v1/counters")
-        total.update({name: n for name, n in counts.items() if name.startswith("shard_")})
+        total.update({name: n for name, n in counts.items() if name.startswith(prefix)})
     return total
 
 
@@ -201,7 +201,7 @@ def _slow(host: Host, how: Json) -> None:
     ask(host, "/v1/lab/slow", how)
 
 
-def _silence(lab: Lab, name: str) -> None:
+def silence(lab: Lab, name: str) -> None:
     lost = [host for host in lab.hosts() if host.rack == name]
     for host in lost:
         os.kill(host.pid, signal.SIGSTOP)
@@ -209,11 +209,11 @@ def _silence(lab: Lab, name: str) -> None:
         lab.control("pause", host.id)
 
 
-def _leader(lab: Lab) -> Host:
+def leader(lab: Lab) -> Host:
     name = ask(lab.hosts()[0], "/v1/cluster")["leader"]
     return next(host for host in lab.hosts() if host.id == f"use/{name}")
 
 
-def _follower(lab: Lab) -> Host:
-    leaders = _leader(lab).rack
+def follower(lab: Lab) -> Host:
+    leaders = leader(lab).rack
     return next(host for host in reversed(lab.hosts()) if host.rack != leaders)
