@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
@@ -279,8 +280,8 @@ public final class ClusterController implements Controller {
   }
 
   @Override
-  public void fitToLeadIf(Predicate<String> host) {
-    hostWatch.fitToLeadIf(host);
+  public void avoid(Set<String> unfit) {
+    roster.avoid(unfit);
   }
 
   /** Completes once a rebuild is sure to hear that damage has cost this host replicas. */

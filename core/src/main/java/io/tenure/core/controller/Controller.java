@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import java.util.Set;
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
@@ -65,8 +66,8 @@ public interface Controller extends VoterContacts {
    */
   void servesAloneIf(Predicate<String> host);
 
-  /** Tells which voters are healthy enough to be handed the office. */
-  void fitToLeadIf(Predicate<String> host);
+  /** Names the hosts that are too sick or slow to relay, or to be given a vote or the office. */
+  void avoid(Set<String> unfit);
 
   /**
    * Gives the tables in which this host cannot tell whether its last records were acknowledged. A
@@ -128,6 +129,7 @@ public interface Controller extends VoterContacts {
   /** Completes once this host has applied the position, or is refused after a short while. */
   Async<Done> catchUp(long position);
 
+  @Override
   @Nullable Address leader();
 
   /** Whether this host believes that it leads, and has applied everything from earlier leaders. */

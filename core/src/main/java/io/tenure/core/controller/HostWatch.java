@@ -108,10 +108,6 @@ final class HostWatch {
     servesAlone = host;
   }
 
-  void fitToLeadIf(Predicate<String> host) {
-    contest.fitToLeadIf(host);
-  }
-
   private void leadershipChanged() {
     watched.clear();
     graces.forget();

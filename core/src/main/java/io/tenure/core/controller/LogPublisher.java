@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import io.tenure.core.port.Address;
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Peer;
@@ -88,7 +89,7 @@ final class LogPublisher {
     }
     ControlPush push = since(machines.recent().reachBackTo(pushed) ? pushed : machines.index());
     pushed = machines.index();
-    List<RelayGroups.RelayGroup> groups = relayGroups.all();
+    List<List<Address>> groups = relayGroups.all();
     boolean large = groups.size() >= LEAST_GROUPS;
     pushes.rest((large ? 2 * groups.size() : roster.hosts().size()) * PACE_NANOS);
     if (large && announced) {
@@ -103,12 +104,12 @@ final class LogPublisher {
     }
   }
 
-  /** Both of a group's relays pass it on, since the push that matters most tells of dead hosts. */
-  private void relay(ControlPush push, RelayGroups.RelayGroup group) {
+  /** Two relays pass it on, since the push that matters most tells of dead hosts. */
+  private void relay(ControlPush push, List<Address> group) {
     var relayed = RelayedPush.newBuilder().setPush(push).setLeader(ports.self().address().text());
-    group.others().forEach(other -> relayed.addOnward(other.text()));
+    group.stream().skip(2).forEach(other -> relayed.addOnward(other.text()));
     RelayedPush message = relayed.build();
-    group.relays().forEach(relay -> messenger.send(relay, message));
+    group.stream().limit(2).forEach(relay -> messenger.send(relay, message));
   }
 
   private ControlPush since(long index) {

@@ -1,13 +1,19 @@
 package io.tenure.core.controller;
 
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Async;
 
 /** Runs a task once for any number of requests: at once, or when its last rest is over. */
 public final class Paced {
+  /** One round may be on its way back while the next goes out. */
+  private static final int MOST_OPEN = 2;
+
   private final Scheduler scheduler;
   private final Runnable task;
   private long restUntilNanos;
   private boolean scheduled;
+  private int open;
+  private boolean putOff;
 
   public Paced(Scheduler scheduler, Runnable task) {
     this.scheduler = scheduler;
@@ -16,7 +22,9 @@ public final class Paced {
   }
 
   public void request() {
-    if (!scheduled) {
+    if (open >= MOST_OPEN) {
+      putOff = true;
+    } else if (!scheduled) {
       scheduled = true;
       long left = restUntilNanos - scheduler.nowNanos();
       if (left > 0) {
@@ -29,6 +37,22 @@ public final class Paced {
 
   public void rest(long nanos) {
     restUntilNanos = scheduler.nowNanos() + nanos;
+  }
+
+  /**
+   * The task waits while two such rounds are open. So whoever answers them has a short queue,
+   * however slow it is.
+   */
+  public void countUntilOver(Async<?> round) {
+    open++;
+    round.always(
+        () -> {
+          open--;
+          if (putOff) {
+            putOff = false;
+            request();
+          }
+        });
   }
 
   private void run() {

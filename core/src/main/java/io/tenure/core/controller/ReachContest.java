@@ -48,7 +48,6 @@ final class ReachContest {
   private final Consensus consensus;
   private final RosterMachine roster;
   private final PathTable paths;
-  private Predicate<String> isFit = _ -> true;
   private List<String> missed = List.of();
   private long beganNanos;
   private boolean running;
@@ -67,10 +66,6 @@ final class ReachContest {
     this.paths = paths;
     messenger.serve(ReachQuery.class, Messenger.Scope.CLUSTER, (_, query) -> answer(query));
     consensus.onLeadership(this::forget);
-  }
-
-  void fitToLeadIf(Predicate<String> host) {
-    isFit = host;
   }
 
   /** Whether the voters had better stay as they are, for a successor to judge. */
@@ -136,7 +131,7 @@ final class ReachContest {
         && consensus.hearsVoter(name, 2 * Timings.BEAT_NANOS)
         && !paths.isNarrow(host)
         && !roster.domains().isDrained(host)
-        && isFit.test(name);
+        && !roster.unfit().contains(name);
   }
 
   private Async<Count> ask(Roster.Host voter, ReachQuery query) {

@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import java.util.function.LongSupplier;
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * One kind of call to this host's {@link RelayGroups relays}. If the first refuses or is late, the
- * second is asked too, and then the call goes without them. So a bad relay costs a moment, and no
+ * next is asked too, and after the last the call goes without them. So a bad relay costs a moment, and no
  * answer.
  */
 public final class RelayCalls<A extends Message> {
@@ -31,17 +32,21 @@ public final class RelayCalls<A extends Message> {
   private final VoterContacts contacts;
   private final Class<A> answerType;
   private final Patience patience;
+  private final LongSupplier extraPatienceNanos;
   private final Map<Address, Misses> misses = new HashMap<>();
 
   /**
    * @param leastPatienceNanos covers the time for which a relay gathers calls
+   * @param extraPatienceNanos for calls that a busy leader, and not the relay, may be holding up
    */
   public RelayCalls(
       Ports ports,
       Messenger messenger,
       VoterContacts contacts,
       Class<A> answerType,
-      long leastPatienceNanos) {
+      long leastPatienceNanos,
+      LongSupplier extraPatienceNanos) {
+    this.extraPatienceNanos = extraPatienceNanos;
     this.ports = ports;
     this.messenger = messenger;
     this.contacts = contacts;
@@ -61,7 +66,9 @@ public final class RelayCalls<A extends Message> {
       return own;
     }
     misses.values().removeIf(each -> now() - each.lastNanos() >= PASSED_OVER_NANOS);
-    return own.stream().filter(relay -> missesOf(relay) < MISSES).toList();
+    List<Address> prompt = own.stream().filter(relay -> missesOf(relay) < MISSES).toList();
+    // If all are late the voters are, and a large cluster's must not be asked by every host.
+    return prompt.isEmpty() && RelayGroups.areNeeded(contacts) ? own : prompt;
   }
 
   /** The first answer that any of the relays gives, or else what comes of going without them. */
@@ -73,8 +80,7 @@ public final class RelayCalls<A extends Message> {
     var result = new Async<A>();
     var inTime = new Async<Boolean>();
     long began = now();
-    long patienceNanos =
-        patience.nanos() + (RelayGroups.areNeeded(contacts) ? messenger.allowanceNanos() / 2 : 0);
+    long patienceNanos = patience.nanos() + extraPatienceNanos.getAsLong();
     Scheduler.Timer timer = ports.scheduler().after(patienceNanos, () -> inTime.complete(false));
     inTime.always(
         () -> {

@@ -1,5 +1,11 @@
 package io.tenure.core.controller;
 
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Supplier;
 import static java.util.Comparator.comparing;
 
 import io.tenure.core.port.Address;
@@ -8,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides N hosts into about √N groups, each with two relays that stand between it and the voters.
+ * Divides N hosts into about √N groups, each with relays that stand between it and the voters.
  * So neither a voter nor a relay deals with more than about 2√N hosts. Every host works the groups
  * out from its own roster; nothing needs them to agree, as any host relays when it is asked to.
  */
@@ -17,6 +23,7 @@ public final class RelayGroups {
   private static final int MOST_WITHOUT_RELAYS = 5;
 
   private static final int LEAST_GROUP = 16;
+  private static final int MOST_RELAYS = 3;
 
   /** From so many hosts on, the voters could be swamped without relays. */
   private static final int LEAST_DEPENDENT = 48;
@@ -26,22 +33,16 @@ public final class RelayGroups {
 
   private static final long MOST_REST_PER_HOST_NANOS = 500_000;
 
-  /**
-   * The hosts of a group that are up.
-   *
-   * @param relays the first, and one to turn to in another rack
-   */
-  record RelayGroup(List<Address> relays, List<Address> others) {}
-
   private final String self;
-  private final Roster roster;
+  private final RosterMachine roster;
 
   private @Nullable Hosts madeFrom;
+  private Set<String> madeWithout = Set.of();
   private List<String> voters = List.of();
-  private List<RelayGroup> groups = List.of();
+  private List<List<Address>> groups = List.of();
   private List<Address> own = List.of();
 
-  RelayGroups(String self, Roster roster) {
+  RelayGroups(String self, RosterMachine roster) {
     this.self = self;
     this.roster = roster;
   }
@@ -54,15 +55,15 @@ public final class RelayGroups {
     return contacts.hostCount() >= LEAST_DEPENDENT;
   }
 
-  /** Added to the rest between two batches, so that the voters get fewer the more they lag. */
+  /** Added to the rest between batches of renewals, so that a leader that lags gets fewer. */
   public static long extraRestNanos(VoterContacts contacts) {
     return Math.min(
         contacts.graceNanos() / GRACE_PER_REST,
         MOST_REST_PER_HOST_NANOS * Math.max(contacts.hostCount(), LEAST_DEPENDENT));
   }
 
-  /** None in a small cluster, or while a host may be too old to relay. */
-  List<RelayGroup> all() {
+  /** Each group's hosts that are up, with its relays first. None in a small cluster. */
+  List<List<Address>> all() {
     refresh();
     return groups;
   }
@@ -74,9 +75,12 @@ public final class RelayGroups {
   }
 
   private void refresh() {
-    if (roster.frozen().equals(madeFrom) && roster.voters().equals(voters)) {
+    if (roster.frozen().equals(madeFrom)
+        && roster.voters().equals(voters)
+        && roster.unfit().equals(madeWithout)) {
       return;
     }
+    madeWithout = roster.unfit();
     madeFrom = roster.frozen();
     voters = roster.voters();
     // Those that are down keep their places, so that a loss changes no other group.
@@ -90,29 +94,31 @@ public final class RelayGroups {
       List<Roster.Host> members = hosts.subList(at * size / count, (at + 1) * size / count);
       // A sole relay saves an exchange by being a voter. Several would only add to the voters'
       // load.
-      groups.add(group(members, count == 1));
+      groups.add(relaysFirst(members, count == 1));
       if (members.stream().anyMatch(host -> host.peer().name().equals(self))) {
-        own = groups.getLast().relays().stream().map(Address::forAnyHost).toList();
+        // A small cluster's hosts had better ask the voters than a third relay.
+        int relays = size < LEAST_DEPENDENT ? MOST_RELAYS - 1 : MOST_RELAYS;
+        own = groups.getLast().stream().limit(relays).map(Address::forAnyHost).toList();
       }
     }
   }
 
-  private RelayGroup group(List<Roster.Host> members, boolean votersFirst) {
-    List<Roster.Host> up =
-        // The first by name founded the cluster, and is likely to lead it.
-        members.reversed().stream()
-            .filter(Roster.Host::up)
-            .sorted(comparing(host -> voters.contains(host.peer().name()) != votersFirst))
-            .toList();
-    List<Address> apartFirst =
-        up.stream()
-            .sorted(
-                comparing(
-                    host ->
-                        !host.equals(up.getFirst()) && host.rack().equals(up.getFirst().rack())))
-            .map(host -> host.peer().address())
-            .toList();
-    int relays = Math.min(2, up.size());
-    return new RelayGroup(apartFirst.subList(0, relays), apartFirst.subList(relays, up.size()));
+  /** Relays are fit, and in different racks, as far as there are such hosts. */
+  private List<Address> relaysFirst(List<Roster.Host> members, boolean votersFirst) {
+    // The first by name founded the cluster, and is likely to lead it.
+    var left = new ArrayList<>(members.reversed().stream().filter(Roster.Host::up).toList());
+    var racks = new HashSet<String>();
+    Comparator<Roster.Host> best =
+        comparing((Roster.Host host) -> madeWithout.contains(host.peer().name()))
+            .thenComparing(host -> racks.contains(host.rack()))
+            .thenComparing(host -> voters.contains(host.peer().name()) != votersFirst);
+    var relays = new ArrayList<Roster.Host>();
+    while (relays.size() < MOST_RELAYS && !left.isEmpty()) {
+      Roster.Host relay = Collections.min(left, best);
+      left.remove(relay);
+      racks.add(relay.rack());
+      relays.add(relay);
+    }
+    return Stream.concat(relays.stream(), left.stream()).map(host -> host.peer().address()).toList();
   }
 }

@@ -89,8 +89,7 @@ final class VoterKeeper {
     switch (VoterPlan.next(roster.hosts(), health, roster.domains(), paths.ofCluster())) {
       case VoterPlan.Add _ when !consensus.mayAdd() -> {}
       case VoterPlan.Add(var candidates) -> {
-        // At random, so that one host with a stuck disk does not hold up every attempt.
-        Peer host = candidates.get(ports.random().nextInt(candidates.size())).peer();
+        Peer host = choose(candidates);
         LOG.info("{} adds {} to the voters {}", ports.self(), host.name(), names);
         serialsHeld.remove(host.name());
         await(consensus.add(host));
@@ -103,6 +102,14 @@ final class VoterKeeper {
       case VoterPlan.HandOver(var heir) -> consensus.handOver(heir.name());
       case VoterPlan.Stay() -> publish(names.stream().sorted().toList());
     }
+  }
+
+  /** At random, so that one host with a stuck disk does not hold up every attempt. */
+  private Peer choose(List<Roster.Host> candidates) {
+    List<Roster.Host> fit =
+        candidates.stream().filter(host -> !roster.unfit().contains(host.peer().name())).toList();
+    List<Roster.Host> best = fit.isEmpty() ? candidates : fit;
+    return best.get(ports.random().nextInt(best.size())).peer();
   }
 
   /** By its answers in Raft, not its heartbeats: only those keep a quorum alive. */

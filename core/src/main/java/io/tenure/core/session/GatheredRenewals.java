@@ -56,7 +56,8 @@ final class GatheredRenewals {
     this.controller = controller;
     this.asLeader = asLeader;
     relayCalls =
-        new RelayCalls<>(ports, messenger, controller, SessionLeases.class, LEAST_PATIENCE_NANOS);
+        new RelayCalls<>(ports, messenger, controller, SessionLeases.class, LEAST_PATIENCE_NANOS,
+ () -> RelayGroups.areNeeded(controller) ? messenger.allowanceNanos() / 2 : 0);
     own =
         new Batches<>(
             ports.scheduler(),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.Node;
 import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -53,6 +54,57 @@ class CrowdedVotersTest {
     assertThat(world.probe("host_inactive")).isZero();
   }
 
+  /** With no bound on open rounds, every host turned to the voters, and none ever turned back. */
+  @Test
+  void aLeadersStallAmongManySignaturesCostsNoLease() {
+    cluster.run(HOSTS, HOSTS, HOSTS, 1);
+    charge(400);
+    cluster.group().hosts().forEach(this::keepAskingForSignatures);
+    world.runFor(ofSeconds(2));
+
+    world.after(ofSeconds(2), leader().stall(Side.CONTROL));
+    world.runFor(ofSeconds(15));
+
+    assertThat(world.probe("host_inactive")).isZero();
+    assertThat(signatureTakes(plainHost())).isLessThan(ofMillis(100));
+  }
+
+  @Test
+  void theLeadersLagLengthensNoSignature() {
+    cluster.run(HOSTS, HOSTS, HOSTS, 1);
+    cluster.group().hosts().forEach(this::keepAskingForSignatures);
+
+    lagTheLeader();
+
+    for (int call = 0; call < 20; call++) {
+      assertThat(signatureTakes(plainHost())).isLessThan(ofMillis(6));
+    }
+  }
+
+  @Test
+  void twoSilentRelaysCostASignatureAMomentEvenUnderGrace() {
+    cluster.run(HOSTS, HOSTS, HOSTS, 1);
+    lagTheLeader();
+    Machine<Node> host = plainHost();
+
+    relaysOf(host).subList(0, 2).forEach(Machine::pause);
+
+    assertThat(signatureTakes(host)).isLessThan(ofMillis(25));
+  }
+
+  @Test
+  void aHostThatIsSetAsideDoesNotRelay() {
+    cluster.run(HOSTS, HOSTS, HOSTS, 20);
+    Machine<Node> host = plainHost();
+    Machine<Node> sick = relaysOf(host).getFirst();
+
+    sick.disk().latency(ofMillis(40));
+    world.runUntil(() -> host.get().shards().health().verdict(sick.name()) != null);
+    world.runFor(ofMillis(10));
+
+    assertThat(relaysOf(host)).hasSize(3).doesNotContain(sick);
+  }
+
   @Test
   void thoseWhoPollTheStatusTogetherShareOneTally() {
     SimGroup group = SimGroup.serving(1, List.of("a"));
@@ -62,6 +114,48 @@ class CrowdedVotersTest {
     Set<Object> tallies = Collections.newSetFromMap(new IdentityHashMap<>());
     tallies.addAll(group.world().await(Async.all(polls)));
     assertThat(tallies.size()).as("the first, and one for all that came during it").isEqualTo(2);
+  }
+
+  private void keepAskingForSignatures(Machine<Node> host) {
+    host.submit(
+        Side.SHARDS,
+        () -> {
+          var _ = host.get().loop().countersigns().signature();
+        });
+    world.after(ofMillis(1 + world.random().nextInt(9)), () -> keepAskingForSignatures(host));
+  }
+
+  private void lagTheLeader() {
+    world.after(ofMillis(110), leader().stall(Side.CONTROL));
+    // Only a stall that delays a beat counts.
+    for (int tries = 0; leader().get().controller().graceNanos() < 2e8 && tries < 20; tries++) {
+      world.runFor(ofMillis(250));
+      world.after(ofMillis(110), leader().stall(Side.CONTROL));
+    }
+    world.runUntil(() -> plainHost().get().controller().graceNanos() > 2e8);
+  }
+
+  private Duration signatureTakes(Machine<Node> host) {
+    long began = world.nowNanos();
+    var signed = new Async<Done>();
+    host.submit(Side.SHARDS, () -> host.get().loop().countersigns().signature().forwardTo(signed));
+    world.runUntil(signed::succeeded);
+    return Duration.ofNanos(world.nowNanos() - began);
+  }
+
+  private List<Machine<Node>> relaysOf(Machine<Node> host) {
+    return host.get().loop().views().current().hints().relays().stream()
+        .map(cluster.group()::at)
+        .toList();
+  }
+
+  /** Neither a voter nor a relay. */
+  private Machine<Node> plainHost() {
+    return cluster.group().hosts().stream()
+        .filter(host -> !host.get().roster().voters().contains(host.name()))
+        .filter(host -> !relaysOf(host).contains(host))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void charge(long microsPerPacket) {

@@ -1,5 +1,6 @@
 package io.tenure.core.shard.health;
 
+import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.BrokenPaths;
@@ -39,7 +40,13 @@ final class Abdication {
 
   void listen() {
     verdicts.onChange(this::consider);
-    controller.fitToLeadIf(this::isQuick);
+    verdicts.onChange(
+        () ->
+            controller.avoid(
+                roster.hosts().stream()
+                    .map(host -> host.peer().name())
+                    .filter(host -> !isQuick(host))
+                    .collect(Collectors.toSet())));
     quarantine.whenLeaderIsSlow(this::handOver);
   }
 
