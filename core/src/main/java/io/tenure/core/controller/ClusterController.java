@@ -1,6 +1,5 @@
 package io.tenure.core.controller;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
@@ -36,6 +35,7 @@ import io.tenure.core.work.Timings;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -161,8 +161,6 @@ public final class ClusterController implements Controller {
     graces = new Graces(ports.scheduler(), strain, roster);
     contacts = new KnownAddresses(ports, seeds, identity, roster);
     consensus = new Consensus(ports, messenger, identity.disk(), machines, new Surroundings());
-    proposer =
-        new Proposals(ports.scheduler(), messenger, identity, consensus, machines, roster, upgrade);
     var follower = new LogFollower(ports, messenger, identity, machines);
     paths = new PathTable(ports, messenger, roster, floor);
     link =
@@ -218,6 +216,16 @@ public final class ClusterController implements Controller {
         });
     var publisher =
         new LogPublisher(ports, messenger, identity, consensus, machines, roster, relayGroups);
+    proposer =
+        new Proposals(
+            ports.scheduler(),
+            messenger,
+            identity,
+            consensus,
+            machines,
+            roster,
+            upgrade,
+            publisher);
     hostWatch =
         new HostWatch(
             ports,
@@ -560,6 +568,9 @@ public final class ClusterController implements Controller {
 
   @Override
   public Async<Done> catchUp(long position) {
+    if (relayGroups.carryTheLog()) {
+      forwarder.askIfOverdue(position);
+    }
     return machines.catchUp(position);
   }
 

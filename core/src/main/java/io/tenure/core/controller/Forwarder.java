@@ -21,6 +21,9 @@ final class Forwarder {
   private static final long CALL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** An urgent push comes sooner, even in the largest cluster. */
+  private static final long PUSH_OVERDUE_NANOS = Duration.ofMillis(20).toNanos();
+
   private final Scheduler scheduler;
   private final Messenger messenger;
   private final Identity identity;
@@ -30,6 +33,8 @@ final class Forwarder {
   private final CommandQueue queue = new CommandQueue();
   private @Nullable Async<ControlResults> open;
   private Scheduler.@Nullable Timer retry;
+  private boolean awaitsPush;
+  private boolean wantsEntries;
 
   Forwarder(
       Scheduler scheduler,
@@ -57,6 +62,23 @@ final class Forwarder {
     return queue.add(command, scheduler.nowNanos());
   }
 
+  /**
+   * The position may be of a command that the leader pushes lazily. So if it does not come, this
+   * host sends a batch, with no commands if need be, whose answer brings it.
+   */
+  void askIfOverdue(long position) {
+    if (!awaitsPush && position > machines.position()) {
+      awaitsPush = true;
+      scheduler.after(
+          PUSH_OVERDUE_NANOS,
+          () -> {
+            awaitsPush = false;
+            wantsEntries |= position > machines.position();
+            flushes.request();
+          });
+    }
+  }
+
   private void retryLater() {
     if (retry != null) {
       retry.cancel();
@@ -71,7 +93,7 @@ final class Forwarder {
     if (!expired.isEmpty()) {
       CommandQueue.refuse(expired, noLeader());
     }
-    if (queue.isEmpty() || open != null) {
+    if ((queue.isEmpty() && !wantsEntries) || open != null) {
       return;
     }
     Address leader = link.leader();
@@ -83,6 +105,7 @@ final class Forwarder {
   }
 
   private void send(Address leader, List<Pending> batch) {
+    wantsEntries = false;
     var submit =
         ControlSubmit.newBuilder()
             .setEra(identity.era())

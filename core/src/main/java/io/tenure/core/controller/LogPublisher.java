@@ -1,8 +1,9 @@
 package io.tenure.core.controller;
 
-import io.tenure.core.port.Address;
 import com.google.protobuf.ByteString;
 import io.tenure.core.controller.raft.Consensus;
+import io.tenure.core.port.Address;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -13,15 +14,18 @@ import io.tenure.core.wire.ControlFetched;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.RelayedPush;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's side of following: pushes each commit to every host, and serves those behind. */
+/**
+ * The leader's side of following: pushes the commits to every host, and serves those behind. In a
+ * large cluster, those that {@linkplain StateMachine#canWait can wait} go a few times a second.
+ */
 final class LogPublisher {
   /** The rest after a push, for each host that it went to. Commits gather meanwhile. */
   private static final long PACE_NANOS = 200_000;
 
-  /** Two relays for each group save little until there are so many. */
-  private static final int LEAST_GROUPS = 3;
+  private static final long LAZY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -35,6 +39,7 @@ final class LogPublisher {
   private final StateMachines machines;
   private final RosterMachine roster;
   private final Paced pushes;
+  private final Coalesced lazyPushes;
   private final RelayGroups relayGroups;
   private long pushed;
   private boolean announced;
@@ -56,6 +61,7 @@ final class LogPublisher {
     this.machines = machines;
     this.roster = roster;
     pushes = new Paced(ports.scheduler(), this::push);
+    lazyPushes = new Coalesced(ports.scheduler(), LAZY_NANOS, this::hurry);
     messenger.serve(ControlFetch.class, Scope.CLUSTER, this::serve);
     machines.onApplied(this::schedule);
     consensus.onLeadership(this::leadershipChanged);
@@ -74,12 +80,24 @@ final class LogPublisher {
     pushed = machines.recent().beforeLast();
     announced = false;
     pushes.rest(0);
-    schedule();
+    pushes.request();
+  }
+
+  /** Some host waits for more than an answer can carry. */
+  void hurry() {
+    if (pushed < machines.index()) {
+      pushes.request();
+    }
   }
 
   private void schedule() {
-    if (consensus.leadingTerm() != 0) {
+    if (consensus.leadingTerm() == 0) {
+      return;
+    }
+    if (machines.urgentIndex() > pushed || !relayGroups.carryTheLog()) {
       pushes.request();
+    } else {
+      lazyPushes.request();
     }
   }
 
@@ -90,7 +108,7 @@ final class LogPublisher {
     ControlPush push = since(machines.recent().reachBackTo(pushed) ? pushed : machines.index());
     pushed = machines.index();
     List<List<Address>> groups = relayGroups.all();
-    boolean large = groups.size() >= LEAST_GROUPS;
+    boolean large = relayGroups.carryTheLog();
     pushes.rest((large ? 2 * groups.size() : roster.hosts().size()) * PACE_NANOS);
     if (large && announced) {
       groups.forEach(group -> relay(push, group));

@@ -42,6 +42,7 @@ final class Proposals {
   private final StateMachines machines;
   private final Roster roster;
   private final Upgrade upgrade;
+  private final LogPublisher publisher;
   private final CommandQueue queue = new CommandQueue();
   private final Paced rounds;
   private final Paced confirmations;
@@ -56,7 +57,9 @@ final class Proposals {
       Consensus consensus,
       StateMachines machines,
       Roster roster,
-      Upgrade upgrade) {
+      Upgrade upgrade,
+      LogPublisher publisher) {
+    this.publisher = publisher;
     this.scheduler = scheduler;
     this.identity = identity;
     this.consensus = consensus;
@@ -106,12 +109,14 @@ final class Proposals {
 
   /** With these the sender need not wait for the next push. */
   private List<ControlEntry> fewEntriesAfter(long index) {
-    if (index == 0 || !machines.recent().reachBackTo(index)) {
-      return List.of();
+    if (index != 0 && machines.recent().reachBackTo(index)) {
+      List<ControlEntry> entries = machines.recent().after(index);
+      if (entries.stream().mapToInt(ControlEntry::getSerializedSize).sum() <= MOST_RETURNED_BYTES) {
+        return entries;
+      }
     }
-    List<ControlEntry> entries = machines.recent().after(index);
-    int bytes = entries.stream().mapToInt(ControlEntry::getSerializedSize).sum();
-    return bytes <= MOST_RETURNED_BYTES ? entries : List.of();
+    publisher.hurry();
+    return List.of();
   }
 
   private void flush() {

@@ -1,22 +1,21 @@
 package io.tenure.core.controller;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.function.Supplier;
 import static java.util.Comparator.comparing;
 
 import io.tenure.core.port.Address;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides N hosts into about √N groups, each with relays that stand between it and the voters.
- * So neither a voter nor a relay deals with more than about 2√N hosts. Every host works the groups
- * out from its own roster; nothing needs them to agree, as any host relays when it is asked to.
+ * Divides N hosts into about √N groups, each with relays that stand between it and the voters. So
+ * neither a voter nor a relay deals with more than about 2√N hosts. Every host works the groups out
+ * from its own roster; nothing needs them to agree, as any host relays when it is asked to.
  */
 public final class RelayGroups {
   /** Up to so many hosts, all are voters. */
@@ -66,6 +65,11 @@ public final class RelayGroups {
   List<List<Address>> all() {
     refresh();
     return groups;
+  }
+
+  /** Two pushes for each group save little in a smaller cluster. */
+  boolean carryTheLog() {
+    return roster.hosts().size() >= LEAST_DEPENDENT;
   }
 
   /** This host's relays, of which it may be one. */
@@ -119,6 +123,8 @@ public final class RelayGroups {
       racks.add(relay.rack());
       relays.add(relay);
     }
-    return Stream.concat(relays.stream(), left.stream()).map(host -> host.peer().address()).toList();
+    return Stream.concat(relays.stream(), left.stream())
+        .map(host -> host.peer().address())
+        .toList();
   }
 }

@@ -16,6 +16,15 @@ public interface StateMachine<C extends Message, R extends Message, S extends Me
   /** Positions rise strictly, across recoveries too. A command may be committed more than once. */
   R apply(long position, C command);
 
+  /**
+   * Whether only its sender waits for the command, so that the other hosts of a large cluster may
+   * get it a moment later. Asked just before it is applied.
+   */
+  default boolean canWait(C command) {
+    return false;
+  }
+
+  /** It may be serialized on another thread. */
   S snapshot();
 
   void restore(S snapshot);

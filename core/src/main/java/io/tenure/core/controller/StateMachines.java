@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +42,20 @@ final class StateMachines implements Machine {
 
   private record Registered<C extends Message, S extends Message>(
       StateMachine<C, ?, S> machine, Parser<C> commands, Parser<S> snapshots) {
-    ByteString apply(long position, ByteString command) {
-      return machine.apply(position, Formats.parse(commands, command)).toByteString();
+    ByteString apply(long position, ByteString bytes, Runnable ifUrgent) {
+      C command = Formats.parse(commands, bytes);
+      if (!machine.canWait(command)) {
+        ifUrgent.run();
+      }
+      return machine.apply(position, command).toByteString();
     }
 
     void restore(ByteString snapshot) {
       machine.restore(Formats.parse(snapshots, snapshot));
     }
   }
+
+  private record Prepared(ControlMark mark, ByteString image) {}
 
   private final Scheduler scheduler;
   private final ReleaseFloor floor;
@@ -59,9 +66,11 @@ final class StateMachines implements Machine {
   private long era;
   private int term;
   private long index;
+  private long urgentIndex;
   private long position;
   private int shardCount;
   private boolean applying;
+  private @Nullable Prepared prepared;
 
   StateMachines(Scheduler scheduler, ReleaseFloor floor) {
     this.floor = floor;
@@ -97,6 +106,11 @@ final class StateMachines implements Machine {
 
   long index() {
     return index;
+  }
+
+  /** Of the last entry that every host should have at once. */
+  long urgentIndex() {
+    return urgentIndex;
   }
 
   long position() {
@@ -154,10 +168,12 @@ final class StateMachines implements Machine {
       results.add(
           RETIRED.contains(command.getMachine())
               ? ByteString.EMPTY
-              : named(command.getMachine()).apply(position, command.getBody()));
+              : named(command.getMachine())
+                  .apply(position, command.getBody(), () -> urgentIndex = index));
     }
     if (batch.getNewTerm() != 0) {
       term = batch.getNewTerm();
+      urgentIndex = index;
     }
     if (batch.hasFounding()) {
       begin(batch.getFounding());
@@ -179,21 +195,47 @@ final class StateMachines implements Machine {
 
   @Override
   public ControlImage image() {
+    return capture().get();
+  }
+
+  @Override
+  public void prepareImage() {
+    ControlMark mark = applied();
+    Supplier<ControlImage> image = capture();
+    scheduler.elsewhere(
+        () -> image.get().toByteString(), bytes -> prepared = new Prepared(mark, bytes));
+  }
+
+  @Override
+  public ByteString serializedImage() {
+    Prepared ready = prepared;
+    prepared = null;
+    if (ready == null || ready.mark.getEra() != era || !recent.reachBackTo(ready.mark.getIndex())) {
+      return image().toByteString();
+    }
+    return Machine.withTail(ready.image, recent.after(ready.mark.getIndex()));
+  }
+
+  /** Takes the snapshots now, and leaves their serialization, which is most of the work. */
+  private Supplier<ControlImage> capture() {
     var image =
         ControlImage.newBuilder()
             .setMark(applied())
             .setPosition(position)
             .setShardCount(shardCount);
+    var snapshots = new LinkedHashMap<String, Message>();
     machines.forEach(
         (name, registered) -> {
           if (floor.get().atLeast(registered.machine().since())) {
-            image.addSnapshots(
-                ControlCommand.newBuilder()
-                    .setMachine(name)
-                    .setBody(registered.machine().snapshot().toByteString()));
+            snapshots.put(name, registered.machine().snapshot());
           }
         });
-    return image.build();
+    return () -> {
+      snapshots.forEach(
+          (name, snapshot) ->
+              image.addSnapshotsBuilder().setMachine(name).setBody(snapshot.toByteString()));
+      return image.build();
+    };
   }
 
   @Override

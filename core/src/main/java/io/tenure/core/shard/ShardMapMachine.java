@@ -231,6 +231,18 @@ public final class ShardMapMachine
     return ShardMapResult.getDefaultInstance();
   }
 
+  /** Lodgings and finished copies can, as they change no route and no member. */
+  @Override
+  public boolean canWait(ShardMapCommand command) {
+    return command.toBuilder().clearProgress().build().getSerializedSize() == 0
+        && command.getProgressList().stream().allMatch(this::isOfOpenTerm);
+  }
+
+  private boolean isOfOpenTerm(TermProgress progress) {
+    ShardState state = states.get(ShardId.unpack(progress.getShard()));
+    return state != null && state.getOpen().getNumber() == progress.getTerm();
+  }
+
   @Override
   public ShardMapSnapshot snapshot() {
     return ShardMapSnapshot.newBuilder()

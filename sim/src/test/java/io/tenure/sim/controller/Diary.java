@@ -16,6 +16,7 @@ import java.util.TreeMap;
  */
 final class Diary implements StateMachine<StringValue, UInt64Value, ListValue> {
   static final String RECOVERED = "(recovered)";
+  static final String CAN_WAIT = "(can wait) ";
 
   final NavigableMap<Long, String> lines = new TreeMap<>();
   private final NavigableMap<Long, String> agreed;
@@ -28,6 +29,11 @@ final class Diary implements StateMachine<StringValue, UInt64Value, ListValue> {
   public UInt64Value apply(long position, StringValue command) {
     write(position, command.getValue());
     return UInt64Value.of(position);
+  }
+
+  @Override
+  public boolean canWait(StringValue command) {
+    return command.getValue().startsWith(CAN_WAIT);
   }
 
   private void write(long position, String line) {

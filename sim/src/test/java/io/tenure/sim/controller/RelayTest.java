@@ -11,13 +11,17 @@ import io.tenure.core.wire.Countersign;
 import io.tenure.core.wire.CountersignByRelay;
 import io.tenure.core.wire.CountersignRequest;
 import io.tenure.core.wire.RaftEnvelope;
+import io.tenure.core.wire.RelayedPush;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Countersignatures and the log, by way of relays. */
 class RelayTest {
@@ -153,6 +157,40 @@ class RelayTest {
     world.runFor(ofMillis(5));
 
     assertThat(rig.timeUntil(sign(asker)::succeeded)).isLessThan(ofMillis(2));
+  }
+
+  @Test
+  void commandsThatCanWaitShareAFewPushes() {
+    form(64);
+    var pushes = new ArrayList<SimNetwork.Flight>();
+    world
+        .network()
+        .drop(it -> it.body() instanceof RelayedPush && it.to().equals(asker) && !pushes.add(it));
+
+    long began = world.nowNanos();
+    long position = 0;
+    for (int line = 0; line < 100; line++) {
+      position = rig.write(relay, Diary.CAN_WAIT + line);
+    }
+    assertThat(Duration.ofNanos(world.nowNanos() - began)).isLessThan(ofMillis(750));
+    world.runFor(ofMillis(260));
+
+    long last = position;
+    assertThat(rig.hosts).allMatch(host -> host.get().controller().position() >= last);
+    assertThat(pushes).as("by two relays").hasSizeLessThanOrEqualTo(2 * 4);
+  }
+
+  /** The larger does not fit into an answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void aHostThatNeedsSuchACommandGetsItInAMoment(int length) {
+    form(64);
+
+    long position = rig.write(rig.leader(), Diary.CAN_WAIT + "x".repeat(length));
+
+    assertThat(asker.get().controller().position()).isLessThan(position);
+    assertThat(rig.timeUntil(asker.get().controller().catchUp(position)::succeeded))
+        .isLessThan(ofMillis(30));
   }
 
   @Test

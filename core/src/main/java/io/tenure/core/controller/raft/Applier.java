@@ -23,6 +23,9 @@ import java.util.function.IntConsumer;
 final class Applier implements StateMachine {
   private static final int CHUNK_BYTES = 1 << 20;
 
+  /** So many entries before a snapshot, its image is begun. They take a large cluster 0.6 s. */
+  private static final int ENTRIES_TO_PREPARE = 64;
+
   private final RaftLoop loop;
   private final VoterLog log;
   private final BlockingStore store;
@@ -39,8 +42,7 @@ final class Applier implements StateMachine {
     this.onNewTerm = onNewTerm;
   }
 
-  static List<ByteString> split(ControlImage image) {
-    ByteString bytes = image.toByteString();
+  static List<ByteString> split(ByteString bytes) {
     var chunks = new ArrayList<ByteString>();
     for (int at = 0; at < bytes.size(); at += CHUNK_BYTES) {
       chunks.add(bytes.substring(at, Math.min(bytes.size(), at + CHUNK_BYTES)));
@@ -63,6 +65,9 @@ final class Applier implements StateMachine {
     loop.emitAfterSync(
         () -> {
           List<ByteString> applied = machine.apply(held.remove());
+          if ((index + ENTRIES_TO_PREPARE) % RaftMember.SNAPSHOT_EVERY == 0) {
+            machine.prepareImage();
+          }
           if (batch.getNewTerm() != 0) {
             onNewTerm.accept(batch.getNewTerm());
           }
@@ -82,11 +87,11 @@ final class Applier implements StateMachine {
     store.deleteSnapshotChunks(index, 0);
     try {
       // The last snapshot may itself still be waiting to be installed.
-      ControlImage image = machine.image();
-      if (image.getMark().getIndex() < log.snapshot().mark().getIndex()) {
-        image = join(log.snapshot().chunks());
-      }
-      split(image.toBuilder().addAllTail(held).build()).forEach(chunks);
+      ByteString image =
+          machine.applied().getIndex() < log.snapshot().mark().getIndex()
+              ? ByteString.copyFrom(log.snapshot().chunks())
+              : machine.serializedImage();
+      split(Machine.withTail(image, held)).forEach(chunks);
     } catch (RuntimeException bug) {
       loop.emit(
           () -> {

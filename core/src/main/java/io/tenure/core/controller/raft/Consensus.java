@@ -270,7 +270,9 @@ public final class Consensus {
     var self = new Voter(ports.self().name(), Voter.serial(1, 0), ports.self().address().text());
     ControlMark mark = Marks.of(fence, 1, index);
     log.restart(
-        self, new VoterLog.Snapshot(mark, Voter.toSet(List.of(self), index), Applier.split(image)));
+        self,
+        new VoterLog.Snapshot(
+            mark, Voter.toSet(List.of(self), index), Applier.split(image.toByteString())));
     vote(self, mark);
   }
 

@@ -14,6 +14,19 @@ public interface Machine {
 
   ControlImage image();
 
+  /** A {@link #serializedImage} will soon be wanted, so its work may be done off this thread. */
+  default void prepareImage() {}
+
+  /** It may be an earlier image, whose tail leads on to {@link #applied}. */
+  default ByteString serializedImage() {
+    return image().toByteString();
+  }
+
+  /** Copies nothing, since two messages' bytes in a row parse as the two merged. */
+  static ByteString withTail(ByteString image, Iterable<ControlEntry> more) {
+    return image.concat(ControlImage.newBuilder().addAllTail(more).build().toByteString());
+  }
+
   /** Takes from the image whatever is later than {@link #applied}. */
   void install(ControlImage image);
 
