@@ -1,6 +1,5 @@
 package io.tenure.core.controller;
 
-import java.util.Set;
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
@@ -8,6 +7,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package io.tenure.core.controller;
 
-import java.util.function.LongSupplier;
 import com.google.protobuf.Message;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -12,12 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * One kind of call to this host's {@link RelayGroups relays}. If the first refuses or is late, the
- * next is asked too, and after the last the call goes without them. So a bad relay costs a moment, and no
- * answer.
+ * next is asked too, and after the last the call goes without them. So a bad relay costs a moment,
+ * and no answer.
  */
 public final class RelayCalls<A extends Message> {
   /** A relay that is late so often in a row is passed over, for the time below. */

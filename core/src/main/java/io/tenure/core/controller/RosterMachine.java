@@ -262,7 +262,9 @@ final class RosterMachine
     readings.put(name, reading);
   }
 
-  /** See {@link Controller#avoid}. It is no part of the log, and the same object until it changes. */
+  /**
+   * See {@link Controller#avoid}. It is no part of the log, and the same object until it changes.
+   */
   Set<String> unfit() {
     return unfit;
   }

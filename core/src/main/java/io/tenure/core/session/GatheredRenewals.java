@@ -56,8 +56,13 @@ final class GatheredRenewals {
     this.controller = controller;
     this.asLeader = asLeader;
     relayCalls =
-        new RelayCalls<>(ports, messenger, controller, SessionLeases.class, LEAST_PATIENCE_NANOS,
- () -> RelayGroups.areNeeded(controller) ? messenger.allowanceNanos() / 2 : 0);
+        new RelayCalls<>(
+            ports,
+            messenger,
+            controller,
+            SessionLeases.class,
+            LEAST_PATIENCE_NANOS,
+            () -> RelayGroups.areNeeded(controller) ? messenger.allowanceNanos() / 2 : 0);
     own =
         new Batches<>(
             ports.scheduler(),

@@ -2,8 +2,6 @@ package io.tenure.core.shard;
 
 import io.tenure.core.wire.Verdict;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +23,11 @@ public interface HostHealth {
    */
   @Nullable Verdict verdict(String host);
 
-  /** On the leader: those that should lead no shard for now. They stay members. */
-  Set<String> demoted();
-
   /**
    * On the leader: the hosts that should lead fewer shards than others, each with its share of an
    * even load, from 0 to 1. They stay members.
    */
-  default Map<String, Double> leadShares() {
-    return demoted().stream().collect(Collectors.toMap(host -> host, _ -> 0.0));
-  }
+  Map<String, Double> leadShares();
 
   /** Whether a new leader is still trying the hosts, and so may know only part of a loss. */
   boolean callingRoll();

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Healthy hosts, as uneven as rented machines were measured to be, keep their shards. {@code
@@ -46,19 +45,19 @@ class NoisyHostsTest {
     assertThat(terms()).isEqualTo(terms);
   }
 
+  /** The first of them look just like a sickness, which must be left in less time. */
   @Test
-  @ExpectedToFail(
-      value = "busy-spell-sets-aside: half a second of late answers is taken for sickness",
-      withExceptions = AssertionError.class)
-  void norForAHostThatIsBusyForHalfASecond() {
+  void busySpellsOfHalfASecondEarnOnlyTheVerdictsThatWereSavedUp() {
     start(12);
-    for (Machine<Node> host : group.hosts()) {
-      host.sendLate(ofMillis(40));
-      play(ofMillis(500));
-      host.sendLate(Duration.ZERO);
-      play(ofSeconds(1));
+    for (int round = 0; round < 2; round++) {
+      for (Machine<Node> host : group.hosts()) {
+        host.sendLate(ofMillis(40));
+        play(ofMillis(500));
+        host.sendLate(Duration.ZERO);
+        play(ofSeconds(1));
+      }
     }
-    assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(world.probe("shard_host_set_aside")).isLessThanOrEqualTo(6);
   }
 
   /** No judge can tell such a spell from a sickness in time, so a verdict must cost little. */

@@ -1,5 +1,6 @@
 package io.tenure.sim.scale;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.Node;
@@ -31,10 +32,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The judge of hosts' health, under a steady load. The limits are in simulated time. */
 class SickHostsTest {
-  private static final Duration BETWEEN_CALLS = Duration.ofMillis(2);
-
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private Duration betweenCalls = Duration.ofMillis(2);
   private SimClient game;
   private long longestCallNanos;
   private int failedCalls;
@@ -161,18 +161,79 @@ class SickHostsTest {
   }
 
   @Test
-  void aHostThatWasSparedGoesThoughNobodyComplainsAgain() {
+  void aHostThatWasSparedGoesThoughCallsBecomeFew() {
     start(12, 4);
     world.await(witness().layout().pause(true));
     Sickness.LATE.afflict(group.hosts().get(5));
     play(4);
     Machine<Node> sick = group.hosts().get(7);
     Sickness.LATE.afflict(sick);
-    playUntil(() -> world.probe("shard_host_demoted") > 0);
+    play(1);
+    assertThat(verdicts()).doesNotContainKey(sick.name());
 
-    world.runFor(Duration.ofSeconds(3));
+    betweenCalls = Duration.ofMillis(50);
+    play(3);
 
     assertThat(verdicts()).containsKey(sick.name());
+  }
+
+  @Test
+  void aSickHostIsFoundAtFiveCallsASecond() {
+    start(12, 4);
+    Machine<Node> sick = follower();
+    betweenCalls = Duration.ofMillis(200);
+
+    Sickness.LATE.afflict(sick);
+
+    assertThat(playUntil(() -> verdicts().containsKey(sick.name())))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aSlowRackIsLeftAtOnceThoughTheBudgetIsSpent() {
+    start(20, 5);
+    spendTheBudget();
+    String rack = group.tags(outsideTheLeadersRack()).get("rack");
+    List<Machine<Node>> sick =
+        group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
+
+    sick.forEach(Sickness.LATE::afflict);
+
+    assertThat(playUntil(() -> sick.stream().allMatch(host -> shardsOn(host) == 0)))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aNewLeaderInheritsTheSpentBudget() {
+    start(20, 5);
+    spendTheBudget();
+    Machine<Node> first = leader();
+    List<String> voters = first.get().roster().voters();
+    first
+        .get()
+        .controller()
+        .handOver(voters.stream().filter(not(first.name()::equals)).findFirst().orElseThrow());
+    play(1);
+    assertThat(leader()).isNotEqualTo(first);
+
+    assertThat(isSetAsideForAMoment(first)).isFalse();
+  }
+
+  /** On hosts that are well again as soon as they are set aside. */
+  private void spendTheBudget() {
+    var hosts = group.hosts().stream().filter(not(leader()::equals)).iterator();
+    while (isSetAsideForAMoment(hosts.next())) {
+      playUntil(() -> verdicts().isEmpty());
+    }
+    play(1);
+  }
+
+  private boolean isSetAsideForAMoment(Machine<Node> host) {
+    Runnable cure = Sickness.LATE.afflict(host);
+    long end = world.nowNanos() + Duration.ofMillis(700).toNanos();
+    playUntil(() -> verdicts().containsKey(host.name()) || world.nowNanos() >= end);
+    cure.run();
+    return verdicts().containsKey(host.name());
   }
 
   @Test
@@ -446,7 +507,7 @@ class SickHostsTest {
                 game.release(holding);
               },
               _ -> failedCalls++);
-      world.runFor(BETWEEN_CALLS);
+      world.runFor(betweenCalls);
     }
     return Duration.ofNanos(world.nowNanos() - began);
   }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The judge in a cluster whose copies take long, so that verdicts could come quicker than they are
@@ -139,17 +138,21 @@ class StrainedClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-hosts-shed-most: primaries are shared equally, whatever a host can carry",
-      withExceptions = AssertionError.class)
-  void aHostWhoseThreadAloneIsFullLeadsFewerShards() {
+  void aHostWhoseThreadAloneIsFullLeadsFewerShardsUntilItKeepsUp() {
     Machine<Node> full = group.hosts().get(7);
     long before = led(full);
 
     full.spaceWork(ofMillis(1));
-    play(ofSeconds(30));
+    play(ofSeconds(10));
 
     assertThat(led(full)).isLessThan(before);
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+    assertThat(shortShare.getMax()).isZero();
+
+    full.spaceWork(Duration.ZERO);
+    play(ofSeconds(8));
+    world.runFor(ofSeconds(150));
+    assertThat(led(full)).isGreaterThan(before * 3 / 4);
   }
 
   /** Those that turn slow first cannot be told from sick ones. */

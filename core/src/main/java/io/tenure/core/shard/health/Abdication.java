@@ -1,6 +1,5 @@
 package io.tenure.core.shard.health;
 
-import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.BrokenPaths;
@@ -11,9 +10,9 @@ import io.tenure.core.wire.Verdict;
 import java.util.List;
 
 /**
- * Has a leader that was demoted or set aside hand its office to a healthy voter. Leases and every
- * change of terms go through the leader, and from a sick one all other hosts look sick too. A
- * mildly slow leader stays, since that may be the office itself, and would pass to its successor.
+ * Has a leader that was set aside hand its office to a healthy voter. Leases and every change of
+ * terms go through the leader, and from a sick one all other hosts look sick too. A mildly slow
+ * leader stays, since that may be the office itself, and would pass to its successor.
  */
 final class Abdication {
   private static final long RETRY_NANOS = SECONDS.toNanos(1);
@@ -40,24 +39,13 @@ final class Abdication {
 
   void listen() {
     verdicts.onChange(this::consider);
-    verdicts.onChange(
-        () ->
-            controller.avoid(
-                roster.hosts().stream()
-                    .map(host -> host.peer().name())
-                    .filter(host -> !isQuick(host))
-                    .collect(Collectors.toSet())));
-    quarantine.whenLeaderIsSlow(this::handOver);
-  }
-
-  private boolean isQuick(String voter) {
-    return quarantine.well(voter) && !quarantine.demoted().contains(voter);
   }
 
   private void handOver() {
     List<String> well = roster.voters().stream().filter(quarantine::well).toList();
-    List<String> quick = well.stream().filter(this::isQuick).toList();
-    List<String> heirs = quick.isEmpty() && !well.contains(ports.self().name()) ? well : quick;
+    List<String> quick =
+        well.stream().filter(voter -> !verdicts.demotions().containsKey(voter)).toList();
+    List<String> heirs = quick.isEmpty() ? well : quick;
     if (!heirs.isEmpty()) {
       BrokenPaths paths = controller.paths().ofCluster();
       int fewest = heirs.stream().mapToInt(heir -> paths.of(heir).size()).min().orElseThrow();

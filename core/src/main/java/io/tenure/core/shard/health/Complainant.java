@@ -21,6 +21,7 @@ public final class Complainant {
   private final Roster roster;
   private final HostHealth health;
   private final Set<Address> broken = new LinkedHashSet<>();
+  private long overloadedUntilNanos;
 
   public Complainant(
       Ports ports, Messenger messenger, Controller controller, Roster roster, HostHealth health) {
@@ -30,6 +31,8 @@ public final class Complainant {
     this.roster = roster;
     this.health = health;
     messenger.onDisconnect(this::disconnected);
+    overloadedUntilNanos = ports.scheduler().nowNanos();
+    controller.onLeadership(this::tellOfOverload);
   }
 
   /** Has this process's shards moved to other hosts. It cannot be taken back. */
@@ -40,6 +43,14 @@ public final class Complainant {
     }
     send(PeerComplaint.newBuilder().setStopping(true).build());
     ports.scheduler().after(Lateness.QUIET_NANOS, this::announceStopping);
+  }
+
+  /** A new leader judges its predecessor at once. */
+  private void tellOfOverload() {
+    Address leader = controller.leader();
+    if (leader != null && ports.scheduler().nowNanos() - overloadedUntilNanos < 0) {
+      messenger.send(leader, PeerComplaint.newBuilder().setOverloaded(true).build());
+    }
   }
 
   private void disconnected(Address address) {
@@ -69,6 +80,9 @@ public final class Complainant {
 
   /** A silent leader cannot judge itself, so the other voters are told too. */
   public void send(PeerComplaint complaint) {
+    if (complaint.getOverloaded()) {
+      overloadedUntilNanos = ports.scheduler().nowNanos() + 2 * Lookout.OWN_WORD_NANOS;
+    }
     Address leader = controller.leader();
     if (leader == null) {
       return;

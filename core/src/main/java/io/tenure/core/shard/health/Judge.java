@@ -1,5 +1,6 @@
 package io.tenure.core.shard.health;
 
+import static io.tenure.core.shard.health.Quarantine.finding;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,11 +25,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The one judge of hosts' health. On the controller's leader it weighs what each host's {@link
- * Lookout} says of its peers. Nothing safe depends on its being right.
+ * The judge of hosts' health. On the controller's leader it weighs what each host's {@link Lookout}
+ * says of its peers. Nothing safe depends on its being right.
  *
  * <p>One witness shows a bad link, and several a bad host. If many hosts are accused at once the
  * cause is load, and moving shards would add to it.
@@ -52,12 +52,13 @@ public final class Judge {
   private final Roster roster;
   private final Quarantine quarantine;
   private final Prober prober;
-  private final Restraint restraint;
+  private final UpHosts upHosts;
+  private final VerdictBudget budget;
+  private final Scores scores;
+  private final Demoter demoter;
   private final Hearings hearings;
   private final SlowHosts slowHosts;
-  private final SecondOpinion secondOpinion;
   private final Testimony slow;
-  private final Testimony suspected = new Testimony();
   private final Testimony quiet = new Testimony();
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
@@ -72,33 +73,38 @@ public final class Judge {
     this.controller = controller;
     this.roster = roster;
     soundDiskUntilNanos = now();
-    var verdicts = new VerdictMachine(ports.scheduler(), controller, roster);
+    var shortShards = new ShortShards(ports.scheduler(), map);
+    upHosts = new UpHosts(ports.scheduler(), roster);
+    budget = new VerdictBudget(ports.scheduler(), shortShards, upHosts);
+    scores = new Scores(ports.scheduler());
+    var verdicts = new VerdictMachine(ports.scheduler(), controller, roster, budget);
     prober = new Prober(ports.scheduler(), messenger, roster);
-    quarantine = new Quarantine(ports, controller, roster, verdicts);
-    restraint = new Restraint(ports.scheduler(), map);
-    slowHosts = new SlowHosts(ports, quarantine, map, restraint, this::retry);
+    quarantine = new Quarantine(ports, controller, roster, upHosts, verdicts, budget, scores);
+    demoter = new Demoter(ports, controller, upHosts, verdicts, scores, map);
+    slowHosts = new SlowHosts(ports, upHosts, quarantine, scores, budget);
     slow = slowHosts.testimony;
-    secondOpinion = new SecondOpinion(ports.scheduler(), prober);
     hearings =
         new Hearings(
             controller,
             quarantine,
             prober,
-            restraint,
+            upHosts,
+            budget,
             host -> !quiet.witnesses(host).isEmpty(),
-            () -> quarantine.count(quarantine::usable) > map.mostReplicas());
+            host ->
+                quarantine.usableCount() > map.mostReplicas() && !shortShards.isSecondCopy(host));
 
-    new Probation(ports, controller, quarantine, verdicts, prober).listen();
+    new Probation(ports, controller, quarantine, verdicts, budget, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
+    quarantine.onChange(() -> controller.avoid(verdicts.unfit()));
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
     controller.onLeadership(
         () -> {
           if (controller.leading()) {
             quarantine.tookOffice();
-            restraint.tookOffice();
+            scores.inherit(verdicts.demotions());
+            demoter.reviewSoon();
             hearings.callRoll();
-          } else if (controller.leader() != null) {
-            restraint.follow();
           }
         });
   }
@@ -109,12 +115,14 @@ public final class Judge {
 
   private void hear(Peer witness, PeerComplaint complaint) {
     if (complaint.getStopping()) {
-      quarantine.setAside(witness, Verdict.Kind.STOPPING, "it is stopping");
+      quarantine.setAside(witness, finding(Verdict.Kind.STOPPING, "it is stopping"));
     }
     if (!quarantine.usable(witness.name())) {
       return;
     }
-    restraint.hear(witness.name(), complaint.getOverloaded());
+    if (complaint.getOverloaded()) {
+      upHosts.noteOverloaded(witness.name());
+    }
     // A voter keeps these too, for the roll call that it will hold if it is elected.
     for (Roster.Host host : running(complaint.getLateList())) {
       quiet.add(witness.name(), host.peer().name(), now());
@@ -122,7 +130,7 @@ public final class Judge {
         hearings.quiet(host, complaint.getUsualNanos());
       } else if (!controller.leading() && host.peer().address().equals(controller.leader())) {
         hearings.leaderQuiet(
-            host.peer(),
+            host,
             complaint.getUsualNanos(),
             () -> messenger.send(host.peer().address(), LEADER_SILENT));
       }
@@ -134,62 +142,19 @@ public final class Judge {
       }
       running(complaint.getResetList()).forEach(host -> hearings.reset(host.peer()));
       running(complaint.getStuckList()).forEach(host -> hearOfStuck(witness, host.peer()));
-      for (Roster.Host host : running(complaint.getSlowList())) {
-        hearOfSlow(witness.name(), host.peer(), complaint);
+      for (var late : List.of(complaint.getSlowList(), complaint.getSuspectedList())) {
+        running(late).forEach(host -> slowHosts.hear(witness.name(), host, complaint));
       }
-      for (Roster.Host host : running(complaint.getSuspectedList())) {
-        hearOfSuspected(witness, host.peer(), complaint);
+      if (budget.affordsHaste() && complaint.getSlowNanos() > 0 && !crowded()) {
+        // Otherwise the next review is soon enough, and takes the worst first.
+        slowHosts.weigh();
       }
+      if (complaint.getFull() && !upHosts.areOverloaded()) {
+        scores.note(witness.name(), 2 * Lookout.OWN_WORD_NANOS);
+      }
+      demoter.reviewSoon();
     }
     reviewSoon();
-  }
-
-  private void hearOfSlow(String witness, Peer accused, PeerComplaint complaint) {
-    slowHosts.hear(witness, accused.name(), complaint);
-    if (!crowded()) {
-      slowHosts.weigh(accused.name());
-    }
-  }
-
-  /** If the leader's probes bear a suspicion out, it and all who voiced that are witnesses. */
-  private void hearOfSuspected(Peer witness, Peer accused, PeerComplaint complaint) {
-    suspected.add(witness.name(), accused.name(), now());
-    Peer control = witness.equals(ports.self()) ? anotherThan(accused) : witness;
-    if (accused.equals(ports.self()) || control == null || crowded()) {
-      return;
-    }
-    secondOpinion.seek(
-        control,
-        accused,
-        complaint,
-        () -> {
-          hearOfSlow(ports.self().name(), accused, complaint);
-          suspected.witnesses(accused.name()).forEach(each -> hearOfSlow(each, accused, complaint));
-          reviewSoon();
-        });
-  }
-
-  /**
-   * The leader's probe of itself crosses no network, so beside it a slow one makes any host slow.
-   */
-  private @Nullable Peer anotherThan(Peer accused) {
-    List<Peer> others =
-        quarantine.wellHosts().stream()
-            .filter(host -> !host.equals(accused) && !host.equals(ports.self()))
-            .toList();
-    return others.isEmpty() ? null : others.get(ports.random().nextInt(others.size()));
-  }
-
-  private void retry(Peer accused, PeerComplaint charge, Runnable ifSlow) {
-    Peer control = anotherThan(accused);
-    if (control == null || !controller.leading() || !quarantine.well(accused.name()) || crowded()) {
-      return;
-    }
-    if (secondOpinion.isBusy()) {
-      ports.scheduler().after(Lateness.TICK_NANOS, () -> retry(accused, charge, ifSlow));
-    } else {
-      secondOpinion.seek(control, accused, charge, ifSlow);
-    }
   }
 
   /** Shards are waiting for it: they have found no substitute, or it is their primary. */
@@ -197,7 +162,8 @@ public final class Judge {
     if (!witness.name().equals(accused.name())) {
       stuck.add(witness.name(), accused.name(), now());
     } else if (now() - soundDiskUntilNanos < 0) {
-      quarantine.setAside(accused, Verdict.Kind.SLOW_DISK, "its disk does not finish a write");
+      quarantine.setAside(
+          accused, finding(Verdict.Kind.SLOW_DISK, "its disk does not finish a write"));
     } else {
       tryAnotherDisk(accused);
       return;
@@ -217,9 +183,9 @@ public final class Judge {
    * stopped together. So it is believed only when it says so again, after another has synced.
    */
   private void tryAnotherDisk(Peer accused) {
-    Peer control = Objects.requireNonNullElse(anotherThan(accused), ports.self());
+    Peer other = quarantine.anyWell(host -> !host.equals(accused) && !host.equals(ports.self()));
     prober
-        .call(control, 2, MEMORY_NANOS)
+        .call(Objects.requireNonNullElse(other, ports.self()), 2, MEMORY_NANOS)
         .whenDone(
             reply -> {
               if (reply.getSyncNanos() < Lookout.STUCK_NANOS) {
@@ -230,7 +196,7 @@ public final class Judge {
   }
 
   private void reviewSoon() {
-    if (!reviewing && !Stream.of(slow, suspected, quiet, stuck).allMatch(Testimony::isEmpty)) {
+    if (!reviewing && !Stream.of(slow, quiet, stuck).allMatch(Testimony::isEmpty)) {
       reviewing = true;
       ports.scheduler().after(Lateness.TICK_NANOS, this::review);
     }
@@ -240,7 +206,6 @@ public final class Judge {
     reviewing = false;
     long grace = controller.graceNanos();
     slowHosts.lapse();
-    suspected.keep(now() - SlowHosts.LAPSE_NANOS, quarantine::well, quarantine::well);
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
     stuck.keep(now() - QUIET_LAPSE_NANOS - grace / 4, quarantine::usable, quarantine::usable);
     if (controller.leading()) {
@@ -248,6 +213,7 @@ public final class Judge {
       if (crowded()) {
         ports.probe().count("shard_lateness_put_down_to_load");
       } else {
+        slowHosts.weigh();
         quiet.accused().forEach(this::weighQuiet);
       }
     }
@@ -261,14 +227,14 @@ public final class Judge {
    */
   private boolean crowded() {
     crowdAccusedAtNanos.values().removeIf(then -> now() - then >= MEMORY_NANOS);
-    for (Testimony said : List.of(slow, suspected, quiet)) {
+    for (Testimony said : List.of(slow, quiet)) {
       for (String host : said.accused()) {
         if (said.witnesses(host).size() > 1 || crowdAccusedAtNanos.containsKey(host)) {
           crowdAccusedAtNanos.put(host, now());
         }
       }
     }
-    if (crowdAccusedAtNanos.size() <= (quarantine.up().size() + 2) / 3) {
+    if (crowdAccusedAtNanos.size() <= (upHosts.all().size() + 2) / 3) {
       crowdAccusedAtNanos.clear();
     }
     return !crowdAccusedAtNanos.isEmpty();
@@ -280,7 +246,7 @@ public final class Judge {
    */
   private void weighQuiet(String host) {
     long patience =
-        (restraint.isStrained() ? QUIET_UNDER_STRAIN_NANOS : QUIET_FOR_NANOS)
+        (budget.isStrained() ? QUIET_UNDER_STRAIN_NANOS : QUIET_FOR_NANOS)
             + controller.graceNanos()
             + prober.roundTripNanos();
     if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
@@ -294,15 +260,10 @@ public final class Judge {
   }
 
   private void weighStalls(String host) {
-    Peer process = quarantine.running(host);
-    boolean strained = restraint.isStrained();
-    if (process != null && (!strained || restraint.hasLasted(host, MEMORY_NANOS))) {
-      quarantine.setAside(
-          process,
-          Verdict.newBuilder()
-              .setKind(Verdict.Kind.STALLS)
-              .setGradual(strained)
-              .setReason("it stands still again and again"));
+    Roster.Host stalling = roster.host(host);
+    if (stalling != null) {
+      var finding = finding(Verdict.Kind.STALLS, "it stands still again and again");
+      slowHosts.sentence(stalling, finding, false, MEMORY_NANOS);
     }
   }
 
@@ -350,9 +311,7 @@ public final class Judge {
   private void setAside(String host, Verdict.Kind kind, String reason) {
     Peer process = quarantine.running(host);
     if (process != null) {
-      quarantine.setAside(
-          process,
-          Verdict.newBuilder().setKind(kind).setGradual(restraint.isStrained()).setReason(reason));
+      quarantine.setAside(process, finding(kind, reason).setGradual(budget.isStrained()));
     }
   }
 

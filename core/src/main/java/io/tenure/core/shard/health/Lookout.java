@@ -3,6 +3,7 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.PeerComplaint;
@@ -25,17 +26,24 @@ public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
   static final long STUCK_NANOS = SECONDS.toNanos(2);
 
+  /** A host that is overloaded says so this often. */
+  static final long OWN_WORD_NANOS = SECONDS.toNanos(1);
+
   private static final int TICKS_BETWEEN_REPEATS = 3;
 
-  /** The weight of one tick in the share of full ones, which is so of about three seconds. */
-  private static final double TICK_WEIGHT = 1.0 / 128;
+  /** The share of the time for which the thread is full is of about so long. */
+  private static final double FULLNESS_NANOS = SECONDS.toNanos(3);
 
   /** A thread that is full so often would be late itself, if it took on another host's shards. */
   private static final double BUSY_SHARE = 0.1;
 
+  /** And one that is full so often had better lead fewer. */
+  private static final double FULL_SHARE = 0.5;
+
   private final Ports ports;
   private final Views views;
   private final LongSupplier ownGraceNanos;
+  private final BooleanSupplier overloaded;
   private final Consumer<PeerComplaint> complain;
   private final List<PeerTimer> timers = new ArrayList<>();
   private final SlowPeers slowPeers;
@@ -43,6 +51,8 @@ public final class Lookout {
 
   private final OwnDisk ownDisk;
   private double fullShare;
+  private long tickedNanos;
+  private long nextOwnWordNanos;
   private long ticks;
   private long tickDueNanos;
   private boolean ticking;
@@ -56,12 +66,10 @@ public final class Lookout {
     this.ports = ports;
     this.views = views;
     this.ownGraceNanos = ownGraceNanos;
-    this.complain =
-        said ->
-            complain.accept(
-                said.toBuilder()
-                    .setOverloaded(fullShare > BUSY_SHARE || overloaded.getAsBoolean())
-                    .build());
+    this.overloaded = overloaded;
+    this.complain = complain;
+    tickedNanos = ports.scheduler().nowNanos();
+    nextOwnWordNanos = tickedNanos;
     ownDisk = new OwnDisk(ports.scheduler());
     slowPeers = new SlowPeers(ports, ownGraceNanos, timers, ownDisk);
   }
@@ -104,7 +112,7 @@ public final class Lookout {
     noteOwnStall();
     ticking = false;
     ticks++;
-    fullShare += TICK_WEIGHT * ((ports.scheduler().spacingNanos() > 0 ? 1 : 0) - fullShare);
+    tellOfOverload();
     ownDisk.tick();
     timers.removeIf(PeerTimer::closed);
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);
@@ -127,6 +135,24 @@ public final class Lookout {
     }
     if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
       complain.accept(complaint.build());
+    }
+  }
+
+  private void tellOfOverload() {
+    long now = ports.scheduler().nowNanos();
+    fullShare *= Math.exp((tickedNanos - now) / FULLNESS_NANOS);
+    if (ports.scheduler().spacingNanos() > 0) {
+      // Ticks rest while no batch is under way, and this one says little of a long rest.
+      fullShare += Math.min(now - tickedNanos, Lateness.QUIET_NANOS) / FULLNESS_NANOS;
+    }
+    tickedNanos = now;
+    if (now - nextOwnWordNanos >= 0 && (fullShare > BUSY_SHARE || overloaded.getAsBoolean())) {
+      nextOwnWordNanos = now + OWN_WORD_NANOS;
+      complain.accept(
+          PeerComplaint.newBuilder()
+              .setOverloaded(true)
+              .setFull(fullShare > FULL_SHARE && views.current().clusterRuns(Release.V0_5))
+              .build());
     }
   }
 

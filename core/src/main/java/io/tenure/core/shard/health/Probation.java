@@ -1,12 +1,12 @@
 package io.tenure.core.shard.health;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.BrokenPaths;
 import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
@@ -17,7 +17,6 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +53,9 @@ final class Probation {
   /** Each relapse doubles this. */
   private static final long FIRST_EXCLUSION_NANOS = SECONDS.toNanos(1);
 
+  /** A verdict's changes of term take about so long, so a shorter trouble was not worth them. */
+  private static final long WORTHWHILE_NANOS = MILLISECONDS.toNanos(500);
+
   private static final int MOST_DOUBLINGS = 4;
   private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(10);
 
@@ -70,6 +72,7 @@ final class Probation {
   private final Controller controller;
   private final Quarantine quarantine;
   private final VerdictMachine verdicts;
+  private final VerdictBudget budget;
   private final Prober prober;
   private final Map<Peer, Trial> onTrial = new LinkedHashMap<>();
   private final Map<String, Release> releases = new HashMap<>();
@@ -82,7 +85,9 @@ final class Probation {
       Controller controller,
       Quarantine quarantine,
       VerdictMachine verdicts,
+      VerdictBudget budget,
       Prober prober) {
+    this.budget = budget;
     this.ports = ports;
     this.controller = controller;
     this.quarantine = quarantine;
@@ -123,10 +128,11 @@ final class Probation {
 
   private void beginTrials() {
     if (controller.leading()) {
-      for (Roster.Host host : quarantine.up()) {
-        if (isDue(host.peer()) && !onTrial.containsKey(host.peer())) {
-          var trial = new Trial(host.peer());
-          onTrial.put(host.peer(), trial);
+      for (Verdict verdict : verdicts.ofHostsThatAreUp().toList()) {
+        Peer process = requireNonNull(quarantine.running(verdict.getHost()));
+        if (isDue(process) && !onTrial.containsKey(process)) {
+          var trial = new Trial(process);
+          onTrial.put(process, trial);
           trial.probeSoon();
         }
       }
@@ -147,9 +153,9 @@ final class Probation {
       return;
     }
     healthyProbedAtNanos = now();
-    List<Peer> well = quarantine.wellHosts();
-    if (!well.isEmpty()) {
-      probe(well.get(ports.random().nextInt(well.size()))).whenDone(this::noteHealthy, _ -> {});
+    Peer well = quarantine.anyWell(_ -> true);
+    if (well != null) {
+      probe(well).whenDone(this::noteHealthy, _ -> {});
     }
   }
 
@@ -282,6 +288,7 @@ final class Probation {
       LOG.info("{} has proved itself, and may rejoin its shards", process);
       ports.probe().count("shard_host_proved_well");
       releases.put(process.name(), new Release(doublings, now(), early));
+      budget.released(process.name());
       verdicts.lift(process.name());
     }
 
@@ -303,6 +310,9 @@ final class Probation {
     }
 
     private void startAgain() {
+      if (now() - beganNanos >= WORTHWHILE_NANOS) {
+        budget.borneOut(process.name());
+      }
       answers = new AnswerTimes();
       wellSinceNanos = now();
     }

@@ -12,8 +12,8 @@ import io.tenure.core.wire.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,23 +27,33 @@ final class Quarantine implements HostHealth {
   private static final long NEW_IN_OFFICE_NANOS = SECONDS.toNanos(10);
   private static final long NEEDED_NANOS = SECONDS.toNanos(120);
 
-  final Demotions demotions;
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
+  private final UpHosts upHosts;
   private final VerdictMachine verdicts;
+  private final VerdictBudget budget;
+  private final Scores scores;
   private final Map<String, Long> neededAtNanos = new HashMap<>();
   private Predicate<String> makeRoom = _ -> false;
-  private Runnable leaderIsSlow = () -> {};
   private long tookOfficeNanos;
   private int rollCalls;
 
-  Quarantine(Ports ports, Controller controller, Roster roster, VerdictMachine verdicts) {
+  Quarantine(
+      Ports ports,
+      Controller controller,
+      Roster roster,
+      UpHosts upHosts,
+      VerdictMachine verdicts,
+      VerdictBudget budget,
+      Scores scores) {
     this.ports = ports;
     this.controller = controller;
     this.roster = roster;
     this.verdicts = verdicts;
-    demotions = new Demotions(ports.scheduler(), verdicts::announceSoon);
+    this.budget = budget;
+    this.scores = scores;
+    this.upHosts = upHosts;
   }
 
   @Override
@@ -65,8 +75,12 @@ final class Quarantine implements HostHealth {
   }
 
   @Override
-  public Set<String> demoted() {
-    return demotions.hosts();
+  public Map<String, Double> leadShares() {
+    var shares = new HashMap<String, Double>();
+    verdicts
+        .demotions()
+        .forEach((host, steps) -> shares.put(host, 1 - (double) steps / Scores.STEPS));
+    return shares;
   }
 
   @Override
@@ -85,11 +99,6 @@ final class Quarantine implements HostHealth {
    */
   void whenFull(Predicate<String> lift) {
     makeRoom = lift;
-  }
-
-  /** Told when this host demotes itself, and its office is not the cause. */
-  void whenLeaderIsSlow(Runnable listener) {
-    leaderIsSlow = listener;
   }
 
   /** The others were overloaded without a host that passes its probes. */
@@ -133,58 +142,62 @@ final class Quarantine implements HostHealth {
     return host != null && host.up() ? host.peer() : null;
   }
 
-  List<Peer> wellHosts() {
-    return up().stream().map(Roster.Host::peer).filter(host -> well(host.name())).toList();
+  /** One of those well hosts, at random; null if there is none. */
+  @Nullable Peer anyWell(Predicate<Peer> among) {
+    List<Roster.Host> up = upHosts.all();
+    int first = ports.random().nextInt(Math.max(1, up.size()));
+    return IntStream.range(first, first + up.size())
+        .mapToObj(at -> up.get(at % up.size()).peer())
+        .filter(host -> well(host.name()) && among.test(host))
+        .findFirst()
+        .orElse(null);
   }
 
-  List<Roster.Host> up() {
-    return roster.hosts().stream().filter(Roster.Host::up).toList();
+  int wellCount() {
+    return upHosts.all().size() - (int) verdicts.ofHostsThatAreUp().count();
   }
 
-  /** Has other members lead the host's shards. */
-  void demote(Peer process, Verdict.Builder finding) {
-    LOG.info("Moving primaries off {}: {}", process, finding.getReason());
-    ports.probe().count("shard_host_demoted");
-    demotions.add(process.name(), Math.max(1, up().size() / 4));
-    if (process.equals(ports.self()) && !finding.getMild() && !newInOffice()) {
-      leaderIsSlow.run();
-    }
+  int usableCount() {
+    return upHosts.all().size()
+        - (int) verdicts.ofHostsThatAreUp().filter(Verdict::getExcluded).count();
   }
 
   /** Has the host's shards moved wherever it has a substitute. */
-  void setAside(Peer process, Verdict.Kind kind, String reason) {
-    setAside(process, Verdict.newBuilder().setKind(kind).setReason(reason));
+  boolean setAside(Peer process, Verdict.Builder finding) {
+    String name = process.name();
+    boolean given =
+        isCurrent(process)
+            && (finding.getKind() == Verdict.Kind.STOPPING
+                || (well(name) && (hasRoom(finding.getKind()) || makeRoom.test(name))));
+    if (given) {
+      LOG.warn("Moving shards off {}: {}", process, finding.getReason());
+      ports.probe().count("shard_host_set_aside");
+      scores.forget(name);
+      verdicts.put(against(process, finding).setExcluded(!usable(name)).build());
+    }
+    return given;
   }
 
-  void setAside(Peer process, Verdict.Builder finding) {
-    String name = process.name();
-    Verdict.Kind kind = finding.getKind();
-    String reason = finding.getReason();
-    if (isCurrent(process)
-        && (kind == Verdict.Kind.STOPPING
-            || (well(name) && (hasRoom(kind) || makeRoom.test(name))))) {
-      LOG.warn("Moving shards off {}: {}", process, reason);
-      ports.probe().count("shard_host_set_aside");
-      verdicts.put(
-          verdict(process, kind, reason)
-              .setMild(finding.getMild())
-              .setGradual(finding.getGradual())
-              .setExcluded(!usable(name))
-              .build());
+  /** The same, of a host that may only be busy for a moment. */
+  void setAsideInHaste(Peer process, Verdict.Builder finding) {
+    if (setAside(process, finding)) {
+      budget.chargeForHaste(process.name());
     }
   }
 
   /** Has the host's shards go on without it, with a substitute or short-handed. */
   void exclude(Peer process, Verdict.Kind kind, String reason) {
+    int up = upHosts.all().size();
     if (isCurrent(process)
         && usable(process.name())
-        && (kind == Verdict.Kind.GONE || count(host -> !usable(host)) < (up().size() + 2) / 3)) {
+        && (kind == Verdict.Kind.GONE || up - usableCount() < (up + 2) / 3)) {
       LOG.warn("Replacing {} in its shards: {}", process, reason);
       ports.probe().count("shard_host_blamed");
+      budget.borneOut(process.name());
       Verdict before = verdicts.of(process.name());
       boolean stopping = before != null && before.getKind() == Verdict.Kind.STOPPING;
       verdicts.put(
-          verdict(process, stopping ? Verdict.Kind.STOPPING : kind, reason)
+          against(process, finding(stopping ? Verdict.Kind.STOPPING : kind, reason))
               .setExcluded(true)
               .build());
     }
@@ -193,24 +206,19 @@ final class Quarantine implements HostHealth {
   /** A host that does not answer is of no use where it is, so more of those may go. */
   boolean hasRoom(Verdict.Kind kind) {
     int share = kind == Verdict.Kind.SILENT ? 2 : 4;
-    return count(host -> !well(host)) < Math.max(1, up().size() / share);
-  }
-
-  long count(Predicate<String> test) {
-    return roster.hosts().stream()
-        .filter(host -> host.up() && test.test(host.peer().name()))
-        .count();
+    int up = upHosts.all().size();
+    return up - wellCount() < Math.max(1, up / share);
   }
 
   private boolean isCurrent(Peer process) {
     return controller.leading() && process.equals(running(process.name()));
   }
 
-  private static Verdict.Builder verdict(Peer process, Verdict.Kind kind, String reason) {
-    return Verdict.newBuilder()
-        .setHost(process.name())
-        .setIncarnation(process.incarnation())
-        .setKind(kind)
-        .setReason(reason);
+  static Verdict.Builder finding(Verdict.Kind kind, String reason) {
+    return Verdict.newBuilder().setKind(kind).setReason(reason);
+  }
+
+  private static Verdict.Builder against(Peer process, Verdict.Builder finding) {
+    return finding.setHost(process.name()).setIncarnation(process.incarnation());
   }
 }

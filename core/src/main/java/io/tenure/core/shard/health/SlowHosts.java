@@ -3,21 +3,18 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.PeerComplaint;
-import io.tenure.core.wire.ShardMember;
-import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.Verdict;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Decides when enough hosts have called another slow. Each has weighed its own evidence. */
+/** Turns complaints of late answers into findings, which raise {@link Scores} and earn verdicts. */
 final class SlowHosts {
   /** A leader's everyday work seldom makes it take so many times the limit. */
   private static final double SEVERE = 2;
@@ -30,120 +27,169 @@ final class SlowHosts {
   /** Just after it was elected it has the most work, and has yet to compile the code for it. */
   private static final double NEW_LEADERS_ALLOWANCE = 4;
 
-  /** Slowness is seen only in answers, which are few at a light load. */
-  static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
+  private static final long LAPSE_NANOS = MILLISECONDS.toNanos(750);
+  private static final long IN_A_ROW_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A spell goes on if a retrial after this finds the host slow within as long again. */
-  private static final long RETRIAL_NANOS = MILLISECONDS.toNanos(500);
+  /** Slowness is seen only in answers, so at a light load both are longer by the time for these. */
+  private static final int ANSWERS_AWAITED = 8;
 
-  private static final long RECOUNT_NANOS = SECONDS.toNanos(1);
+  /** One witness shows only a slow link. That is put up with, as it carries few of the calls. */
+  private static final int WITNESSES = 2;
+
+  /** A rack's last hosts may be found slow only after its first have left. */
+  private static final long RACK_STAYS_SICK_NANOS = SECONDS.toNanos(3);
+
+  /** What is being said of one host. */
+  private static final class Case {
+    final Roster.Host host;
+    final Map<String, PeerComplaint> byWitness = new HashMap<>();
+
+    /**
+     * Of all witnesses' late answers, each asked for after the last had come: a pause makes one.
+     */
+    Suspicion pooled = new Suspicion();
+
+    long answeredNanos;
+    boolean news;
+
+    Case(Roster.Host host, long sinceNanos) {
+      answeredNanos = sinceNanos;
+      this.host = host;
+    }
+  }
 
   final Testimony testimony = new Testimony();
   private final Ports ports;
   private final Quarantine quarantine;
-  private final ShardMap map;
-  private final Map<String, Map<String, PeerComplaint>> charges = new HashMap<>();
-  private final Map<String, Set<String>> primariesOf = new HashMap<>();
+  private final UpHosts upHosts;
+  private final Scores scores;
+  private final VerdictBudget budget;
+  private final Map<String, Case> cases = new HashMap<>();
   private final Map<String, Long> sentencedForNanos = new HashMap<>();
-  private final Set<String> awaitingRetrial = new HashSet<>();
-  private final Restraint restraint;
-  private final Retrial retrial;
-  private long countedNanos;
+  private final Map<String, Long> rackSickAtNanos = new HashMap<>();
   private long busyUntilNanos;
-  private long wellHosts;
-
-  /** Probes a host, to see whether a charge still holds. */
-  interface Retrial {
-    void hold(Peer accused, PeerComplaint charge, Runnable ifSlow);
-  }
+  private int wellHosts;
 
   SlowHosts(
-      Ports ports, Quarantine quarantine, ShardMap map, Restraint restraint, Retrial retrial) {
-    this.retrial = retrial;
+      Ports ports, UpHosts upHosts, Quarantine quarantine, Scores scores, VerdictBudget budget) {
     this.ports = ports;
     this.quarantine = quarantine;
-    this.map = map;
-    this.restraint = restraint;
-    countedNanos = ports.scheduler().nowNanos() - RECOUNT_NANOS;
-    busyUntilNanos = countedNanos;
+    this.scores = scores;
+    this.upHosts = upHosts;
+    this.budget = budget;
+    busyUntilNanos = now();
     quarantine.onChange(this::noteHosts);
   }
 
   private void noteHosts() {
-    long well = quarantine.count(quarantine::well);
+    int well = quarantine.wellCount();
     if (well < wellHosts) {
-      busyUntilNanos = ports.scheduler().nowNanos() + BUSY_NANOS;
+      busyUntilNanos = now() + BUSY_NANOS;
     }
     wellHosts = well;
   }
 
-  void hear(String witness, String accused, PeerComplaint complaint) {
-    testimony.add(witness, accused, ports.scheduler().nowNanos());
-    charges.computeIfAbsent(accused, _ -> new HashMap<>()).put(witness, complaint);
+  void hear(String witness, Roster.Host accused, PeerComplaint complaint) {
+    long slack = ANSWERS_AWAITED * complaint.getApartNanos();
+    testimony.add(witness, accused.peer().name(), now() + slack);
+    Case said =
+        cases.computeIfAbsent(
+            accused.peer().name(), _ -> new Case(accused, now() - complaint.getSlowNanos()));
+    said.byWitness.put(witness, complaint);
+    said.news = true;
+    long gap = now() - complaint.getSlowNanos() - said.answeredNanos;
+    if (gap >= 0) {
+      // Prompt answers are not reported, so a long gap must stand for them.
+      said.pooled = gap < Math.max(IN_A_ROW_NANOS, slack) ? said.pooled : new Suspicion();
+      said.pooled.late(complaint.getSeverity());
+      said.answeredNanos = now();
+    }
   }
 
   void lapse() {
-    testimony.keep(ports.scheduler().nowNanos() - LAPSE_NANOS, quarantine::well, quarantine::well);
-    charges.keySet().retainAll(testimony.accused());
+    testimony.keep(now() - LAPSE_NANOS, quarantine::well, quarantine::well);
+    cases.keySet().removeIf(host -> testimony.witnesses(host).isEmpty());
+    cases.forEach((host, said) -> said.byWitness.keySet().retainAll(testimony.witnesses(host)));
+    rackSickAtNanos.values().removeIf(then -> now() - then > RACK_STAYS_SICK_NANOS);
   }
 
-  /** One witness shows only a slow link. That is put up with, as it carries few of the calls. */
-  void weigh(String host) {
-    Set<String> witnesses = testimony.witnesses(host);
-    Peer process = quarantine.running(host);
-    if (process == null || witnesses.size() < quorum(host)) {
-      return;
-    }
+  /** Those of whom more has been said, worst first. */
+  void weigh() {
+    cases.values().stream()
+        .filter(said -> said.news && isSlow(said))
+        .sorted(Comparator.comparingDouble(said -> -scores.nanos(said.host.peer().name())))
+        .forEach(this::weigh);
+  }
+
+  /** Each witness has weighed its own evidence, or else theirs together must be as much. */
+  private boolean isSlow(@Nullable Case said) {
+    return said != null
+        && said.byWitness.size() >= WITNESSES
+        && (said.pooled.enough()
+            || said.byWitness.values().stream().filter(each -> each.getSlowCount() > 0).count()
+                >= WITNESSES);
+  }
+
+  private void weigh(Case said) {
+    String host = said.host.peer().name();
+    said.news = false;
     PeerComplaint middle =
-        witnesses.stream()
-            .map(charges.getOrDefault(host, Map.of())::get)
+        said.byWitness.values().stream()
             .sorted(Comparator.comparingDouble(PeerComplaint::getSeverity))
             .toList()
-            .get((witnesses.size() - 1) / 2);
-    boolean excused =
-        process.equals(ports.self())
-            && quarantine.newInOffice()
-            && middle.getSeverity() < NEW_LEADERS_ALLOWANCE;
-    if (!excused && quarantine.well(host) && !isOnlyBusy(host, middle)) {
-      sentencedForNanos.put(host, middle.getSlowNanos());
-      sentence(process, middle);
+            .get((said.byWitness.size() - 1) / 2);
+    boolean leads = host.equals(ports.self().name());
+    if ((leads && quarantine.newInOffice() && middle.getSeverity() < NEW_LEADERS_ALLOWANCE)
+        || isOnlyBusy(host, middle)) {
+      return;
     }
+    sentencedForNanos.put(host, middle.getSlowNanos());
+    boolean gross = middle.getSlowNanos() > 2 * Lateness.quietNanos(middle.getUsualNanos());
+    Verdict.Builder finding =
+        Verdict.newBuilder()
+            .setKind(Verdict.Kind.SLOW)
+            .setMild((leads && now() - busyUntilNanos < 0) || middle.getSeverity() < SEVERE)
+            .setReason(
+                "it keeps taking about %s to answer, where others take %s"
+                    .formatted(
+                        Lateness.text(middle.getSlowNanos()),
+                        Lateness.text(middle.getUsualNanos())));
+    sentence(
+        said.host,
+        finding,
+        gross,
+        LAPSE_NANOS + 2 * middle.getSlowNanos() + ANSWERS_AWAITED * middle.getApartNanos());
   }
 
   /**
-   * Writes wait for a slow backup, so it is set aside at once while the copies can be afforded.
-   * Otherwise it must stay slow for a time, and then stays in each shard until that is copied.
-   * Meanwhile it stops leading, if the others can take that on.
+   * Writes wait for a slow backup, so it is set aside at once while that can be afforded. Otherwise
+   * its score must first grow, and it then stays in each shard until that is copied.
+   *
+   * @param gross whether its shards had better be short than wait for it
    */
-  private void sentence(Peer process, PeerComplaint charge) {
-    String name = process.name();
-    Verdict.Builder finding = finding(process, charge);
-    // A leader that is replacing a host is too busy to hand its office over.
-    boolean pressing = isGross(charge) || isBusyLeader(process);
-    if (restraint.affordsHaste() || (pressing && !restraint.isStrained())) {
+  void sentence(Roster.Host host, Verdict.Builder finding, boolean gross, long lapseNanos) {
+    Peer process = host.peer();
+    double score = scores.note(process.name(), lapseNanos);
+    boolean withRack = isSick(host.rack());
+    if (withRack && !upHosts.areOverloaded()) {
       quarantine.setAside(process, finding);
-    } else if (restraint.hasLasted(name, 2 * (RETRIAL_NANOS + charge.getSlowNanos()))) {
-      quarantine.setAside(process, finding.setGradual(!isGross(charge)));
-    } else {
-      if (!quarantine.demoted().contains(name) && restraint.allowsDemotion(wellHosts)) {
-        quarantine.demote(process, finding);
-      }
-      retrySoon(process, charge);
+    } else if (budget.affordsHaste() || (gross && !budget.isStrained())) {
+      quarantine.setAsideInHaste(process, finding);
+    } else if (score >= budget.scoreNeededNanos(gross || withRack)
+        && quarantine.setAside(process, finding.setGradual(!gross))
+        && !withRack) {
+      budget.charge();
     }
   }
 
-  /** Its witnesses may not write to it again for long. */
-  private void retrySoon(Peer process, PeerComplaint charge) {
-    if (awaitingRetrial.add(process.name())) {
-      ports
-          .scheduler()
-          .after(
-              RETRIAL_NANOS,
-              () -> {
-                awaitingRetrial.remove(process.name());
-                retrial.hold(process, charge, () -> sentence(process, charge));
-              });
+  /** Noise does not slow most of a rack at once, so that is one fault and needs no budget. */
+  private boolean isSick(String rack) {
+    List<Roster.Host> hosts = upHosts.in(rack);
+    long slow = hosts.stream().filter(each -> isSlow(cases.get(each.peer().name()))).count();
+    if (slow > 1 && 2 * slow > hosts.size()) {
+      rackSickAtNanos.put(rack, now());
     }
+    return rackSickAtNanos.containsKey(rack);
   }
 
   /** The others were overloaded without it, and it is not much slower than it was then. */
@@ -152,38 +198,7 @@ final class SlowHosts {
         && charge.getSlowNanos() < 3 * sentencedForNanos.getOrDefault(host, 0L);
   }
 
-  private static boolean isGross(PeerComplaint charge) {
-    return charge.getSlowNanos() > 2 * Lateness.quietNanos(charge.getUsualNanos());
-  }
-
-  private boolean isBusyLeader(Peer process) {
-    return process.equals(ports.self()) && ports.scheduler().nowNanos() - busyUntilNanos < 0;
-  }
-
-  private Verdict.Builder finding(Peer process, PeerComplaint charge) {
-    return Verdict.newBuilder()
-        .setKind(Verdict.Kind.SLOW)
-        .setMild(isBusyLeader(process) || charge.getSeverity() < SEVERE)
-        .setReason(
-            "it keeps taking about %s to answer, where others take %s"
-                .formatted(
-                    Lateness.text(charge.getSlowNanos()), Lateness.text(charge.getUsualNanos())));
-  }
-
-  /** A quarter of the hosts that are placed to see it: those that it is a backup for. */
-  private int quorum(String host) {
-    if (ports.scheduler().nowNanos() - countedNanos >= RECOUNT_NANOS) {
-      countedNanos = ports.scheduler().nowNanos();
-      primariesOf.clear();
-      for (ShardState state : map.states()) {
-        List<ShardMember> members = state.getOpen().getMembersList();
-        for (int at = 1; at < members.size(); at++) {
-          primariesOf
-              .computeIfAbsent(members.get(at).getHost(), _ -> new HashSet<>())
-              .add(members.getFirst().getHost());
-        }
-      }
-    }
-    return Math.max(2, primariesOf.getOrDefault(host, Set.of()).size() / 4);
+  private long now() {
+    return ports.scheduler().nowNanos();
   }
 }

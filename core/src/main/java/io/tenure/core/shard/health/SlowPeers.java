@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SlowPeers {
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(250);
   private static final long LATELY_NANOS = SECONDS.toNanos(1);
+  private static final long MOST_APART_NANOS = SECONDS.toNanos(5);
 
   private final Ports ports;
   private final LongSupplier ownGraceNanos;
@@ -23,6 +24,8 @@ final class SlowPeers {
   private final OwnDisk ownDisk;
   private final RecentAnswers recent = new RecentAnswers();
   private final Map<ShardMember, Long> complainedAtNanos = new HashMap<>();
+  private long answeredNanos;
+  private long apartNanos;
   private long stallNanos;
   private long stalledAtNanos;
 
@@ -31,10 +34,14 @@ final class SlowPeers {
     this.ownGraceNanos = ownGraceNanos;
     this.timers = timers;
     this.ownDisk = ownDisk;
+    answeredNanos = ports.scheduler().nowNanos();
   }
 
   void record(PeerTimer timer, long tookNanos) {
     recent.add(timer, tookNanos);
+    long now = ports.scheduler().nowNanos();
+    apartNanos += (Math.min(now - answeredNanos, MOST_APART_NANOS) - apartNanos) / 8;
+    answeredNanos = now;
   }
 
   /** This host's own timer ran late. Its grace shows that only at a beat, which may be too late. */
@@ -61,8 +68,11 @@ final class SlowPeers {
     }
     usual = Math.max(usual, ownDisk.longestNanosDuring(waitedNanos));
     // If this host is short of CPU, it may be the one that makes the answers late.
+    // And if it rests between turns, a peer most likely does too, before and after its sync.
     long limit =
-        Lateness.slowNanos(usual) + Math.max(ownGraceNanos.getAsLong(), latestStallNanos());
+        Lateness.slowNanos(usual)
+            + 2 * ports.scheduler().restNanos()
+            + Math.max(ownGraceNanos.getAsLong(), latestStallNanos());
     if (tookNanos <= limit) {
       if (tookNanos > Lateness.slowNanos(0)) {
         ports.probe().count("shard_lateness_shared");
@@ -80,6 +90,7 @@ final class SlowPeers {
         PeerComplaint.newBuilder()
             .setSlowNanos(tookNanos)
             .setUsualNanos(usual)
+            .setApartNanos(apartNanos)
             .setSeverity((float) timer.suspicion.severity());
     if (!slow) {
       return complaint.addSuspected(timer.peer).build();

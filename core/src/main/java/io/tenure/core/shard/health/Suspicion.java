@@ -14,7 +14,7 @@ final class Suspicion {
   /** One long pause makes one late answer, and says nothing of the next. */
   private static final int FEWEST_ANSWERS = 3;
 
-  /** Three answers so many times the limit will do, so the first is worth a second opinion. */
+  /** Three answers so many times the limit will do, so other witnesses may add to the first. */
   static final double MARKED = 2.5;
 
   /** Two answers so many times the limit will do, but only one straight after the other. */

@@ -1,5 +1,7 @@
 package io.tenure.core.shard.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.controller.StateMachine;
@@ -11,28 +13,35 @@ import io.tenure.core.wire.Verdicts;
 import io.tenure.protocol.wire.Empty;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts that stand. The leader acts on its own at once, and commits them meanwhile, for the
- * other hosts and for its successor.
+ * The verdicts and demotions that stand. The leader acts on its own at once, and commits them
+ * meanwhile, for the other hosts and for its successor.
  */
 final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   private final Scheduler scheduler;
   private final Controller controller;
   private final Roster roster;
   private final Function<Verdicts, Async<Empty>> commit;
+  private final VerdictBudget budget;
   private final Map<String, Verdict> byHost = new TreeMap<>();
+  private final Map<String, Integer> demotions = new TreeMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private Verdicts committed = Verdicts.getDefaultInstance();
   private boolean announcing;
   private boolean committing;
 
-  VerdictMachine(Scheduler scheduler, Controller controller, Roster roster) {
+  VerdictMachine(Scheduler scheduler, Controller controller, Roster roster, VerdictBudget budget) {
+    this.budget = budget;
     this.scheduler = scheduler;
     this.controller = controller;
     this.roster = roster;
@@ -45,6 +54,30 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   @Nullable Verdict of(String name) {
     Verdict verdict = byHost.get(name);
     return verdict != null && stands(verdict) ? verdict : null;
+  }
+
+  Stream<Verdict> ofHostsThatAreUp() {
+    return byHost.values().stream()
+        .filter(verdict -> stands(verdict) && requireNonNull(roster.host(verdict.getHost())).up());
+  }
+
+  /** By how many {@link Scores#STEPS steps} each host is demoted, if it is. */
+  Map<String, Integer> demotions() {
+    return Collections.unmodifiableMap(demotions);
+  }
+
+  /** The hosts that are set aside, or demoted by half. */
+  Set<String> unfit() {
+    var hosts = new HashSet<>(demotions.keySet());
+    hosts.removeIf(host -> 2 * demotions.getOrDefault(host, 0) < Scores.STEPS);
+    ofHostsThatAreUp().map(Verdict::getHost).forEach(hosts::add);
+    return hosts;
+  }
+
+  /** On the leader. */
+  void demote(String host, int steps) {
+    demotions.compute(host, (_, _) -> steps == 0 ? null : steps);
+    announceSoon();
   }
 
   /** A verdict lapses with its process, which takes no commit. */
@@ -68,7 +101,8 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
 
   /** Whether a successor would know every verdict that can be handed on. */
   boolean saved() {
-    return standing(byHost.values()).equals(standing(committed.getVerdictsList()));
+    return standing(byHost.values()).equals(standing(committed.getVerdictsList()))
+        && (demotions.equals(committed.getDemotionsMap()) || !controller.clusterRuns(Release.V0_5));
   }
 
   void onChange(Runnable listener) {
@@ -103,6 +137,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   public void restore(Verdicts snapshot) {
     committed = snapshot;
     if (!controller.leading()) {
+      budget.inherit(snapshot.getDebt());
       adoptCommitted();
     }
   }
@@ -118,7 +153,10 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   }
 
   private void adoptCommitted() {
-    if (!List.copyOf(byHost.values()).equals(committed.getVerdictsList())) {
+    if (!List.copyOf(byHost.values()).equals(committed.getVerdictsList())
+        || !demotions.equals(committed.getDemotionsMap())) {
+      demotions.clear();
+      demotions.putAll(committed.getDemotionsMap());
       byHost.clear();
       committed.getVerdictsList().forEach(this::put);
       announceSoon();
@@ -128,8 +166,12 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
   private void commitChanges() {
     if (!committing && controller.leading() && !saved()) {
       committing = true;
+      var command = Verdicts.newBuilder().addAllVerdicts(standing(byHost.values()));
+      if (controller.clusterRuns(Release.V0_5)) {
+        command.putAllDemotions(demotions).setDebt((float) budget.debt());
+      }
       commit
-          .apply(standing(byHost.values()))
+          .apply(command.build())
           .always(() -> scheduler.after(Lateness.TICK_NANOS, this::commitAgain));
     }
   }
@@ -139,9 +181,7 @@ final class VerdictMachine implements StateMachine<Verdicts, Empty, Verdicts> {
     commitChanges();
   }
 
-  private Verdicts standing(Collection<Verdict> verdicts) {
-    return Verdicts.newBuilder()
-        .addAllVerdicts(verdicts.stream().filter(this::stands).toList())
-        .build();
+  private List<Verdict> standing(Collection<Verdict> verdicts) {
+    return verdicts.stream().filter(this::stands).toList();
   }
 }

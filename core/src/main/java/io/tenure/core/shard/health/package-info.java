@@ -3,11 +3,11 @@
  *
  * <p>Each host's {@code Lookout} complains to the leader's {@code Judge} of peers that are
  * <b>slow</b> (late again and again), <b>quiet</b> (an answer is overdue) or <b>stuck</b> (their
- * disks finish nothing). A host is then <b>demoted</b> (it leads no shard), <b>set aside</b> (it
- * leaves each shard that has a substitute) or <b>excluded</b> (it leaves all, even short-handed),
- * until {@code Probation} ends that.
+ * disks finish nothing). That raises the host's {@code Scores score}. It is then <b>demoted</b> (it
+ * leads fewer shards), <b>set aside</b> (it leaves each shard that has a substitute) or
+ * <b>excluded</b> (it leaves all, even short-handed), until {@code Probation} ends that.
  *
  * <p>A host that fails only under load passes its probes, and relapses. One that is late for a
- * moment looks just like a sick one.
+ * moment looks just like a sick one, so a {@code VerdictBudget} bounds such verdicts.
  */
 package io.tenure.core.shard.health;

@@ -1,0 +1,100 @@
+package io.tenure.core.shard.health;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.core.controller.Controller;
+import io.tenure.core.port.Coalesced;
+import io.tenure.core.port.Ports;
+import io.tenure.core.shard.ShardMap;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the leader: has hosts lead fewer shards while their {@link Scores} are high. That copies
+ * nothing, but its changes of term can make the next host late, so it moves one host at a time.
+ */
+final class Demoter {
+  private static final Logger LOG = LoggerFactory.getLogger(Demoter.class);
+  private static final long REVIEW_NANOS = SECONDS.toNanos(1);
+
+  /** The rest after a change, for each primary that it gives every other host. */
+  private static final long REST_NANOS = SECONDS.toNanos(5);
+
+  private final Ports ports;
+  private final Controller controller;
+  private final UpHosts upHosts;
+  private final VerdictMachine verdicts;
+  private final Scores scores;
+  private final ShardMap map;
+  private final Coalesced reviews;
+  private long restsUntilNanos;
+
+  Demoter(
+      Ports ports,
+      Controller controller,
+      UpHosts upHosts,
+      VerdictMachine verdicts,
+      Scores scores,
+      ShardMap map) {
+    this.ports = ports;
+    this.controller = controller;
+    this.upHosts = upHosts;
+    this.verdicts = verdicts;
+    this.scores = scores;
+    this.map = map;
+    reviews = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
+    restsUntilNanos = ports.scheduler().nowNanos();
+  }
+
+  /** It then goes on for as long as any host has a score. */
+  void reviewSoon() {
+    reviews.request();
+  }
+
+  private void review() {
+    var hosts = new TreeSet<>(scores.hosts());
+    hosts.addAll(verdicts.demotions().keySet());
+    if (!controller.leading() || hosts.isEmpty()) {
+      return;
+    }
+    reviewSoon();
+    if (ports.scheduler().nowNanos() - restsUntilNanos >= 0) {
+      hosts.stream()
+          .filter(host -> change(host) < 0 || (change(host) > 0 && mayDemote(host)))
+          .max(
+              Comparator.<String>comparingInt(host -> Math.abs(change(host)))
+                  .thenComparingDouble(scores::nanos))
+          .ifPresent(this::move);
+    }
+  }
+
+  private int steps(String host) {
+    return verdicts.demotions().getOrDefault(host, 0);
+  }
+
+  private int change(String host) {
+    return scores.steps(host, steps(host)) - steps(host);
+  }
+
+  /** Others must be able to take the work on. */
+  private boolean mayDemote(String host) {
+    return verdicts.of(host) == null
+        && !upHosts.areOverloaded()
+        && (steps(host) > 0 || verdicts.demotions().size() < Math.max(1, upHosts.all().size() / 4));
+  }
+
+  private void move(String host) {
+    int change = change(host);
+    long hosts = Math.max(1, upHosts.all().size());
+    restsUntilNanos =
+        ports.scheduler().nowNanos()
+            + REST_NANOS * Math.abs(change) * map.states().size() / Scores.STEPS / hosts / hosts;
+    if (change > 0) {
+      LOG.info("Moving primaries off {}: it is often slow, or its thread is full", host);
+      ports.probe().count("shard_host_demoted");
+    }
+    verdicts.demote(host, steps(host) + change);
+  }
+}
