@@ -141,7 +141,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     served = here;
     untilServedNanos = ageNanos();
     session = calls.authorize(caller, to);
-    return calls.perform(request, to, here);
+    return calls.perform(request, to, here, session);
   }
 
   private void await(Async<?> result) {

@@ -1,5 +1,7 @@
 package io.tenure.core.gateway;
 
+import org.jspecify.annotations.Nullable;
+import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -40,6 +42,7 @@ record ObjectCalls(
     Activations activations,
     Prefetches prefetches,
     OwnerCalls ownerCalls,
+ QuickCalls quickCalls,
     Erasures erasures,
     Transfers transfers) {
 
@@ -59,7 +62,7 @@ record ObjectCalls(
   }
 
   /** The result is of a kind that {@link ObjectCall} can answer with. */
-  Async<?> perform(Request request, Target target, ServedShard served) {
+  Async<?> perform(Request request, Target target, ServedShard served, Sessions.Session session) {
     if (request.getActivate().getWithdraw()
         && olderSessions.isRetiredWithItsGrants(target.session(), served.table())) {
       return grants.withdrawAtRetiredSeat(served, request.getActivate());
@@ -77,6 +80,26 @@ record ObjectCalls(
                   .setSession(target.session())
                   .build());
     }
+    Async<?> quick = quickly(request, served, session);
+    return quick != null ? quick : inFull(request, target, served);
+  }
+
+  private @Nullable Async<?> quickly(Request request, ServedShard served, Sessions.Session session) {
+    return switch (request.getCallCase()) {
+      case ACTIVATE -> {
+        Async<?> grant = quickCalls.activate(served, request.getActivate(), request.getPosition());
+        if (grant != null) {
+          activations.earn();
+        }
+        yield grant;
+      }
+      case WRITE -> quickCalls.write(served, request.getWrite(), session);
+      case RELEASE -> quickCalls.release(served, request.getRelease());
+      default -> null;
+    };
+  }
+
+  private Async<?> inFull(Request request, Target target, ServedShard served) {
     return switch (request.getCallCase()) {
       case ACTIVATE, MINT ->
           request.getActivate().getErase() && !request.getActivate().getWithdraw()

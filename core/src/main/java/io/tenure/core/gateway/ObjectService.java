@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.Settings;
 import io.tenure.core.backup.BackupService;
 import io.tenure.core.catalog.Importer;
@@ -196,6 +197,7 @@ public final class ObjectService {
                 activations,
                 new Prefetches(activations),
                 ownerCalls,
+ new QuickCalls(ports, configView, records, waiters, endedActivations),
                 new Erasures(configView, ownerCalls, transfers, directory),
                 transfers),
             intake);

@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.record.Ownership;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShard;
@@ -148,6 +149,17 @@ public final class EndedActivations {
       dateOlder();
     }
     newer.add(fingerprint(served, id, claimant));
+  }
+
+  void rememberLast(ServedShard served, String id, Ownership last) {
+    if (last.session() != 0) {
+      add(served, id, new Claimant(last.session(), last.request()));
+    }
+  }
+
+  /** Whether a claim of that date cannot have ended. It holds only until the thread is given up. */
+  boolean isKnownOpen(ServedShard served, String id, Claimant claimant, long position) {
+    return position > 0 && position >= knownSince(served) && !contains(served, id, claimant);
   }
 
   boolean contains(ServedShard served, String id, Claimant claimant) {

@@ -1,5 +1,6 @@
 package io.tenure.core.ownership;
 
+import io.tenure.core.record.Ownership;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -121,10 +122,8 @@ public final class Grants {
 
   /** The record is about to forget its last activation, of which a copy may still be on its way. */
   public void rememberLast(SeatRecord record) {
-    Head head = record.head();
-    if (head.getSession() != 0 && !head.getReserved()) {
-      endedActivations.add(
-          record.served(), record.id(), new Claimant(head.getSession(), head.getRequest()));
+    if (!record.head().getReserved()) {
+      endedActivations.rememberLast(record.served(), record.id(), Ownership.of(record.head()));
     }
   }
 
@@ -275,7 +274,11 @@ public final class Grants {
   }
 
   private static boolean follows(Head head, Activate claim) {
-    return Long.compareUnsigned(claim.getRequest(), head.getRequest()) > 0;
+    return follows(head.getRequest(), claim);
+  }
+
+  static boolean follows(long request, Activate claim) {
+    return Long.compareUnsigned(claim.getRequest(), request) > 0;
   }
 
   static Refusal ended() {

@@ -77,16 +77,17 @@ public final class OwnerCalls {
   /** Commits a write to which there is no objection. */
   public Async<Written.Builder> save(
       SeatRecord record, Write write, boolean repeat, Head.Builder next, ByteString body) {
-    PrimaryHandle primary = record.served().primary();
+    Written.Builder written = written(record.served(), write);
     Ownership.of(next).written(write.getVersion(), write.getRelease()).applyTo(next);
     Async<Done> commit =
         repeat && record.head().getOwned() != write.getRelease()
             ? record.saveAgain(body)
             : record.change(repeat ? next : Stamps.version(record, next, Stamp.Cause.WRITE), body);
-    return (write.getRelease() ? letGo(record, commit) : commit)
-        .map(
-            done ->
-                Written.newBuilder().setVersion(write.getVersion()).setRelaxed(primary.relaxed()));
+    return (write.getRelease() ? letGo(record, commit) : commit).map(_ -> written);
+  }
+
+  static Written.Builder written(ServedShard served, Write write) {
+    return Written.newBuilder().setVersion(write.getVersion()).setRelaxed(served.primary().relaxed());
   }
 
   public Async<Contents> read(ServedShard served, Hold hold) {

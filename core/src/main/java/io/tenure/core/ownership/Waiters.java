@@ -134,6 +134,10 @@ public final class Waiters {
     }
   }
 
+  boolean hasLine(ServedShard served, int seat, String id) {
+    return lineFor(served, seat, id) != null;
+  }
+
   /** Whether anything but a prefetch waits for the object. */
   public boolean hasClaimant(ServedShard served, int seat, String id) {
     Line line = lineFor(served, seat, id);

@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Loss;
 import io.tenure.core.controller.Countersigns;
@@ -68,7 +69,17 @@ public final class SeatRecords {
     return new RecordTurn<>(this, served, seat, id, access, work).begin(countersigns);
   }
 
-  /** The same, on the record that a cluster request is about. */
+  /** Null unless a turn on the record can be {@linkplain QuickTurn quick}. */
+  public <T> @Nullable QuickTurn<T> enterQuickly(ServedShard served, int seat, String id) {
+    return QuickTurn.open(configView, countersigns, served, seat, id);
+  }
+
+  /** See {@link Countersigns#asksFirst}. */
+  public boolean asksVotersFirst() {
+    return countersigns.asksFirst();
+  }
+
+  /** Runs the work on the record that a cluster request is about. */
   public <T> Async<T> enter(
       ServedShard served,
       ClusterRequest request,

@@ -183,6 +183,20 @@ public final class ServedShard {
     return locks.tryLock(lockSpace, key);
   }
 
+  /** The same, and also null if the record must come from the device, which then has the key. */
+  KeyLocks.@Nullable Lock tryLockAtHand(ByteString key) {
+    KeyLocks.Lock lock = tryLock(key);
+    if (lock == null) {
+      return null;
+    }
+    Async<Done> fetched = primary.fetch(key);
+    if (fetched.isDone()) {
+      return lock;
+    }
+    fetched.always(() -> unlock(lock));
+    return null;
+  }
+
   /**
    * Runs the work when the key is free, unless the line for it is {@linkplain #crowded too long}.
    * The work must throw no refusal, and must {@link #unlock}.
@@ -235,7 +249,8 @@ public final class ServedShard {
     return confirmations;
   }
 
-  boolean isCrowded() {
+  /** See {@link PrimaryHandle#isCrowded}. */
+  public boolean isCrowded() {
     return primary.isCrowded();
   }
 

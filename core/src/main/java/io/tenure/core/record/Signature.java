@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import io.tenure.core.controller.Countersigns;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -18,12 +19,27 @@ record Signature(Async<Done> voters, Async<Done> round, ErrorCode ifUnsigned) {
     this(voters, voters, ifUnsigned);
   }
 
+  static Signature ask(Countersigns countersigns, boolean patient, ErrorCode ifUnsigned) {
+    return new Signature(patient ? countersigns.patientSignature() : countersigns.signature(), ifUnsigned);
+  }
+
+  /** Whether the outcome need wait no longer. */
+  boolean isSettledFor(Async<?> outcome) {
+    return round.isDone() || !isNeededFor(outcome);
+  }
+
+  /** An answer waits for the round alone, which is therefore hurried. */
+  void await(Countersigns countersigns, Runnable then) {
+    countersigns.hurry(voters);
+    round.always(then);
+  }
+
   Signature and(Async<?> standby) {
     return new Signature(voters, round.then(_ -> standby).map(_ -> Done.DONE), ifUnsigned);
   }
 
   /** Whether the outcome says what the object is. Other refusals are as true from a lost host. */
-  static boolean isNeededFor(Async<?> outcome) {
+  private static boolean isNeededFor(Async<?> outcome) {
     Refusal refusal = outcome.refusal();
     return refusal == null || refusal.code() == ErrorCode.NOT_FOUND;
   }

@@ -1,5 +1,6 @@
 package io.tenure.core.record;
 
+import com.google.protobuf.ByteString;
 import io.tenure.core.port.Release;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.wire.FeedEntry;
@@ -79,20 +80,32 @@ public final class Stamps {
       SeatRecord record, Head.Builder draft, Stamp.Cause cause, String writer, String principal) {
 
     Stamp before = of(draft);
-    Stamp.Builder stamp = Stamp.newBuilder().setTimeMs(record.wallMillis()).setCause(cause);
-    stamp.setErasedMs(
-        cause == Stamp.Cause.ERASE
-            ? Math.max(stamp.getTimeMs(), before.getErasedMs() + 1)
-            : before.getErasedMs());
+    Stamp.Builder stamp = after(before, record.wallMillis(), cause, writer, principal);
     if (cause == Stamp.Cause.ERASE) {
       draft.clearErasureNoted();
     }
-    stamp.setWriter(writer).setPrincipal(principal).setAfterLoss(before.getAfterLoss());
     Feed feed = record.served().feed();
     if (feed != null) {
       stamp.setEntry(entry(record, feed, draft, before).setTimeMs(stamp.getTimeMs()));
     }
     return draft.setStamp(stamp.build().toByteString());
+  }
+
+  /** The stamp of a write, in a class with no history. */
+  public static ByteString written(ByteString last, long nowMs, Sessions.Session writer) {
+    Stamp before = ServedShard.parse(last, Stamp.getDefaultInstance());
+    return after(before, nowMs, Stamp.Cause.WRITE, writer.label(), writer.principal()).build().toByteString();
+  }
+
+  private static Stamp.Builder after(Stamp before, long nowMs, Stamp.Cause cause, String writer, String principal) {
+    long erasedMs = before.getErasedMs();
+    return Stamp.newBuilder()
+        .setTimeMs(nowMs)
+        .setCause(cause)
+        .setWriter(writer)
+        .setPrincipal(principal)
+        .setErasedMs(cause == Stamp.Cause.ERASE ? Math.max(nowMs, erasedMs + 1) : erasedMs)
+        .setAfterLoss(before.getAfterLoss());
   }
 
   /** For a change to the envelope alone, which only a feed tells of. */

@@ -174,7 +174,8 @@ final class Foreground {
 
   private Work next(long now) {
     long owedNanos = Math.min(longestWaitNanos(claims, now), limits(now).fairNanos());
-    if (!owners.isEmpty() && longestWaitNanos(owners, now) >= owedNanos) {
+    // An owner that was queued during this slice may have a later time than the slice's own.
+    if (!owners.isEmpty() && (claims.isEmpty() || longestWaitNanos(owners, now) >= owedNanos)) {
       return Work.OWNER;
     }
     return claims.isEmpty() ? Work.PREFETCH : Work.CLAIM;

@@ -1,5 +1,6 @@
 package io.tenure.sim.world;
 
+import io.tenure.core.port.Probe;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
@@ -31,10 +32,14 @@ public final class World {
   private final EventQueue queue = new EventQueue();
   private final Map<String, long[]> probes = new HashMap<>();
   private final SplittableRandom random;
+  /** Apart, so that a run is the same whichever way its calls go. */
+  private final SplittableRandom paths;
+
   private final SimNetwork network;
   private final Trace trace = new Trace(this);
   private @Nullable SimProcess current;
   private double drift;
+  private double quickShare = 0.75;
   private int machines;
   private long now;
   private long events;
@@ -45,6 +50,7 @@ public final class World {
   public World(long seed) {
     random = new SplittableRandom(seed + SEEDS_PER_SHIFT * Long.getLong("sim.shift", 0));
     network = new SimNetwork(this, random.split());
+    paths = new SplittableRandom(seed);
     trace.attach();
   }
 
@@ -147,6 +153,27 @@ public final class World {
   public void count(String event) {
     probes.computeIfAbsent(event, unseen -> new long[1])[0]++;
     trace.probe(event);
+  }
+
+  /** Sets how many of the calls that could take the quick path do. */
+  public void quickShare(double share) {
+    quickShare = share;
+  }
+
+  Probe asProbe() {
+    return new Probe() {
+      @Override
+      public void count(String event) {
+        World.this.count(event);
+      }
+
+      @Override
+      public boolean takesQuickPath() {
+        boolean quick = paths.nextDouble() < quickShare;
+        probes.computeIfAbsent(quick ? "path_quick" : "path_full", _ -> new long[1])[0]++;
+        return quick;
+      }
+    };
   }
 
   /** How often a probe has fired, on all machines together. */
