@@ -36,6 +36,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "history": history.cost,
     "profile": profile.flat_out,
     "profile-nine": profile.nine_hosts,
+    "profile-survive": profile.survive,
     "profile-light": profile.light,
     "profile-dense": profile.dense,
     "profile-standbys": profile.standbys,

@@ -26,6 +26,15 @@ def nine_hosts(bench: Bench) -> Json:
         return _profile(lab, FLAT_OUT, "cycle", bench.seconds(25, 45))
 
 
+def survive(bench: Bench) -> Json:
+    """The same of `survive`."""
+    regions = world.REGIONS[:2]
+    with group(bench, world.topology(bench, regions, "cluster"), profiler.JAVA_OPTIONS) as lab:
+        both: Json = {"clusters": {name: {} for name in regions}}
+        workload = FLAT_OUT | both | {"concurrency": cycles.IN_FLIGHT // 2}
+        return _profile(lab, workload, "cycle", bench.seconds(30, 45))
+
+
 def light(bench: Bench) -> Json:
     """The same of `light-load`, for an activation with its writes and release."""
     with spread.cluster(bench, spread.LIGHT_HOSTS, profiler.JAVA_OPTIONS) as lab:
