@@ -2,6 +2,7 @@
 
 import platform
 import re
+import threading
 import time
 import zipfile
 from collections import Counter
@@ -16,13 +17,16 @@ FOLDER = ROOT / "target/profile"
 JAVA_OPTIONS = "-XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints"
 LISTED = 40
 PATIENCE_SECONDS = 60
+# Unpacking the library over one that a host has loaded kills that host.
+FETCHING = threading.Lock()
 # What these do counts for their caller.
 PLUMBING = re.compile(r"io/tenure/(core/(wire|port)/|core/rpc/Async|protocol/)|\$\$Lambda")
 
 
 def sample(bench: Bench, pids: list[int], name: str, options: str, seconds: float) -> Counter[str]:
     """Stacks with their totals. They are also left in target/profile, for a flame graph."""
-    library = _library()
+    with FETCHING:
+        library = _library()
 
     def on(pid: int) -> Counter[str]:
         return attach(library, pid, options, seconds, bench.new_path("stacks"))

@@ -1,7 +1,5 @@
 package io.tenure.core.gateway;
 
-import org.jspecify.annotations.Nullable;
-import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -10,6 +8,7 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -29,6 +28,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import org.jspecify.annotations.Nullable;
 
 /** A call about an object, at the host that serves it: checks the session and starts the work. */
 record ObjectCalls(
@@ -42,7 +42,7 @@ record ObjectCalls(
     Activations activations,
     Prefetches prefetches,
     OwnerCalls ownerCalls,
- QuickCalls quickCalls,
+    QuickCalls quickCalls,
     Erasures erasures,
     Transfers transfers) {
 
@@ -84,7 +84,8 @@ record ObjectCalls(
     return quick != null ? quick : inFull(request, target, served);
   }
 
-  private @Nullable Async<?> quickly(Request request, ServedShard served, Sessions.Session session) {
+  private @Nullable Async<?> quickly(
+      Request request, ServedShard served, Sessions.Session session) {
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
         Async<?> grant = quickCalls.activate(served, request.getActivate(), request.getPosition());

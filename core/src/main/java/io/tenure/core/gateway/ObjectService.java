@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.Settings;
 import io.tenure.core.backup.BackupService;
 import io.tenure.core.catalog.Importer;
@@ -42,6 +41,7 @@ import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
+import io.tenure.core.ownership.QuickCalls;
 import io.tenure.core.ownership.Waiters;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClosableSessions;
@@ -197,7 +197,7 @@ public final class ObjectService {
                 activations,
                 new Prefetches(activations),
                 ownerCalls,
- new QuickCalls(ports, configView, records, waiters, endedActivations),
+                new QuickCalls(ports, configView, records, waiters, endedActivations),
                 new Erasures(configView, ownerCalls, transfers, directory),
                 transfers),
             intake);

@@ -1,8 +1,8 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Ownership;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Ownership;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;

@@ -1,6 +1,5 @@
 package io.tenure.core.ownership;
 
-import io.tenure.core.record.Ownership;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
@@ -8,6 +7,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Heads;
+import io.tenure.core.record.Ownership;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;

@@ -14,7 +14,6 @@ import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
@@ -87,7 +86,9 @@ public final class OwnerCalls {
   }
 
   static Written.Builder written(ServedShard served, Write write) {
-    return Written.newBuilder().setVersion(write.getVersion()).setRelaxed(served.primary().relaxed());
+    return Written.newBuilder()
+        .setVersion(write.getVersion())
+        .setRelaxed(served.primary().relaxed());
   }
 
   public Async<Contents> read(ServedShard served, Hold hold) {

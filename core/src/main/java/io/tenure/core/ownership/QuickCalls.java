@@ -25,10 +25,15 @@ import org.jspecify.annotations.Nullable;
  * goes the full way, so each refusal is made in one place. See journal/quick-calls.md.
  */
 public record QuickCalls(
-    Ports ports, ConfigView configView, SeatRecords records, Waiters waiters, EndedActivations ended) {
+    Ports ports,
+    ConfigView configView,
+    SeatRecords records,
+    Waiters waiters,
+    EndedActivations ended) {
 
   /** Of a free object, for which nobody waits. */
-  public @Nullable Async<Grant.Builder> activate(ServedShard served, Activate claim, long position) {
+  public @Nullable Async<Grant.Builder> activate(
+      ServedShard served, Activate claim, long position) {
     int seat = Ids.seatOf(claim.getSession());
     if (claim.getWithdraw()
         || claim.getErase()
@@ -43,21 +48,24 @@ public record QuickCalls(
     }
     Ownership last = turn.ownership();
     Ownership next = last.grantedTo(claim.getSession(), claim.getRequest(), false);
-    boolean usual = !last.owned()
-        && (last.session() != claim.getSession() || Grants.follows(last.request(), claim))
-        && next.generation() == last.generation();
+    boolean usual =
+        !last.owned()
+            && (last.session() != claim.getSession() || Grants.follows(last.request(), claim))
+            && next.generation() == last.generation();
     ByteString state = usual ? turn.smallState() : null;
     if (state == null || !isDrawn()) {
       return leave(turn);
     }
     turn.countersign(false);
     ended.rememberLast(served, claim.getId(), last);
-    turn.grant(next, Grant.newBuilder().setEpoch(next.epoch()).setVersion(next.version()).setState(state));
+    turn.grant(
+        next, Grant.newBuilder().setEpoch(next.epoch()).setVersion(next.version()).setState(state));
     return turn;
   }
 
   /** Of the next version, in a class with no history. */
-  public @Nullable Async<Written.Builder> write(ServedShard served, Write write, Sessions.Session writer) {
+  public @Nullable Async<Written.Builder> write(
+      ServedShard served, Write write, Sessions.Session writer) {
     if (served.feed() != null
         || !configView.group().maySave(configView.nowNanos())
         || records.asksVotersFirst()) {

@@ -55,7 +55,9 @@ public interface Probe {
   /** The name is a constant in lower snake case, such as {@code shard_sealed}. */
   void count(String event);
 
-  /** Asked of each call that could. The simulator draws the answer, so that both paths are tried. */
+  /**
+   * Asked of each call that could. The simulator draws the answer, so that both paths are tried.
+   */
   default boolean takesQuickPath() {
     return true;
   }

@@ -121,6 +121,10 @@ public final class ClusterRpc {
     return scheduler;
   }
 
+  Probe probe() {
+    return probe;
+  }
+
   /** The account for the states that requests and their answers carry. */
   public Memory memory() {
     return memory;

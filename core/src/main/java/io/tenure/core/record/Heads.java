@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rules by which a head changes, as pure functions, and what every head must satisfy. A grant's
  * and a write's are in {@link Ownership}. Each gives a draft, which a {@link SeatRecord} numbers,
- * {@linkplain #requireSound checks} and commits.
+ * {@linkplain #flaw checks} and commits.
  */
 public final class Heads {
   private Heads() {}
@@ -99,15 +99,8 @@ public final class Heads {
     return sent.toBuilder().clearUnconfirmed().setMissed(missed).build();
   }
 
-  /** Stops the host rather than commit a head that no rule should have given. */
-  static void requireSound(Head before, Head next) {
-    String flaw = flaw(before, next);
-    if (flaw != null) {
-      throw new IllegalStateException("%s: {%s} follows {%s}".formatted(flaw, next, before));
-    }
-  }
-
-  private static @Nullable String flaw(Head before, Head next) {
+  /** Which invariant the next head breaks; null if none. */
+  static @Nullable String flaw(Head before, Head next) {
     Head.Kind kind = next.getKind();
     if (kind == Head.Kind.NONE) {
       return "a record has no kind";

@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import io.tenure.core.wire.Seat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
+import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
 import io.tenure.protocol.wire.ErrorCode;
@@ -37,7 +37,12 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
   private @Nullable Async<Done> outcome;
 
   private QuickTurn(
-      Countersigns countersigns, ServedShard served, ByteString key, KeyLocks.Lock lock, FlatHead head, int list) {
+      Countersigns countersigns,
+      ServedShard served,
+      ByteString key,
+      KeyLocks.Lock lock,
+      FlatHead head,
+      int list) {
     this.countersigns = countersigns;
     this.served = served;
     this.key = key;
@@ -50,10 +55,10 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
   static <T> @Nullable QuickTurn<T> open(
       ConfigView configView, Countersigns countersigns, ServedShard served, int seat, String id) {
     Seat own = configView.group().seat();
-    ListChain chain = own != null && own.getId() == seat ? configView.findChain(served.table(), seat) : null;
+    ListChain chain =
+        own != null && own.getId() == seat ? configView.findChain(served.table(), seat) : null;
     KeeperList list = chain == null ? null : ConfigView.current(chain);
     if (list == null
-        
         || list.getHolderSince() != 0
         || list.getMembersCount() > 1
         || configView.losses().forgot(seat, served.table(), id)) {
@@ -113,7 +118,10 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
 
   /** As {@link SeatRecord#grant}. */
   public void grant(Ownership next, T told) {
-    commit(new Change.Grant(key, bytes(next, head.list(), head.sequence(), stamp()), this), false, told);
+    commit(
+        new Change.Grant(key, bytes(next, head.list(), head.sequence(), stamp()), this),
+        false,
+        told);
   }
 
   /** As {@link SeatRecord#change}. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 record RecordChange(
     SeatRecord record, Head next, Change.Single stored, @Nullable ByteString copied) {
   RecordChange {
-    Heads.requireSound(record.head(), next);
+    record.requireSound(next);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tenure.core.record;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Loss;
 import io.tenure.core.controller.Countersigns;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gives work its turn on a {@link SeatRecord}. */
 public final class SeatRecords {

@@ -20,7 +20,8 @@ record Signature(Async<Done> voters, Async<Done> round, ErrorCode ifUnsigned) {
   }
 
   static Signature ask(Countersigns countersigns, boolean patient, ErrorCode ifUnsigned) {
-    return new Signature(patient ? countersigns.patientSignature() : countersigns.signature(), ifUnsigned);
+    return new Signature(
+        patient ? countersigns.patientSignature() : countersigns.signature(), ifUnsigned);
   }
 
   /** Whether the outcome need wait no longer. */

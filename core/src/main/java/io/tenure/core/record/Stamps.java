@@ -94,10 +94,13 @@ public final class Stamps {
   /** The stamp of a write, in a class with no history. */
   public static ByteString written(ByteString last, long nowMs, Sessions.Session writer) {
     Stamp before = ServedShard.parse(last, Stamp.getDefaultInstance());
-    return after(before, nowMs, Stamp.Cause.WRITE, writer.label(), writer.principal()).build().toByteString();
+    return after(before, nowMs, Stamp.Cause.WRITE, writer.label(), writer.principal())
+        .build()
+        .toByteString();
   }
 
-  private static Stamp.Builder after(Stamp before, long nowMs, Stamp.Cause cause, String writer, String principal) {
+  private static Stamp.Builder after(
+      Stamp before, long nowMs, Stamp.Cause cause, String writer, String principal) {
     long erasedMs = before.getErasedMs();
     return Stamp.newBuilder()
         .setTimeMs(nowMs)

@@ -1,7 +1,6 @@
 package io.tenure.core.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -18,14 +17,15 @@ final class HeadsTest {
   void eachOwnerHasAHigherEpochThroughAMoveAnInheritanceAndAGenerationsLastGrant() {
     Head last = Heads.released(OWNED).toBuilder().setGrant(Epochs.LAST_GRANT).build();
     for (Head free :
-        List.of(last, Heads.arrived(Heads.departed(last, 2).build()), Heads.inherited(last).build())) {
+        List.of(
+            last, Heads.arrived(Heads.departed(last, 2).build()), Heads.inherited(last).build())) {
       assertThat(Epochs.of(Heads.granted(free, 8, 1, false))).isGreaterThan(Epochs.of(last));
     }
   }
 
   @Test
-  void aHeadThatBreaksAnInvariantIsNeverCommitted() {
-    Heads.requireSound(OWNED, Heads.released(OWNED));
+  void aHeadThatBreaksAnInvariantHasAFlaw() {
+    assertThat(Heads.flaw(OWNED, Heads.released(OWNED))).isNull();
     for (Head.Builder unsound :
         List.of(
             OWNED.toBuilder().setSession(8),
@@ -34,8 +34,7 @@ final class HeadsTest {
             OWNED.toBuilder().clearOwned().clearGeneration(),
             OWNED.toBuilder().setList(1),
             OWNED.toBuilder().setVersion(1))) {
-      assertThatThrownBy(() -> Heads.requireSound(OWNED, unsound.build()))
-          .isInstanceOf(IllegalStateException.class);
+      assertThat(Heads.flaw(OWNED, unsound.build())).isNotNull();
     }
   }
 
@@ -54,9 +53,19 @@ final class HeadsTest {
               random.nextBoolean(),
               random.nextBoolean());
       var flat =
-          new FlatHead(ownership, random.nextInt(1 << 30) >>> shift, random.nextLong() >>> shift, ByteString.copyFrom(new byte[round % 300]));
+          new FlatHead(
+              ownership,
+              random.nextInt(1 << 30) >>> shift,
+              random.nextLong() >>> shift,
+              ByteString.copyFrom(new byte[round % 300]));
       Head head =
-          ownership.applyTo(Head.newBuilder()).setKind(Head.Kind.HELD).setList(flat.list()).setSequence(flat.sequence()).setStamp(flat.stamp()).build();
+          ownership
+              .applyTo(Head.newBuilder())
+              .setKind(Head.Kind.HELD)
+              .setList(flat.list())
+              .setSequence(flat.sequence())
+              .setStamp(flat.stamp())
+              .build();
 
       assertThat(flat.toByteString()).isEqualTo(head.toByteString());
       assertThat(FlatHead.parse(head.toByteString())).isEqualTo(flat);
@@ -75,7 +84,10 @@ final class HeadsTest {
             default -> ByteString.copyFromUtf8("x");
           };
       ByteString bytes =
-          OWNED.toBuilder().setField(field, field.isRepeated() ? List.of(value) : value).build().toByteString();
+          OWNED.toBuilder()
+              .setField(field, field.isRepeated() ? List.of(value) : value)
+              .build()
+              .toByteString();
       FlatHead flat = FlatHead.parse(bytes);
 
       assertThat(flat == null ? bytes : flat.toByteString()).as(field.getName()).isEqualTo(bytes);

@@ -1,8 +1,8 @@
 package io.tenure.sim.world;
 
-import io.tenure.core.port.Probe;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import java.time.Duration;
@@ -32,6 +32,7 @@ public final class World {
   private final EventQueue queue = new EventQueue();
   private final Map<String, long[]> probes = new HashMap<>();
   private final SplittableRandom random;
+
   /** Apart, so that a run is the same whichever way its calls go. */
   private final SplittableRandom paths;
 
@@ -165,6 +166,9 @@ public final class World {
       @Override
       public void count(String event) {
         World.this.count(event);
+        if (event.startsWith("bug_")) {
+          throw new AssertionError("a host has found an invariant broken: " + event);
+        }
       }
 
       @Override

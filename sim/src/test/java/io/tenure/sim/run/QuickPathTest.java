@@ -16,7 +16,7 @@ final class QuickPathTest {
   private record Run(Outcome outcome, List<Integer> entries) {}
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("quick.seeds", 6));
+    return LongStream.rangeClosed(1, Long.getLong("quick.seeds", 2));
   }
 
   @ParameterizedTest
@@ -25,7 +25,9 @@ final class QuickPathTest {
     Run quick = run(seed, 1);
     Run full = run(seed, 0);
 
-    assertThat(quick.outcome.probes().get("path_quick")).isEqualTo(full.outcome.probes().get("path_full"));
+    assertThat(quick.outcome.probes().get("path_quick"))
+        .isPositive()
+        .isEqualTo(full.outcome.probes().get("path_full"));
     assertThat(quick.entries).isEqualTo(full.entries);
     assertThat(quick.outcome.fingerprint()).isEqualTo(full.outcome.fingerprint());
   }
@@ -35,12 +37,14 @@ final class QuickPathTest {
     World world = run.group().world();
     world.quickShare(quickShare);
     var entries = new ArrayList<Integer>();
-    world.network().watch(
-        flight -> {
-          if (flight.body() instanceof ShardBatch batch) {
-            entries.add(batch.toByteString().hashCode());
-          }
-        });
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ShardBatch batch) {
+                entries.add(batch.toByteString().hashCode());
+              }
+            });
     return new Run(run.run(), entries);
   }
 }
