@@ -6,6 +6,7 @@ from suite.bench import Bench, Json
 from suite.sections import (
     backup,
     bulk,
+    cells,
     change,
     costs,
     crowd,
@@ -97,6 +98,7 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "mixed-views": scale.mixed_views,
     "large-cluster": scale.large_cluster,
     "crowded-cluster": crowd.leases,
+    "cells": cells.crowded,
 }
 
 QUICK = ["cycles", "etcd", "latency", "regions", "ask-all", "change"]
