@@ -89,7 +89,7 @@ final class Appraiser {
     }
     boolean leaving =
         access == Access.LEAVING || (access == Access.FULL && state != Copy.State.COMPLETE);
-    var cost = new Cost(leaving ? 1 : 0, breaches, copying, miss, (long) load + added);
+    var cost = new Cost(leaving ? 1 : 0, breaches, copying, miss, 0, (long) load + added);
     return new Candidate(site, cost, groups, caps);
   }
 

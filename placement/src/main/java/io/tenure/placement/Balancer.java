@@ -2,6 +2,7 @@ package io.tenure.placement;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,11 +36,12 @@ public final class Balancer {
    * Offers moves until none helps, at most one for each shard.
    *
    * @param layouts the shards that may move, which the placer's loads include
+   * @param homes of each of those
    * @param effortLimit the {@link Placer#effort} at which to stop looking
    * @return whether anything moved
    */
   public static boolean sweep(
-      Placer placer, List<List<String>> layouts, long effortLimit, Mover mover) {
+      Placer placer, List<List<String>> layouts, List<Home> homes, long effortLimit, Mover mover) {
     int least = placer.leastLoad();
     int leastHeld =
         placer.willing().stream().findFirst().map(placer::site).map(Site::shards).orElse(0);
@@ -70,11 +72,11 @@ public final class Balancer {
       Donor donor = donors.remove();
       while (!donor.untried().isEmpty() && placer.effort() < effortLimit) {
         int shard = donor.untried().remove();
-        Object predicament = placer.predicament(layouts.get(shard), donor.name());
+        Object predicament = placer.predicament(layouts.get(shard), homes.get(shard), donor.name());
         if (moved[shard] || hopeless.contains(predicament)) {
           continue;
         }
-        List<String> to = placer.relieve(layouts.get(shard), donor.name());
+        List<String> to = placer.relieve(layouts.get(shard), homes.get(shard), donor.name());
         if (to == null) {
           hopeless.add(predicament);
         } else {
@@ -105,6 +107,7 @@ public final class Balancer {
           sweep(
               placer,
               List.copyOf(settled),
+              Collections.nCopies(settled.size(), Home.ANYWHERE),
               Long.MAX_VALUE,
               (shard, to) -> settled.set(shard, to) != null);
     }

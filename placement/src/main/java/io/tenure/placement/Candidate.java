@@ -38,6 +38,10 @@ final class Candidate implements Comparable<Candidate> {
     return new Candidate(site, cost, fewerGroups, fewerCaps);
   }
 
+  Candidate withNearness(int nearness) {
+    return nearness == 0 ? this : new Candidate(site, cost.withNearness(nearness), groups, caps);
+  }
+
   /** How many of a layout's replicas its group may hold. */
   int cap(int rule, int size) {
     return groups[rule] == FREE ? size : caps[rule];

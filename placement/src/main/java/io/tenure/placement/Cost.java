@@ -7,11 +7,12 @@ package io.tenure.placement;
  * @param breaches of {@code prefer} rules and safeguards, by {@link SharedCap#weight}
  * @param copying the price of bringing the hosts up to date; see {@link Copy.State}
  * @param miss by how much bent numeric rules are missed, in billionths of their bounds
+ * @param nearness how near the hosts are to the shard's {@link Home}; here more is better
  * @param load the hosts' replicas of this class, this one included
  */
-record Cost(int leaving, int breaches, int copying, long miss, long load)
+record Cost(int leaving, int breaches, int copying, long miss, int nearness, long load)
     implements Comparable<Cost> {
-  static final Cost NONE = new Cost(0, 0, 0, 0, 0);
+  static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0);
 
   Cost plus(Cost other) {
     return new Cost(
@@ -19,15 +20,20 @@ record Cost(int leaving, int breaches, int copying, long miss, long load)
         breaches + other.breaches,
         copying + other.copying,
         miss + other.miss,
+        nearness + other.nearness,
         load + other.load);
   }
 
   Cost plusBreaches(int more) {
-    return new Cost(leaving, breaches + more, copying, miss, load);
+    return new Cost(leaving, breaches + more, copying, miss, nearness, load);
+  }
+
+  Cost withNearness(int near) {
+    return new Cost(leaving, breaches, copying, miss, near, load);
   }
 
   Cost withoutLoad() {
-    return new Cost(leaving, breaches, copying, miss, 0);
+    return new Cost(leaving, breaches, copying, miss, nearness, 0);
   }
 
   /** Whether nothing but balance could be better. */
@@ -51,6 +57,11 @@ record Cost(int leaving, int breaches, int copying, long miss, long load)
     if (copying != other.copying) {
       return Integer.compare(copying, other.copying);
     }
-    return miss != other.miss ? Long.compare(miss, other.miss) : Long.compare(load, other.load);
+    if (miss != other.miss) {
+      return Long.compare(miss, other.miss);
+    }
+    return nearness != other.nearness
+        ? Integer.compare(other.nearness, nearness)
+        : Long.compare(load, other.load);
   }
 }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses hosts for the shards of one class. Among the layouts that meet the strict rules it takes
  * the one with the fewest breaches of {@code prefer} rules, then the least copying, then the
- * nearest miss on numbers, then the lightest hosts. It finds one whenever one exists, unless it
- * {@link #gaveUp}.
+ * nearest miss on numbers, then the hosts of the shard's {@link Home}, then the lightest hosts. It
+ * finds one whenever one exists, unless it {@link #gaveUp}.
  *
  * <p>Its only state is the hosts and their loads, which the caller keeps current with {@link
  * #move}.
@@ -52,10 +52,19 @@ public final class Placer {
     }
   }
 
+  /** A layout, and the same with one replica moved. */
+  private record Swap(Search.Found before, Search.Found after) {}
+
   /** See {@link Solver#cheapest}. */
   private interface Chooser {
     Search.@Nullable Found cheapest(Collection<Candidate> pool, int size, List<Candidate> present);
   }
+
+  /**
+   * A host that has more than this, in averages, is no shard's home. So a cell of four bears the
+   * loss of one host, and no rule, rack or disk can make cells load a host any further.
+   */
+  private static final double HOME_LOAD = 1.35;
 
   private final Policy policy;
   private final Appraiser appraiser;
@@ -65,6 +74,7 @@ public final class Placer {
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final TreeSet<Candidate> offers = new TreeSet<>();
   private boolean expectsReturns;
+  private int mostAtHome = Integer.MAX_VALUE;
 
   /**
    * Starts with no hosts.
@@ -105,6 +115,13 @@ public final class Placer {
     reoffer(host);
   }
 
+  /** Says how many shards the class has, once every host has been added. */
+  public void expect(int shards) {
+    long willing =
+        hosts.values().stream().filter(h -> h.offer != null && h.access == Access.OPEN).count();
+    mostAtHome = (int) Math.ceil(HOME_LOAD * shards * policy.replicas() / Math.max(1, willing));
+  }
+
   /** How much searching it has done, in steps of some microseconds; the same on every run. */
   public long effort() {
     return solver.effort() + acrossRacks.effort();
@@ -129,12 +146,16 @@ public final class Placer {
 
   /** The best hosts for a shard, or null if the strict rules cannot be met. Changes no load. */
   public @Nullable List<String> place(List<Copy> copies) {
-    return place(copies, policy.replicas());
+    return place(copies, Home.ANYWHERE);
+  }
+
+  public @Nullable List<String> place(List<Copy> copies, Home home) {
+    return place(copies, home, policy.replicas());
   }
 
   /** The best start on a layout: {@code size} of its hosts, which break no strict rule. */
-  public @Nullable List<String> place(List<Copy> copies, int size) {
-    Search.Found found = search(copies, size, null, solver::cheapest);
+  public @Nullable List<String> place(List<Copy> copies, Home home, int size) {
+    Search.Found found = search(copies, home, size, null, solver::cheapest);
     return found == null ? null : names(found);
   }
 
@@ -147,6 +168,7 @@ public final class Placer {
     Search.Found found =
         search(
             copies,
+            Home.ANYWHERE,
             policy.replicas(),
             null,
             (pool, size, present) ->
@@ -161,14 +183,29 @@ public final class Placer {
    * The layout with one replica moved off a host to a lighter one, if the rules like that as well
    * and it leaves the two hosts more even; otherwise null.
    */
-  @Nullable List<String> relieve(List<String> layout, String from) {
-    return relieve(layout, from, List.of());
+  @Nullable List<String> relieve(List<String> layout, Home home, String from) {
+    return relieve(layout, home, from, List.of());
+  }
+
+  /** The layout with one replica nearer to its home, if the rules like that as well; or null. */
+  public @Nullable List<String> bringHome(List<String> layout, Home home) {
+    if (home.cell().containsAll(layout) || home.cell().isEmpty()) {
+      return null;
+    }
+    for (String from : fullestFirst(layout)) {
+      Swap swap = home.cell().contains(from) ? null : swap(layout, home, from, List.of());
+      if (swap != null && swap.after().cost().nearness() > swap.before().cost().nearness()) {
+        return names(swap.after());
+      }
+    }
+    return null;
   }
 
   /** The layout with a host that has an older copy in place of a fuller one, on the same terms. */
   public @Nullable List<String> handBack(List<String> layout, String host) {
     return fullestFirst(layout).stream()
-        .map(from -> relieve(layout, from, List.of(new Copy(host, Copy.State.STALE))))
+        .map(
+            from -> relieve(layout, Home.ANYWHERE, from, List.of(new Copy(host, Copy.State.STALE))))
         .filter(moved -> moved != null && moved.contains(host))
         .findFirst()
         .orElse(null);
@@ -186,29 +223,37 @@ public final class Placer {
     return layout.reversed().stream().sorted(Comparator.comparingInt(name -> -load(name))).toList();
   }
 
-  private @Nullable List<String> relieve(List<String> layout, String from, List<Copy> older) {
-    List<Copy> copies = Copy.complete(layout);
-    Search.Found now = layout.size() == policy.replicas() ? price(copies) : null;
-    Search.Found moved =
-        now == null
-            ? null
-            : search(
-                Stream.concat(copies.stream(), older.stream()).toList(),
-                layout.size(),
-                from,
-                solver::cheapest);
-    if (moved == null || now == null) {
+  private @Nullable List<String> relieve(
+      List<String> layout, Home home, String from, List<Copy> older) {
+    Swap swap = swap(layout, home, from, older);
+    if (swap == null) {
       return null;
     }
-    Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0);
-    long lighter = now.cost().load() - moved.cost().load();
+    long lighter = swap.before().cost().load() - swap.after().cost().load();
     // Each class rounds its loads, and all would round the same way.
-    boolean evensTotals = lighter >= 0 && held(now) - held(moved) >= slack(site(from).shards());
+    boolean evensTotals =
+        lighter >= 0 && held(swap.before()) - held(swap.after()) >= slack(site(from).shards());
     // Loads that count on returns are a guess, and may each be out by one.
     boolean evens =
         expectsReturns
             ? lighter >= slack(load(from)) + 2
             : lighter >= slack(load(from)) || evensTotals;
+    return evens ? names(swap.after()) : null;
+  }
+
+  /** The best move of a replica off that host; null unless it costs nothing but its copy. */
+  private @Nullable Swap swap(List<String> layout, Home home, String from, List<Copy> older) {
+    List<Copy> copies = Copy.complete(layout);
+    Search.Found now = layout.size() == policy.replicas() ? price(copies, home) : null;
+    if (now == null) {
+      return null;
+    }
+    List<Copy> all = Stream.concat(copies.stream(), older.stream()).toList();
+    Search.Found moved = search(all, home, layout.size(), from, solver::cheapest);
+    if (moved == null) {
+      return null;
+    }
+    Cost oneCopy = new Cost(0, 0, Copy.State.ABSENT.price, 0, 0, 0);
     boolean asGood =
         moved.cost().withoutLoad().compareTo(now.cost().plus(oneCopy).withoutLoad()) <= 0;
     // Two unwilling hosts cost the same, but evenness is no reason to give either a replica.
@@ -217,7 +262,7 @@ public final class Placer {
             .allMatch(
                 name ->
                     layout.contains(name) || requireNonNull(hosts.get(name)).access == Access.OPEN);
-    return evens && asGood && willing ? names(moved) : null;
+    return asGood && willing ? new Swap(now, moved) : null;
   }
 
   /** The replicas of every class that the layout's hosts have together. */
@@ -231,11 +276,11 @@ public final class Placer {
   }
 
   /** Equal for two replicas only if {@link #relieve} has the same choices for both. */
-  Object predicament(List<String> layout, String from) {
-    var parts = new HashMap<Object, Integer>();
+  Object predicament(List<String> layout, Home home, String from) {
+    var parts = new HashMap<Object, Integer>(Map.of(home, 1));
     for (String name : layout) {
       Host host = hosts.get(name);
-      Candidate held = host == null ? null : appraise(host, Copy.State.COMPLETE);
+      Candidate held = host == null ? null : appraise(host, Copy.State.COMPLETE, home);
       Object part = held == null ? name : held.kind();
       parts.merge(name.equals(from) ? List.of(part) : part, 1, Integer::sum);
     }
@@ -313,16 +358,16 @@ public final class Placer {
   }
 
   private Search.@Nullable Found search(
-      List<Copy> copies, int size, @Nullable String without, Chooser chooser) {
+      List<Copy> copies, Home home, int size, @Nullable String without, Chooser chooser) {
     if (impossible) {
       return null;
     }
 
-    // For this one search, the hosts that have a copy are offered at its price.
+    // For this one search, the hosts that have a copy, or are near, are offered at their own price.
     var withdrawn = new ArrayList<Candidate>();
     var lent = new ArrayList<Candidate>();
     var present = new ArrayList<Candidate>();
-    for (Copy copy : copies) {
+    for (Copy copy : withNearHosts(copies, home)) {
       Host host = hosts.get(copy.host());
       if (host == null) {
         continue;
@@ -330,7 +375,7 @@ public final class Placer {
       if (host.offer != null && offers.remove(host.offer)) {
         withdrawn.add(host.offer);
       }
-      Candidate held = appraise(host, copy.state());
+      Candidate held = appraise(host, copy.state(), home);
       if (held != null && !copy.host().equals(without) && offers.add(held)) {
         lent.add(held);
         if (copy.state().counted()) {
@@ -344,18 +389,37 @@ public final class Placer {
     return found;
   }
 
+  private static List<Copy> withNearHosts(List<Copy> copies, Home home) {
+    var all = new ArrayList<>(copies);
+    Stream.concat(home.cell().stream(), home.guests().stream())
+        .filter(host -> copies.stream().noneMatch(copy -> copy.host().equals(host)))
+        .forEach(host -> all.add(new Copy(host, Copy.State.ABSENT)));
+    return all;
+  }
+
   /** What the layout costs as it is; null if it is not allowed. */
   private Search.@Nullable Found price(List<Copy> copies) {
+    return price(copies, Home.ANYWHERE);
+  }
+
+  private Search.@Nullable Found price(List<Copy> copies, Home home) {
     var holders = new ArrayList<Candidate>(copies.size());
     for (Copy copy : copies) {
       Host host = hosts.get(copy.host());
-      Candidate held = host == null ? null : appraise(host, copy.state());
+      Candidate held = host == null ? null : appraise(host, copy.state(), home);
       if (held == null) {
         return null;
       }
       holders.add(held);
     }
     return solver.price(holders);
+  }
+
+  private @Nullable Candidate appraise(Host host, Copy.State state, Home home) {
+    Candidate plain = state == Copy.State.ABSENT ? host.offer : appraise(host, state);
+    return plain == null || plain.cost.load() > mostAtHome
+        ? plain
+        : plain.withNearness(home.nearness(host.site.name()));
   }
 
   private @Nullable Candidate appraise(Host host, Copy.State state) {

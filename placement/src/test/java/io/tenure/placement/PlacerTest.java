@@ -1,5 +1,6 @@
 package io.tenure.placement;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.placement.Placer.Access;
@@ -41,7 +42,7 @@ class PlacerTest {
     placer.add(Site.of("substitute", Map.of()).withDisk(500, 1_000).withShards(4), 4, Access.OPEN);
     placer.add(Site.of("back", Map.of()).withDisk(115, 1_000), 0, Access.OPEN);
 
-    assertThat(placer.relieve(List.of("substitute"), "substitute")).isNull();
+    assertThat(placer.relieve(List.of("substitute"), Home.ANYWHERE, "substitute")).isNull();
     assertThat(placer.handBack(List.of("substitute"), "back")).containsExactly("back");
   }
 
@@ -52,7 +53,13 @@ class PlacerTest {
     placer.add(Site.of("a", Map.of("rack", "r1")).withShards(1), 1, Access.OPEN);
     placer.weighDown("a", -2);
 
-    assertThat(Balancer.sweep(placer, List.of(List.of("a", "lost", "gone")), 100, (_, _) -> true))
+    assertThat(
+            Balancer.sweep(
+                placer,
+                List.of(List.of("a", "lost", "gone")),
+                List.of(Home.ANYWHERE),
+                100,
+                (_, _) -> true))
         .isFalse();
   }
 
@@ -111,7 +118,14 @@ class PlacerTest {
     assertThat(racks(0, 6)).allMatch(site -> Math.abs(placer.load(site.name()) - 100) <= 3);
     assertThat(IntStream.range(0, 800).filter(i -> !after.get(i).equals(before.get(i))))
         .hasSizeBetween(388, 400);
-    assertThat(Balancer.sweep(placer, after, Long.MAX_VALUE, (_, _) -> true)).isFalse();
+    assertThat(
+            Balancer.sweep(
+                placer,
+                after,
+                nCopies(after.size(), Home.ANYWHERE),
+                Long.MAX_VALUE,
+                (_, _) -> true))
+        .isFalse();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tenure.core.shard.terms.Successor;
 import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
+import io.tenure.placement.Cells;
 import java.util.List;
 
 /**
@@ -84,11 +85,11 @@ final class Drill {
             Absences.Outlook.NOBODY,
             Ramp.Ages.ALL_WARM,
             true,
-            new Successor(controller, roster, health));
+            new Successor(controller, roster, health)::issue);
     scheduler.elsewhere(
         () ->
             turn.take(
-                new Terrain(survey.build(), hosts, List.of(), states),
+                new Terrain(survey.build(), hosts, List.of(), Cells.NONE, states),
                 new MoveBudget(states, false, false, HostSurvey.getDefaultInstance())),
         _ -> scheduler.after(GAP_NANOS, () -> run(rounds - 1)));
   }

@@ -32,7 +32,11 @@ final class MoveBudget {
     /** It bends a rule, would not outlive a rack, or is on a host that is being emptied. */
     MENDING,
     /** Nothing is wrong with it, but loads would be more even, or its copies further apart. */
-    BALANCE
+    BALANCE,
+    /**
+     * It would be nearer to its cell. A whole cluster may want that, so a host takes one at a time.
+     */
+    HOMING
   }
 
   /** Says whether a move may be made now, and counts it if so. */
@@ -82,7 +86,7 @@ final class MoveBudget {
       exceeded |= !allowed;
       return allowed;
     }
-    if (purpose == Purpose.BALANCE && mendingWaits) {
+    if (purpose != Purpose.MENDING && mendingWaits) {
       exceeded = true;
       return false;
     }
@@ -91,7 +95,8 @@ final class MoveBudget {
     }
     List<String> touched = touched(from, to);
     if (!open
-        || touched.stream().anyMatch(host -> busy.getOrDefault(host, 0) >= limit(host, from))) {
+        || touched.stream()
+            .anyMatch(host -> busy.getOrDefault(host, 0) >= limit(host, from, purpose))) {
       exceeded = true;
       return false;
     }
@@ -104,8 +109,10 @@ final class MoveBudget {
     return exceeded;
   }
 
-  private int limit(String host, List<String> from) {
-    return wary.contains(host) && !from.contains(host) ? 1 : PER_HOST;
+  private int limit(String host, List<String> from, Purpose purpose) {
+    return purpose == Purpose.HOMING || (wary.contains(host) && !from.contains(host))
+        ? 1
+        : PER_HOST;
   }
 
   private void charge(String host) {

@@ -4,14 +4,17 @@ import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.controller.StateMachine;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.HostCells;
 import io.tenure.core.wire.LayoutCommand;
 import io.tenure.core.wire.LayoutOrders;
+import io.tenure.placement.Cells;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
 
-/** The controller's state machine of drains and of the pace of repair. */
+/** The controller's state machine of drains, the pace of repair, and the cells. */
 final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOrders> {
   private static final long DEFAULT_BYTES_PER_SECOND = 32 << 20;
 
@@ -52,6 +55,21 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
     return state.getPaused();
   }
 
+  Cells cells() {
+    return new Cells(
+        state.getCells().getCellsList().stream()
+            .map(cell -> new Cells.Cell(cell.getHostsList(), cell.getShardsList()))
+            .toList());
+  }
+
+  Async<Done> commit(Cells cells) {
+    HostCells.Builder stored = HostCells.newBuilder();
+    for (Cells.Cell cell : cells.cells()) {
+      stored.addCellsBuilder().addAllHosts(cell.hosts()).addAllShards(cell.shards());
+    }
+    return commit(LayoutCommand.newBuilder().setCells(stored)).map(_ -> Done.DONE);
+  }
+
   long plannedVersion() {
     return state.getPlannedVersion();
   }
@@ -67,6 +85,7 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
       case PAUSED -> next.setPaused(command.getPaused());
       case PLANNED_VERSION ->
           next.setPlannedVersion(Math.max(plannedVersion(), command.getPlannedVersion()));
+      case CELLS -> next.setCells(command.getCells());
       case CHANGE_NOT_SET -> {}
     }
     restore(next.clearDrained().addAllDrained(drained).build());

@@ -114,10 +114,15 @@ final class Tables {
     return null;
   }
 
-  /** The failure domains that the host is in, of every kind that some class is spread over. */
-  List<String> domainsOf(Roster.Host host) {
+  /** Every kind of failure domain that some class is spread over. */
+  List<Domain> domains() {
     Table directory = find(ShardId.DIRECTORY);
-    List<Domain> domains = directory == null ? List.of(Domain.RACK) : directory.domains();
+    return directory == null ? List.of(Domain.RACK) : directory.domains();
+  }
+
+  /** Those that the host is in. */
+  List<String> domainsOf(Roster.Host host) {
+    List<Domain> domains = domains();
     return domainsOfHosts.computeIfAbsent(
         host,
         _ -> {

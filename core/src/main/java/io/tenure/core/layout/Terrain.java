@@ -14,6 +14,7 @@ import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.SurveyedHost;
 import io.tenure.core.wire.Verdict;
+import io.tenure.placement.Cells;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
 import io.tenure.placement.Policy;
@@ -46,6 +47,7 @@ public final class Terrain {
       Site site, SurveyedHost surveyed, boolean draining, boolean up, Peer process) {}
 
   private final HostSurvey survey;
+  private final Cells cells;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<Integer, List<ShardState>> shards = new HashMap<>();
   private final Map<String, Integer> held = new HashMap<>();
@@ -54,8 +56,10 @@ public final class Terrain {
       HostSurvey survey,
       List<Roster.Host> roster,
       List<HostSelector> drained,
+      Cells cells,
       Collection<ShardState> states) {
     this.survey = survey;
+    this.cells = cells;
     var byName = new HashMap<String, Roster.Host>();
     roster.forEach(host -> byName.put(host.peer().name(), host));
     for (SurveyedHost surveyed : survey.getHostsList()) {
@@ -76,12 +80,14 @@ public final class Terrain {
   static Supplier<Terrain> later(HostSurvey survey, Roster roster, Orders orders, ShardMap map) {
     List<Roster.Host> hosts = roster.hosts();
     List<HostSelector> drained = orders.drained();
+    Cells cells = orders.cells();
     List<ShardState> states = List.copyOf(map.states());
-    return () -> new Terrain(survey, hosts, drained, states);
+    return () -> new Terrain(survey, hosts, drained, cells, states);
   }
 
   private Terrain(Terrain other) {
     survey = other.survey;
+    cells = other.cells;
     hosts.putAll(other.hosts);
     shards.putAll(other.shards);
     held.putAll(other.held);
@@ -121,6 +127,10 @@ public final class Terrain {
 
   HostSurvey survey() {
     return survey;
+  }
+
+  Cells cells() {
+    return cells;
   }
 
   int hostCount() {

@@ -2,16 +2,20 @@ package io.tenure.core.layout;
 
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardMap;
-import io.tenure.core.shard.terms.Successor;
+import io.tenure.core.wire.ShardState;
+import io.tenure.core.wire.TermIssue;
 import io.tenure.placement.Reshuffle;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One turn of the {@link Planner}: a pass, or part of one, over some tables. It reads only what it
  * was given, which nothing else changes, so it can run off the leader's thread.
  *
  * @param rescue whether it only relieves lost, sick and demoted hosts, since calls wait for that
+ * @param nextTerm of a shard as it will be placed, if that can be told beforehand
  */
 record Turn(
     List<Part> parts,
@@ -19,7 +23,7 @@ record Turn(
     Absences.Outlook absent,
     Ramp.Ages ages,
     boolean rescue,
-    Successor successor) {
+    Function<ShardState, @Nullable TermIssue> nextTerm) {
   /** A lost rack fits in this. Only tangled rules, or a huge table, keep other tables waiting. */
   private static final long EFFORT_LIMIT = 16_384;
 
@@ -85,7 +89,7 @@ record Turn(
         .map(
             shard ->
                 new ShardMap.Move(
-                    shard.getPlacement(), shard.hasOpen() ? successor.issue(shard) : null))
+                    shard.getPlacement(), shard.hasOpen() ? nextTerm.apply(shard) : null))
         .toList();
   }
 }

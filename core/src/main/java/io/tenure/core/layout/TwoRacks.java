@@ -4,6 +4,7 @@ import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.shard.ShardId;
 import io.tenure.placement.Copy;
 import io.tenure.placement.Domain;
+import io.tenure.placement.Home;
 import io.tenure.placement.Placer;
 import io.tenure.placement.Placer.Access;
 import io.tenure.placement.Policy;
@@ -58,7 +59,11 @@ final class TwoRacks {
 
   /** The placer's choice, unless that would refuse saves and a host that is leaving can help. */
   @Nullable List<String> place(Placer placer, List<Copy> copies) {
-    List<String> best = placer.place(copies);
+    return place(placer, copies, Home.ANYWHERE);
+  }
+
+  @Nullable List<String> place(Placer placer, List<Copy> copies, Home home) {
+    List<String> best = placer.place(copies, home);
     if (best == null || !refuses(best)) {
       return best;
     }
