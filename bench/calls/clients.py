@@ -32,6 +32,15 @@ class Adapter:
         self.process.communicate()
 
 
+def java() -> list[str]:
+    return [
+        f"{os.environ['JAVA_HOME']}/bin/java",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-cp",
+        "cli/target/test-classes:cli/target/tenure.jar",
+    ]
+
+
 def hosts_of(lab: Path) -> list[dict[str, Any]]:
     return list(json.loads((lab / "hosts.json").read_text()))
 
@@ -42,10 +51,7 @@ def connect(language: str, lab: Path, cluster: str) -> Client:
         return HttpClient([host["http"].removeprefix("http://") for host in hosts])
     command = {
         "java": [
-            f"{os.environ['JAVA_HOME']}/bin/java",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-cp",
-            "cli/target/test-classes:cli/target/tenure.jar",
+            *java(),
             "io.tenure.cli.conformance.JavaAdapter",
         ],
         "cpp": ["native/target/release/test/adapter"],

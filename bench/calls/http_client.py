@@ -3,8 +3,10 @@
 import base64
 import itertools
 import json
+import random
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException
 from typing import Any
@@ -33,6 +35,7 @@ class HttpClient:
         self.hosts = itertools.cycle(hosts)
         self.local = threading.local()
         self.requests = itertools.count(1)
+        self.caller = uuid.uuid4().hex
         self.held: dict[str, tuple[Name, Json]] = {}
         self.beside = ThreadPoolExecutor(100)
         self.closed = threading.Event()
@@ -69,7 +72,31 @@ class HttpClient:
             case ["release", name]:
                 self.release(*self.held.pop(name))
                 return ""
+            case ["tag", kind, name]:
+                return str(self.call("GET", path((kind, name), "look"))["tag"])
+            case ["update", kind, name, tag, state]:
+                return self.update((kind, name), tag, state)
+            case ["add", kind, name, amount]:
+                return self.add((kind, name), int(amount))
         raise ValueError(f"no such command: {words}")
+
+    def update(self, name: Name, tag: str, state: str) -> str:
+        body = {"tag": tag, "key": uuid.uuid4().hex, "state": encoded(state), "caller": self.caller}
+        made = self.call("POST", path(name, "update"), body)
+        return f"{made['version']} {made['tag']}"
+
+    def add(self, name: Name, amount: int) -> str:
+        deadline, backoff = time.monotonic() + TIMEOUT_S, 0.002
+        while True:
+            seen = self.call("GET", path(name, "look"))
+            total = int(base64.b64decode(seen["state"])) + amount
+            try:
+                return self.update(name, seen["tag"], str(total))
+            except RefusedError as refused:
+                if str(refused) not in ("CONFLICT", "WRONG_VERSION") or time.monotonic() > deadline:
+                    raise
+            time.sleep(random.uniform(0, backoff))
+            backoff = min(2 * backoff, 0.064)
 
     def activate_together(self, names: list[Name], how: str) -> dict[Name, Json]:
         """The loop of docs/wire.md."""
@@ -124,7 +151,7 @@ class HttpClient:
         while code := (answer := self.attempt(method, target, body)).get("error"):
             unsure |= code == "UNKNOWN" and method != "GET"
             if code not in PASSING or time.monotonic() > deadline:
-                raise RefusedError("UNKNOWN" if unsure else code)
+                raise RefusedError("UNKNOWN" if unsure and code != "CONFLICT" else code)
             time.sleep(0.1)
         return answer
 

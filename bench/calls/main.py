@@ -9,12 +9,15 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
+from itertools import cycle, groupby
 from pathlib import Path
 
-from calls import together
-from calls.clients import LANGUAGES, ROOT, connect
+from calls import together, updates
+from calls.clients import LANGUAGES, ROOT, connect, hosts_of, java
 
-CLASSES = "classes: {inventory: {survive: rack}, wallet: {survive: rack}}\n"
+CLASSES = (
+    "classes: {inventory: {survive: rack}, wallet: {survive: rack}, bank: {survive: cluster}}\n"
+)
 ONE_REGION = "clusters: {use: {hosts: 3}}\njoined: [use]\n" + CLASSES
 THREE_REGIONS = (
     "clusters: {use: {hosts: 3}, deu: {hosts: 3}, jpn: {hosts: 3}}\n"
@@ -57,7 +60,44 @@ def distant_joint_claims(languages: list[str]) -> None:
             print(f"distant rivals that {how}: {together.rivals(servers, how, 15)}")
 
 
-SECTIONS = {"together": joint_claims, "together-far": distant_joint_claims}
+def distant_updates(languages: list[str]) -> None:
+    with lab_of(THREE_REGIONS) as lab, closing(connect("java", lab, "jpn")) as owner:
+        print(updates.from_the_command(lab, owner))
+        for language in languages:
+            with closing(connect(language, lab, "use")) as stranger:
+                for size, rounds in ((100, 10), (200_000, 10), (4 << 20, 3)):
+                    result = updates.from_afar(lab, owner, stranger, size, rounds)
+                    print(f"{language} at use, states of {size} B: {result}")
+
+
+def adders(languages: list[str]) -> None:
+    topology = THREE_REGIONS.replace("use: {hosts: 3}", "use: {hosts: 4}")
+    rounds = (("use",), "inventory", 15, False), (("use",), "inventory", 45, True)
+    far = (("use", "deu", "jpn"), "bank", 45, True)
+    with lab_of(topology) as lab:
+        for clusters, kind, seconds, faults in (*rounds, far):
+            with ExitStack() as stack:
+                places = zip(range(12), cycle(languages), cycle(clusters))
+                servers = [stack.enter_context(closing(connect(a, lab, c))) for _, a, c in places]
+                result = updates.adders(lab, servers, kind, seconds, faults)
+                print(f"twelve adders at {', '.join(clusters)}, {kind}, {seconds} s: {result}")
+
+
+def migration(_: list[str]) -> None:
+    with lab_of(THREE_REGIONS) as lab:
+        clusters = groupby(hosts_of(lab), lambda host: host["cluster"])
+        seeds = [",".join(host["address"] for host in hosts) for _, hosts in clusters]
+        source = "bench/tools/src/main/java/io/tenure/bench/MigrationBench.java"
+        subprocess.run([*java(), source, "100000", *seeds], check=True, cwd=ROOT)
+
+
+SECTIONS = {
+    "together": joint_claims,
+    "together-far": distant_joint_claims,
+    "update-far": distant_updates,
+    "adders": adders,
+    "migration": migration,
+}
 
 
 def main() -> int:

@@ -376,9 +376,19 @@ TENURE_API tenure_code tenure_post(tenure_client client, tenure_bytes class_name
                                    tenure_bytes key, uint64_t issued_at_ms, tenure_bytes body,
                                    uint64_t tag);
 
-/** Asks for an object's last saved state and version. It is neither owned, moved nor disturbed. */
+/** Asks for an object's last saved state, version and `state_tag`. It is neither owned, moved nor
+ * disturbed. */
 TENURE_API tenure_code tenure_look(tenure_client client, tenure_bytes class_name, tenure_bytes id,
                                    uint64_t tag);
+
+/**
+ * Saves the next version of an object that has no owner, where it lies. `state_tag` is from the
+ * event of a look, or of the update before. TENURE_CONFLICT says that the object was changed,
+ * activated or moved since then: look again, and repeat. Do not do so after TENURE_UNKNOWN, as the
+ * state may have been saved.
+ */
+TENURE_API tenure_code tenure_update(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                                     tenure_bytes state_tag, tenure_bytes state, uint64_t tag);
 
 /* ---- Events ---- */
 
@@ -409,7 +419,8 @@ enum {
   TENURE_CALL_INBOX = 13,
   TENURE_CALL_POST = 14,
   TENURE_CALL_LOOK = 15,
-  TENURE_CALL_ACTIVATE_TOGETHER = 16
+  TENURE_CALL_ACTIVATE_TOGETHER = 16,
+  TENURE_CALL_UPDATE = 17
 };
 
 /** The flags of an event. */
@@ -451,6 +462,8 @@ typedef struct tenure_event {
   /** With tenure_activate_together: new handles, in the order asked. NULL if it failed. */
   const tenure_object* objects;
   size_t object_count;
+  /** With tenure_look and tenure_update: names the state that was seen or saved. */
+  tenure_bytes state_tag;
 } tenure_event;
 
 /**

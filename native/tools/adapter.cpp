@@ -44,6 +44,11 @@ class Adapter {
       return call<Snapshot>([&](auto done) { client_.look(words.at(1), words.at(2), done); },
                             shown);
     }
+    if (verb == "tag") {
+      return call<Snapshot>([&](auto done) { client_.look(words.at(1), words.at(2), done); },
+                            [](const Snapshot& seen) { return seen.tag; });
+    }
+    if (verb == "update" || verb == "add") return update(words);
 
     Owned& object = held_.at(words.at(1));
     const auto version = [](Saved saved) { return std::to_string(saved.version); };
@@ -151,6 +156,21 @@ class Adapter {
       client_.post(words[1], words[2], words[3], issued, words.at(5), done);
     };
     return call<Delivered>(start, [](Delivered post) { return post.repeat ? "repeat" : "new"; });
+  }
+
+  std::string update(const Words& words) {
+    const auto start = [&](auto done) {
+      if (words[0] == "update") {
+        client_.update(words.at(1), words.at(2), words.at(3), words.at(4), done);
+        return;
+      }
+      const auto add = [&](const std::string& sum) {
+        return std::to_string(std::stoll(sum) + std::stoll(words.at(3)));
+      };
+      client_.update(words.at(1), words.at(2), add, done);
+    };
+    return call<Revision>(
+        start, [](const Revision& made) { return std::to_string(made.version) + " " + made.tag; });
   }
 
   std::string status(const Owned& object) {

@@ -44,6 +44,10 @@ internal sealed class Adapter(Client client)
 
     private static string Shown(Snapshot saved) => $"{saved.Version} {Encoding.UTF8.GetString(saved.State)}";
 
+    private static string Shown(Updated made) => $"{made.Version} {made.Tag}";
+
+    private static long Number(string text) => long.Parse(text, CultureInfo.InvariantCulture);
+
     private static async Task<object> Nothing(Task call)
     {
         await call;
@@ -75,9 +79,13 @@ internal sealed class Adapter(Client client)
         ["write-all", var id, var state, var other, var its] =>
             await Nothing(client.WriteAllAsync(held[id].Saving(Bytes(state)), held[other].Saving(Bytes(its)))),
         ["post", var type, var id, var key, var ms, var body] =>
-            await client.PostAsync(type, id, key, DateTimeOffset.FromUnixTimeMilliseconds(long.Parse(ms, CultureInfo.InvariantCulture)), Bytes(body))
+            await client.PostAsync(type, id, key, DateTimeOffset.FromUnixTimeMilliseconds(Number(ms)), Bytes(body))
                 ? "new" : "repeat",
         ["look", var type, var id] => Shown(await client.LookAsync(type, id)),
+        ["tag", var type, var id] => (await client.LookAsync(type, id)).Tag,
+        ["update", var type, var id, var tag, var state] => Shown(await client.UpdateAsync(type, id, tag, Bytes(state))),
+        ["add", var type, var id, var amount] =>
+            Shown(await client.UpdateAsync(type, id, sum => Bytes($"{Number(Encoding.UTF8.GetString(sum)) + Number(amount)}"))),
         _ => throw new ArgumentException("no such command: " + string.Join(' ', words)),
     };
 

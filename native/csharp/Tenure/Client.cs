@@ -19,6 +19,7 @@ namespace Tenure
         private readonly Dispatcher dispatcher;
         private readonly ulong handle;
         private readonly bool polled;
+        private readonly TimeSpan timeout;
         private readonly TaskCompletionSource<bool> ended;
 
         // One thread takes events at a time, so that an object is known before its notices come. The game's code
@@ -28,7 +29,7 @@ namespace Tenure
         /// <summary>Throws if the options are bad. It does not wait for a host.</summary>
         public Client(Options options)
         {
-            polled = options.Polled;
+            (polled, timeout) = (options.Polled, options.Timeout);
             dispatcher = new Dispatcher(polled);
             ended = dispatcher.Notice<bool>();
             var call = dispatcher.Expect();
@@ -181,6 +182,26 @@ namespace Tenure
             var (type, name) = (pins.Text(className), pins.Text(id));
             var call = dispatcher.Expect<Snapshot>(Snapshot.Of);
             return dispatcher.Started(call, Native.Look(handle, type, name, call.Tag));
+        }
+
+        /// <summary>
+        /// Changes an object that has no owner, where it lies. The function runs again after each conflict until the
+        /// timeout, so it must do nothing else. After <see cref="ErrorCode.Unknown"/> its last result may have been
+        /// saved. If the token cancels the task, nothing was.
+        /// </summary>
+        public Task<Updated> UpdateAsync(string className, string id, Func<byte[], byte[]> change, CancellationToken cancel = default) =>
+            UpdateLoop.Run(this, className, id, change, timeout, polled, cancel);
+
+        /// <summary>
+        /// The same in one try, with the tag of a look or of the update before. <see cref="ErrorCode.Conflict"/> says
+        /// that the object was changed, activated or moved since then.
+        /// </summary>
+        public Task<Updated> UpdateAsync(string className, string id, string tag, byte[] state)
+        {
+            using var pins = new Pins();
+            var (type, name, seen, next) = (pins.Text(className), pins.Text(id), pins.Text(tag), pins.Bytes(Arguments.Given(state)));
+            var call = dispatcher.Expect<Updated>(Updated.Of);
+            return dispatcher.Started(call, Native.Update(handle, type, name, seen, next, call.Tag));
         }
 
         /// <summary>

@@ -77,6 +77,7 @@ namespace Tenure
             internal UIntPtr LetterCount;
             internal ulong* Objects;
             internal UIntPtr ObjectCount;
+            internal Bytes StateTag;
         }
 
         [StructLayout(LayoutKind.Sequential)]
@@ -156,6 +157,9 @@ namespace Tenure
 
         [DllImport(Library, EntryPoint = "tenure_look", CallingConvention = C)]
         internal static extern ErrorCode Look(ulong client, Bytes className, Bytes id, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_update", CallingConvention = C)]
+        internal static extern ErrorCode Update(ulong client, Bytes className, Bytes id, Bytes stateTag, Bytes state, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_delete_with_letters", CallingConvention = C)]
         internal static extern ErrorCode DeleteWithLetters(ulong handle, ulong tag);

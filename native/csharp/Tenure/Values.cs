@@ -5,13 +5,29 @@ namespace Tenure
     /// <summary>A state, and its version: 0 for a new object, and one more for each acknowledged write.</summary>
     public readonly struct Snapshot
     {
-        internal Snapshot(ulong version, byte[] state) => (Version, State) = (version, state);
+        internal Snapshot(ulong version, byte[] state, string tag = "") => (Version, State, Tag) = (version, state, tag);
 
         public ulong Version { get; }
 
         public byte[] State { get; }
 
-        internal static Snapshot Of(Dispatcher _, in Native.Event done) => new Snapshot(done.Version, done.State.ToArray());
+        /// <summary>Only from a look: names what was seen, for an update.</summary>
+        public string Tag { get; }
+
+        internal static Snapshot Of(Dispatcher _, in Native.Event done) =>
+            new Snapshot(done.Version, done.State.ToArray(), done.StateTag.ToText());
+    }
+
+    /// <summary>What an update made.</summary>
+    public readonly struct Updated
+    {
+        private Updated(ulong version, string tag) => (Version, Tag) = (version, tag);
+
+        public ulong Version { get; }
+
+        public string Tag { get; }
+
+        internal static Updated Of(Dispatcher _, in Native.Event done) => new Updated(done.Version, done.StateTag.ToText());
     }
 
     /// <summary>A letter in an inbox.</summary>

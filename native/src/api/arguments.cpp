@@ -200,6 +200,21 @@ Request post_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes key, ui
   return request;
 }
 
+Request update_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes state_tag,
+                    tenure_bytes state) {
+  if (state_tag.size == 0) {
+    throw Refusal(TENURE_UNAVAILABLE,
+                  "the tag is empty, as a look's is until every host of the group runs release "
+                  "0.5.0; `tenure status` shows which do not");
+  }
+  Request request;
+  Update& update = *request.mutable_update();
+  name_from(class_name, id, *update.mutable_of());
+  update.set_tag(text_from(state_tag, "a tag", core::kMaxIdBytes));
+  update.set_state(state_from(state));
+  return request;
+}
+
 Request look_from(tenure_bytes class_name, tenure_bytes id) {
   Request request;
   name_from(class_name, id, *request.mutable_look());

@@ -54,5 +54,7 @@ void require_to_fit(size_t transaction_bytes);
 Request post_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes key, uint64_t issued_at_ms,
                   tenure_bytes body);
 Request look_from(tenure_bytes class_name, tenure_bytes id);
+Request update_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes state_tag,
+                    tenure_bytes state);
 
 }  // namespace tenure::api

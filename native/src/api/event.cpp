@@ -32,7 +32,11 @@ Event::Outcome Event::Outcome::of(Response verdict) {
   if (verdict.has_written()) {
     outcome.saved.version = verdict.written().version();
     if (verdict.written().relaxed()) outcome.flags = TENURE_RELAXED;
+  } else if (verdict.has_updated()) {
+    outcome.saved.version = verdict.updated().version();
+    outcome.state_tag = verdict.updated().tag();
   } else if (verdict.has_contents()) {
+    outcome.state_tag = verdict.contents().tag();
     outcome.saved.version = verdict.contents().version();
     outcome.saved.state =
         std::make_shared<std::string>(std::move(*verdict.mutable_contents()->mutable_state()));
@@ -71,6 +75,7 @@ tenure_event Event::view() const {
   view.flags = outcome.flags;
   view.loss = static_cast<int32_t>(loss);
   view.retry_after_ms = why.retry_after_ms();
+  view.state_tag = view_of(outcome.state_tag);
   view.part = why.part();
   view.letters = outcome.letters.data();
   view.letter_count = outcome.letters.size();

@@ -18,6 +18,7 @@ struct Event {
 
     std::optional<Failure> failure;
     core::Saved saved;
+    std::string state_tag;
     /// The views point into the inbox.
     std::shared_ptr<const Inbox> inbox;
     std::vector<tenure_letter> letters;

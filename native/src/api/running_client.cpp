@@ -78,6 +78,7 @@ void RunningClient::start(const EventPtr& call) {
                              ending(call));
     case TENURE_CALL_POST:
     case TENURE_CALL_LOOK:
+    case TENURE_CALL_UPDATE:
       return core_->ask(std::exchange(call->request, nullptr), ending(call));
     case TENURE_CALL_WRITE:
     case TENURE_CALL_WRITE_AND_RELEASE:

@@ -297,6 +297,13 @@ tenure_code tenure_look(tenure_client client, tenure_bytes class_name, tenure_by
   return guarded([&] { ask(client, TENURE_CALL_LOOK, tag, api::look_from(class_name, id)); });
 }
 
+tenure_code tenure_update(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                          tenure_bytes state_tag, tenure_bytes state, uint64_t tag) {
+  return guarded([&] {
+    ask(client, TENURE_CALL_UPDATE, tag, api::update_from(class_name, id, state_tag, state));
+  });
+}
+
 tenure_code tenure_free(tenure_object object) {
   return guarded([&] {
     const auto freed = live(Objects::all().remove(object));

@@ -106,6 +106,12 @@ void Call::attempt() {
                              "group runs release 0.4.0; `tenure status` shows which do not"));
     return;
   }
+  if (session_->api_level() < kUpdatesLevel && kind_ == Request::kUpdate) {
+    attempt->answered(failed(UNAVAILABLE,
+                             "this call begins once every host of the group runs release 0.5.0; "
+                             "`tenure status` shows which do not"));
+    return;
+  }
   const Duration timeout =
       std::min(link.health().attempt_timeout(attempt->sent_at), deadline() - attempt->sent_at);
   link.send({std::move(next), timeout, std::move(attempt)});
@@ -139,7 +145,9 @@ bool Call::worth_repeating(Duration delay) {
   if (is_save(kind_) && !unsure_ && last_.code() == OVERLOADED) {
     delay += std::min(kAttemptTimeout, context().options.timeout / 3);
   }
-  return !concluded_ && context().now() + delay < deadline() && needed() && session_->valid();
+  // An update that stopped with the session would stay unknown, though it needs none.
+  return !concluded_ && context().now() + delay < deadline() && needed() &&
+         (session_->valid() || kind_ == Request::kUpdate);
 }
 
 void Call::back_off(const Attempt& failed) {
@@ -182,7 +190,8 @@ void Call::repeat_with_new_position() {
 }
 
 void Call::give_up() {
-  if (unsure_) {
+  const bool settled = kind_ == Request::kUpdate && last_.code() == CONFLICT;
+  if (unsure_ && !settled) {
     conclude(failed(after_unknown(last_)));
   } else if (last_.code() == UNKNOWN) {
     conclude(failed(UNAVAILABLE, last_.message()));

@@ -4,6 +4,7 @@
 
 #include "core/call.h"
 #include "core/failures.h"
+#include "core/saves.h"
 
 namespace tenure::core {
 namespace {
@@ -25,7 +26,8 @@ Client::Client(Ports& ports, Options options)
                  if (session && notice.has_wanted()) session->wanted(notice.wanted());
                  if (session && notice.has_mail()) session->mail(notice.mail());
                }),
-      keeper_(context_) {}
+      keeper_(context_),
+      updating_(ports) {}
 
 void Client::await_session(const Reply& reply) {
   keeper_.with_session({context_.deadline(), [reply](Session&) { reply(succeeded()); },
@@ -80,13 +82,17 @@ void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
 
 void Client::ask(const std::shared_ptr<Request>& request, const Reply& reply) {
   const Time deadline = context_.deadline();
-  const Reply told = request->has_post() ? context_.saves.track(to_poster(reply)) : reply;
-  const auto start = [request, told, deadline](Session& session) {
-    const ObjectRef& about = request->has_post() ? request->post().to() : request->look();
+  Reply told = request->has_post() ? context_.saves.track(to_poster(reply)) : reply;
+  if (request->has_update()) {
+    request->mutable_update()->set_writer(context_.options.label);
+    told = context_.saves.track(updating_.begin(*request->mutable_update(), reply));
+  }
+  const auto start = [this, request, told, deadline](Session& session) {
+    const ObjectRef& about = addressee(*request);
     const auto finish = [told](Response verdict, const Failure&) { told(std::move(verdict)); };
     std::make_shared<FixedCall>(session.shared_from_this(),
                                 ObjectName(about.class_name(), about.id()), request, deadline,
-                                finish, [] { return true; })
+                                finish, [this] { return !ending_; })
         ->start();
   };
   keeper_.with_session({deadline, start, [told](Failure why) { told(failed(std::move(why))); }});

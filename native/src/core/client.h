@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/joint_claim.h"
+#include "core/updating.h"
 
 namespace tenure::core {
 
@@ -24,7 +25,7 @@ class Client {
   /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It
   /// fails only if the request itself is wrong.
   void prefetch(const ObjectName& name, bool create, const Reply& reply);
-  /// Makes a post or a look, about an object that the client need not own.
+  /// Makes a post, look or update, about an object that the client need not own.
   void ask(const std::shared_ptr<Request>& request, const Reply& reply);
   /// Lets the writes and deletes under way finish, and then ends the session. Call it once.
   void close(const Task& done);
@@ -35,6 +36,7 @@ class Client {
  private:
   Context context_;
   SessionKeeper keeper_;
+  Updating updating_;
   size_t open_claims_ = 0;
   bool ending_ = false;
 };

@@ -43,6 +43,7 @@ struct Outgoing {
   size_t state_bytes() const {
     if (request->has_transact()) return request->transact().ByteSizeLong();
     if (request->has_post()) return request->post().ByteSizeLong();
+    if (request->has_update()) return request->update().state().size();
     return request->mint().state().size() + request->write().state().size();
   }
 };

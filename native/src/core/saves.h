@@ -23,6 +23,15 @@ inline bool needs_transfers_level(Request::CallCase kind) {
          kind == Request::kLook;
 }
 
+/// The same for updates.
+constexpr uint32_t kUpdatesLevel = 4;
+
+/// The object of a post, look or update.
+inline const ObjectRef& addressee(const Request& request) {
+  if (request.has_post()) return request.post().to();
+  return request.has_update() ? request.update().of() : request.look();
+}
+
 /// An empty one if the request is no save.
 inline const Write& write_of(const Request& request) {
   return request.has_transact() ? request.transact().parts(0).write() : request.write();

@@ -40,7 +40,8 @@ class EventLoop final : public core::Ports {
   asio::io_context io_{1};
   const std::unique_ptr<CertificateFile> certificate_;
   Names names_;
-  std::mt19937_64 random_{std::random_device()()};
+  /// Keys of updates come from it, so 32 bits of seed would be too few for a large fleet.
+  std::mt19937_64 random_{uint64_t{std::random_device()()} << 32 | std::random_device()()};
 };
 
 }  // namespace tenure::net

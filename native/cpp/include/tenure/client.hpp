@@ -6,6 +6,7 @@
 #include "tenure/dispatcher.hpp"
 #include "tenure/owned.hpp"
 #include "tenure/party.hpp"
+#include "tenure/updater.hpp"
 #include "tenure/values.hpp"
 
 namespace tenure {
@@ -171,12 +172,22 @@ class Client {
 
   /// An object's last saved state. It is neither owned, moved nor disturbed.
   void look(std::string_view class_name, std::string_view id, Callback<Snapshot> done) {
-    dispatcher_->start(
-        std::move(done),
-        [&](uint64_t tag) {
-          return tenure_look(handle_, detail::bytes_of(class_name), detail::bytes_of(id), tag);
-        },
-        detail::snapshot_of);
+    updater(class_name, id).look(std::move(done));
+  }
+
+  /// Changes an object that has no owner, where it lies. `change` runs inside poll, and again after
+  /// each conflict until the timeout, so it must do nothing else. After TENURE_UNKNOWN its last
+  /// result may have been saved.
+  void update(std::string_view class_name, std::string_view id, const Change& change,
+              const Callback<Revision>& done) {
+    const std::chrono::milliseconds timeout(closing_ms_ - kGoodbyeMs);
+    updater(class_name, id).repeat(std::chrono::steady_clock::now() + timeout, change, done);
+  }
+
+  /// The same in one try, with the tag of a look or of the update before. See tenure_update.
+  void update(std::string_view class_name, std::string_view id, std::string_view tag,
+              std::string_view state, Callback<Revision> done) {
+    updater(class_name, id).update(tag, state, std::move(done));
   }
 
   /// Ends all ownership at once, and the session after the writes under way. Go on polling until
@@ -194,6 +205,10 @@ class Client {
       std::shared_ptr<detail::Dispatcher> dispatcher = std::make_shared<detail::Dispatcher>(),
       tenure_client handle = 0) noexcept
       : closing_ms_(closing_ms), dispatcher_(std::move(dispatcher)), handle_(handle) {}
+
+  detail::Updater updater(std::string_view class_name, std::string_view id) const {
+    return {dispatcher_, handle_, std::string(class_name), std::string(id)};
+  }
 
   template <typename Begin>
   Ticket start_claim(Callback<Owned> done, Begin begin) {

@@ -44,7 +44,7 @@ class Owned {
   /// As granted or last acknowledged, which may be by a write whose callback has yet to run.
   Snapshot snapshot() const {
     const tenure_object_info info = describe();
-    return {info.version, detail::copy_of(info.state)};
+    return {info.version, detail::copy_of(info.state), {}};
   }
 
   /// After TENURE_UNKNOWN the state may have been saved: see tenure_write.

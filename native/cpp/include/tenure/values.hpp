@@ -139,6 +139,14 @@ struct Prefetched {
 struct Snapshot {
   uint64_t version = 0;
   std::string state;
+  /// Only from a look: names what was seen, for Client::update.
+  std::string tag;
+};
+
+/// What an update made.
+struct Revision {
+  uint64_t version = 0;
+  std::string tag;
 };
 
 /// A letter in an inbox.
@@ -161,7 +169,7 @@ struct Delivered {
 namespace detail {
 
 inline Snapshot snapshot_of(const tenure_event& event) {
-  return {event.version, copy_of(event.state)};
+  return {event.version, copy_of(event.state), copy_of(event.state_tag)};
 }
 
 }  // namespace detail

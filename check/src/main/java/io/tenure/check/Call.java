@@ -67,6 +67,9 @@ public record Call(
     /** A read with no hold, and so with no epoch. */
     @JsonProperty("look")
     LOOK,
+    /** A write with no owner. Its epoch and version are one above its tag's. */
+    @JsonProperty("update")
+    UPDATE,
     @JsonProperty("release")
     RELEASE,
     @JsonProperty("delete")
@@ -201,6 +204,11 @@ public record Call(
     return op == kind && ok();
   }
 
+  /** Whether it brings a state. */
+  public boolean saves() {
+    return op == Op.WRITE || op == Op.UPDATE;
+  }
+
   public boolean mayHaveHappened() {
     return ok() || outcome.equals(UNKNOWN) || outcome.equals(PENDING);
   }
@@ -214,7 +222,7 @@ public record Call(
 
   /** A success that vouches for an epoch, a version and a state. */
   boolean showsState() {
-    return ok() && (op == Op.ACTIVATE || op == Op.WRITE || op == Op.READ);
+    return ok() && (op == Op.ACTIVATE || saves() || op == Op.READ);
   }
 
   /** The high bits of the epoch, which rise only when a lost object starts again. */

@@ -24,7 +24,7 @@ public interface OlderCopies {
             .filter(precedes)
             .toList();
     return calls.stream()
-        .filter(call -> call.showsState() || (call.op() == Op.WRITE && call.mayHaveHappened()))
+        .filter(call -> call.showsState() || (call.saves() && call.mayHaveHappened()))
         .filter(call -> call.version() == answer.version() && call.state() == answer.state())
         .filter(precedes)
         .anyMatch(kept -> mayUndoAllAfter(kept, acknowledged, answer));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +53,21 @@ final class Succession {
       if (tenancy.stream().anyMatch(call -> call.ok(Op.ACTIVATE)) && !goesOnFromOlderCopy(first)) {
         checkInherited(first);
       }
+      if (first.op() == Op.UPDATE) {
+        checkUpdated(first);
+      }
       checkWritten(tenancy, known);
       checkReleased(tenancy);
       last = known.lastEntry().getValue();
       long settled = last.version();
       unsettled =
-          tenancy.stream().filter(call -> mayWrite(call) && call.version() > settled).toList();
+          tenancy.stream()
+              .filter(call -> call.op() == Op.WRITE && mayWrite(call) && call.version() > settled)
+              .toList();
       deleted = null;
       maybeDeleted = false;
+    } else {
+      tenancy.stream().filter(call -> call.op() == Op.UPDATE).forEach(this::noteUnknownUpdate);
     }
     for (Call call : tenancy) {
       if (call.op() == Op.DELETE && call.mayHaveHappened()) {
@@ -124,6 +132,33 @@ final class Succession {
     }
   }
 
+  /** It must follow the version that the owner before it left. A loss begins an era. */
+  private void checkUpdated(Call update) {
+    if (last == null || update.era() > last.era()) {
+      return;
+    }
+    long before = update.version() - 1;
+    boolean follows =
+        (before == 0 && maybeDeleted && !update.minted())
+            || (deleted == null
+                && (last.version() == before
+                    || unsettled.stream().anyMatch(write -> write.version() == before)));
+    if (!follows) {
+      findings.add(Promise.WRITTEN_NEVER_LOST, deleted != null ? deleted : last, update);
+    }
+  }
+
+  /** If its tag is from after a delete, some claim has made the object again, unheard. */
+  private void noteUnknownUpdate(Call update) {
+    if (!update.mayHaveHappened()) {
+      return;
+    }
+    if (deleted != null && update.epoch() - 1 > deleted.epoch()) {
+      deleted = null;
+    }
+    unsettled = Stream.concat(unsettled.stream(), Stream.of(update)).toList();
+  }
+
   /** Every state past the first must be this owner's own write, with no version skipped. */
   private void checkWritten(List<Call> tenancy, NavigableMap<Long, Call> known) {
     var writes = new TreeMap<Long, List<Call>>();
@@ -182,7 +217,7 @@ final class Succession {
   }
 
   private static boolean mayWrite(Call call) {
-    return call.op() == Op.WRITE && call.mayHaveHappened();
+    return call.saves() && call.mayHaveHappened();
   }
 
   private static boolean same(Call one, Call other) {

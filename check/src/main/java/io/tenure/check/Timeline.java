@@ -84,7 +84,7 @@ final class Timeline {
         (call.op() == Op.DELETE && call.epoch() >= floor.epoch())
             || (call.acceptLoss() && (!call.ok() || call.epoch() > floor.epoch()));
     return (empties && look.version() == 0 && look.state() == 0)
-        || ((call.showsState() || call.op() == Op.WRITE)
+        || ((call.showsState() || call.saves())
             && call.version() == look.version()
             && call.state() == look.state()
             && BY_VERSION.compare(call, floor) >= 0);

@@ -332,6 +332,37 @@ class CheckerTest {
     assertThat(brokenBy.apply(grant(nextEra, 2, 99))).containsExactly(Promise.ONLY_WRITES_APPEAR);
   }
 
+  @Test
+  void anUpdateFollowsTheLastVersionUnderAnEpochOfItsOwn() {
+    Call first = grant(1, 0, 0);
+    Call saved = write(1, 1, 11, OK);
+    Call made = update(2, 2, 22, OK);
+    assertThat(broken(first, saved, made, look(2, 22), grant(3, 2, 22))).isEmpty();
+    assertThat(broken(first, saved, update(2, 2, 22, UNKNOWN), grant(3, 2, 22))).isEmpty();
+    assertThat(broken(first, saved, update(2, 2, 22, UNKNOWN), grant(2, 1, 11))).isEmpty();
+
+    assertThat(broken(first, saved, made, grant(3, 1, 11)))
+        .containsExactly(Promise.OWNER_SEES_EVERYTHING);
+    assertThat(broken(first, saved, made, look(1, 11)))
+        .containsExactly(Promise.OWNER_SEES_EVERYTHING);
+    assertThat(broken(first, saved, update(2, 1, 22, OK)))
+        .containsExactly(Promise.WRITTEN_NEVER_LOST);
+    assertThat(broken(first, saved, made, update(2, 2, 33, OK)))
+        .containsExactly(Promise.ONE_STATE_PER_VERSION);
+    assertThat(broken(first, saved, made, write(1, 2, 33, OK)))
+        .contains(Promise.STALE_EPOCH_REJECTED);
+    assertThat(broken(first, saved, update(2, 2, 22, "CONFLICT"), grant(3, 2, 22)))
+        .containsExactly(Promise.ONLY_WRITES_APPEAR);
+  }
+
+  private Call update(long epoch, long version, long state, String outcome) {
+    now += 10;
+    return Call.begin(Op.UPDATE, "item", id, 0, now)
+        .under(epoch)
+        .with(version, state)
+        .ended(now + 5, outcome);
+  }
+
   private Call look(long version, long state) {
     return call(Op.LOOK, 0, version, state, OK);
   }

@@ -123,6 +123,10 @@ abstract class Call {
       attempt.accept(Failures.response(Failures.NO_TRANSFERS_YET));
       return;
     }
+    if (request.hasUpdate() && !session.hasUpdates()) {
+      attempt.accept(Failures.response(ErrorCode.UNAVAILABLE, Requests.NOT_YET_0_5));
+      return;
+    }
     link.send(request, Math.min(link.attemptNanos(), deadline() - attempt.sentAt), attempt);
   }
 
@@ -151,7 +155,8 @@ abstract class Call {
   }
 
   final void giveUp() {
-    if (unsure) {
+    boolean settled = kind == Request.CallCase.UPDATE && last.getCode() == ErrorCode.CONFLICT;
+    if (unsure && !settled) {
       conclude(Failures.response(Repeats.afterUnknown(last)));
     } else if (last.getCode() == ErrorCode.UNKNOWN) {
       conclude(Failures.response(ErrorCode.UNAVAILABLE, last.getMessage()));

@@ -6,6 +6,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -15,6 +16,7 @@ import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Updated;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class ClientCore {
 
   private final Context context;
   private final SessionKeeper keeper;
+  private final Updating updating;
   private int openClaims;
   private int openMints;
   private boolean closing;
@@ -44,6 +47,7 @@ public final class ClientCore {
             router,
             new RetryBudget(ports));
     keeper = new SessionKeeper(context);
+    updating = new Updating(context, keeper);
     keeper.open();
   }
 
@@ -159,6 +163,22 @@ public final class ClientCore {
         name,
         Request.newBuilder().setLook(name),
         callback.from(Response::getContents));
+  }
+
+  /** Saves the next version of an object that has no owner, if it is as the tag says. */
+  public void update(
+      String className, String id, String tag, ByteString state, Callback<Updated> callback) {
+    if (!Ids.isUnicode(id)) {
+      callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
+    } else if (state.size() > Limits.STATE_BYTES) {
+      callback.failed(Failures.tooLarge(state));
+    } else if (tag.isEmpty()) {
+      callback.failed(Failures.NO_TAG);
+    } else if (Tag.parse(tag).isEmpty()) {
+      callback.failed(Failures.of(ErrorCode.INVALID, Tag.MALFORMED));
+    } else {
+      updating.start(new ObjectName(className, id), tag, state, callback);
+    }
   }
 
   /** Ends the session and with it all ownership. Calls under way fail, as unknown if sent. */

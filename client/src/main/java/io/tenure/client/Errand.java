@@ -4,8 +4,9 @@ import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 
-/** A post or a look: a call about an object that the client need not own. */
+/** A post, look or update: a call about an object that the client need not own. */
 final class Errand extends Call {
+  private final SessionKeeper keeper;
   private final Request.Builder request;
   private final Callback<Response> callback;
 
@@ -16,6 +17,7 @@ final class Errand extends Call {
       Request.Builder request,
       Callback<Response> callback) {
     super(session, new ObjectName(name.getClassName(), name.getId()), deadline);
+    keeper = session.keeper();
     this.request = request;
     this.callback = callback;
   }
@@ -36,6 +38,12 @@ final class Errand extends Call {
   @Override
   Request.Builder request() {
     return request;
+  }
+
+  /** An update that stopped with the session would stay unknown, though it needs none. */
+  @Override
+  boolean needed() {
+    return request.hasUpdate() ? !keeper.closed() : super.needed();
   }
 
   @Override

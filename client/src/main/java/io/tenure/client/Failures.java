@@ -16,6 +16,12 @@ final class Failures {
           "letters, posts, looks and atomic writes begin once every host of the group runs release"
               + " 0.4.0; `tenure status` shows which do not");
 
+  static final Failure NO_TAG =
+      of(
+          ErrorCode.UNAVAILABLE,
+          "the tag is empty, as a look's is until every host of the group runs release 0.5.0;"
+              + " `tenure status` shows which do not");
+
   private Failures() {}
 
   static Failure of(ErrorCode code, String message) {

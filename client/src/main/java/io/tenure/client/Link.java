@@ -79,6 +79,7 @@ final class Link implements Connection.Listener {
             case READ, LOOK -> response.hasContents();
             case TRANSACT -> response.hasWritten();
             case INBOX -> response.hasInbox();
+            case UPDATE -> response.hasUpdated();
             case POST -> response.hasPosted();
             case OPEN_SESSION, RENEW -> response.hasLease();
             case ROUTES -> response.hasRoutes();

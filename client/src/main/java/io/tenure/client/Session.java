@@ -79,6 +79,10 @@ final class Session {
     return apiLevel >= Requests.TRANSFERS_LEVEL;
   }
 
+  boolean hasUpdates() {
+    return apiLevel >= Requests.LEVEL_OF_0_5;
+  }
+
   long nextRequest() {
     return ++lastRequest;
   }

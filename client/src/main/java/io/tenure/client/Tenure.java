@@ -3,7 +3,9 @@ package io.tenure.client;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Written;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class Tenure implements AutoCloseable {
   private final Bridge bridge;
   private final ClientCore core;
+  private final Duration timeout;
   private final AtomicBoolean closing = new AtomicBoolean();
 
   Tenure(Options options, EventLoop loop) {
+    timeout = options.timeout();
     bridge = new Bridge(loop);
     core = CompletableFuture.supplyAsync(() -> new ClientCore(loop, options), loop).join();
     loop.onCrash(this::crashed);
@@ -273,6 +278,47 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     return bridge.call((Callback<Contents> done) -> core.look(className, id, done), seen -> seen);
+  }
+
+  /**
+   * Changes an object that has no owner, where it lies. The function gets the last saved state, and
+   * runs again after each conflict until the timeout, so it must do nothing else. It runs on a
+   * thread of the library's.
+   *
+   * @throws TenureException with {@code OWNED} if the object has an owner, {@code CONFLICT} if
+   *     rivals kept coming first, and {@code UNKNOWN} if the last result may have been saved
+   */
+  public Updated update(String className, String id, UnaryOperator<byte[]> change) {
+    return bridge.await(() -> updateAsync(className, id, change));
+  }
+
+  /** If the future is given up, no further update is sent. One that is under way may be saved. */
+  public CompletableFuture<Updated> updateAsync(
+      String className, String id, UnaryOperator<byte[]> change) {
+    Objects.requireNonNull(change, "change");
+    return new UpdateLoop(this, new ObjectName(className, id), change, bridge::runStep, timeout)
+        .start();
+  }
+
+  /**
+   * The same in one try.
+   *
+   * @param tag from a {@link #look}, or from the update before
+   * @throws TenureException with {@code CONFLICT} if the object was changed, activated or moved
+   *     since then
+   */
+  public Updated update(String className, String id, String tag, byte[] state) {
+    return bridge.await(() -> updateAsync(className, id, tag, state));
+  }
+
+  public CompletableFuture<Updated> updateAsync(
+      String className, String id, String tag, byte[] state) {
+    Objects.requireNonNull(className, "className");
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(tag, "tag");
+    ByteString copy = ByteString.copyFrom(state);
+    return bridge.call(
+        (Callback<Updated> done) -> core.update(className, id, tag, copy, done), made -> made);
   }
 
   /**

@@ -15,6 +15,10 @@ public final class Requests {
   /** A lease states this once every host of the group serves the calls of release 0.5.0. */
   public static final int LEVEL_OF_0_5 = 4;
 
+  public static final String NOT_YET_0_5 =
+      "this call begins once every host of the group runs release 0.5.0; `tenure status` shows"
+          + " which do not";
+
   private Requests() {}
 
   /** The size of the states and letters that it carries. */
@@ -22,6 +26,7 @@ public final class Requests {
     return switch (request.getCallCase()) {
       case MINT -> request.getMint().getState().size();
       case TRANSACT -> request.getTransact().getSerializedSize();
+      case UPDATE -> request.getUpdate().getState().size();
       case POST -> request.getPost().getBody().size();
       default -> request.getWrite().getState().size();
     };
@@ -36,6 +41,20 @@ public final class Requests {
     return switch (request.getCallCase()) {
       case TRANSACT, INBOX, POST, LOOK -> true;
       default -> false;
+    };
+  }
+
+  /** Whether the call has no session, and goes to its object wherever that is. */
+  public static boolean isSessionless(RequestOrBuilder request) {
+    return request.hasPost() || request.hasLook() || request.hasUpdate();
+  }
+
+  /** The object of such a call. */
+  public static ObjectRef addressee(RequestOrBuilder request) {
+    return switch (request.getCallCase()) {
+      case POST -> request.getPost().getTo();
+      case UPDATE -> request.getUpdate().getOf();
+      default -> request.getLook();
     };
   }
 

@@ -198,7 +198,7 @@ public final class CertsCommand implements Subcommand {
               required = true,
               split = ",",
               paramLabel = "USE",
-              description = "Any of own, look and post.")
+              description = "Any of own, look, post and update.")
           List<Rights.Use> uses,
       @Option(
               names = "--class",

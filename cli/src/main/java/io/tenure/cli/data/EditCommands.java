@@ -1,6 +1,7 @@
 package io.tenure.cli.data;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.protocol.Limits;
@@ -34,15 +35,19 @@ abstract class EditCommands implements Callable<Integer> {
 
   long take(Visit visit, boolean create) {
     long version = visit.take(create && (ifVersion == null || ifVersion == 0));
+    requireExpected(version);
+    return version;
+  }
+
+  void requireExpected(long version) {
     if (ifVersion != null && ifVersion != version) {
       throw CommandFailure.refused(
           "%s is at version %d, so it was not changed; look at it again"
               .formatted(Output.oneLine(name), version));
     }
-    return version;
   }
 
-  @Command(name = "write", description = "Takes an object from any owner, and saves a new state.")
+  @Command(name = "write", description = "Saves a new state. A free object stays where it is, and an owned one is taken.")
   static final class Write extends EditCommands {
     @Parameters(index = "1", paramLabel = "FILE", description = "The state's bytes.")
     Path file;
@@ -53,14 +58,24 @@ abstract class EditCommands implements Callable<Integer> {
     @Override
     public Integer call() {
       byte[] state = read();
-      try (var visit = new Visit(host.client(), ObjectName.parse(name))) {
+      HostClient client = host.client();
+      ObjectName object = ObjectName.parse(name);
+      long version =
+          new InPlace(client, object)
+              .write(state, this::requireExpected)
+              .orElseGet(() -> takeAndWrite(client, object, state));
+      out.print(
+          new Report(name, version),
+          () -> Output.oneLine(name) + " is saved as version " + version);
+      return 0;
+    }
+
+    private long takeAndWrite(HostClient client, ObjectName object, byte[] state) {
+      try (var visit = new Visit(client, object)) {
         long version = take(visit, create) + 1;
         visit.write(state);
-        out.print(
-            new Report(name, version),
-            () -> Output.oneLine(name) + " is saved as version " + version);
+        return version;
       }
-      return 0;
     }
 
     private byte[] read() {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** An operator's hold on one object: an ordinary take, in a session of its own. */
 public final class Visit implements AutoCloseable {
+  static final String LABEL = "operator " + System.getProperty("user.name");
   private static final int TAKE_MS = 60_000;
 
   private final HostClient host;
@@ -45,15 +46,14 @@ public final class Visit implements AutoCloseable {
 
   /** A host without TLS may want its group named. Like every command, this means the host's own. */
   private static Opened open(HostClient host) {
-    String label = "operator " + System.getProperty("user.name");
     try {
-      return host.post("/v1/sessions", Map.of("label", label), Opened.class);
+      return host.post("/v1/sessions", Map.of("label", LABEL), Opened.class);
     } catch (CommandFailure refused) {
       String group = refused.code() == ErrorCode.INVALID ? host.group() : null;
       if (group == null) {
         throw refused;
       }
-      return host.post("/v1/sessions", Map.of("label", label, "group", group), Opened.class);
+      return host.post("/v1/sessions", Map.of("label", LABEL, "group", group), Opened.class);
     }
   }
 

@@ -11,6 +11,7 @@ import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Updated;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -136,8 +137,22 @@ public final class JavaAdapter {
         Contents seen = tenure.look(words.get(1), words.get(2));
         yield seen.getVersion() + " " + seen.getState().toStringUtf8();
       }
+      case "tag" -> tenure.look(words.get(1), words.get(2)).getTag();
+      case "update" ->
+          shown(tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4)));
+      case "add" ->
+          shown(tenure.update(words.get(1), words.get(2), sum -> plus(sum, words.get(3))));
       default -> throw new IllegalArgumentException("no such command: " + words);
     };
+  }
+
+  private static String shown(Updated made) {
+    return made.getVersion() + " " + made.getTag();
+  }
+
+  private static byte[] plus(byte[] sum, String amount) {
+    return Long.toString(Long.parseLong(new String(sum, UTF_8)) + Long.parseLong(amount))
+        .getBytes(UTF_8);
   }
 
   private static byte[] bytes(List<String> words, int index) {

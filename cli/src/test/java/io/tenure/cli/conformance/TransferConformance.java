@@ -13,6 +13,7 @@ import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Update;
 import java.io.IOException;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -246,6 +248,88 @@ abstract class TransferConformance extends Conformance {
     assertThat(owners).allMatch(Owned::isOwned);
     owners.reversed().forEach(owner -> owner.writeAndRelease("last".getBytes(UTF_8)));
     assertThat(answer.join()).isEqualTo("ok 1 1");
+  }
+
+  @Case
+  void updatesOnceThoughItsAnswerIsLostAndChainsOnTheNewTag() {
+    String tag = tagOfSaved("1");
+    assertRepeatedUnchanged(Response::hasUpdated, update(tag, "2"));
+    assertThat(client.ask(update(tag, "2"))).as("a rival's").isEqualTo("error CONFLICT");
+    String made = client.ask("add inventory", id, "5");
+    assertThat(made).startsWith("ok 3 ");
+    assertThat(client.ask(update(made.substring("ok 3 ".length()), "8"))).startsWith("ok 4 ");
+    assertThat(activate("fail")).isEqualTo("ok 4 8");
+  }
+
+  @Case
+  void updatesNothingThatIsOwnedAbsentOrActivatedSinceTheLook() {
+    String tag = tagOfSaved("1");
+    try (Owned owner = own(id)) {
+      owner.write("2".getBytes(UTF_8));
+      assertThat(client.ask("add inventory", id, "5")).isEqualTo("error OWNED");
+      assertThat(owner.read()).asString(UTF_8).isEqualTo("2");
+    }
+    assertThat(client.ask(update(tag, "3"))).isEqualTo("error CONFLICT");
+    assertThat(client.ask(update("no-tag", "3"))).isEqualTo("error INVALID");
+    assertThat(client.ask("update inventory nobody", tag, "3")).isEqualTo("error NOT_FOUND");
+    assertThat(client.ask("look inventory", id)).isEqualTo("ok 2 2");
+  }
+
+  @Case
+  void beginsAgainAfterAnUnknownUpdateOnlyIfAConflictSettlesIt() {
+    tagOfSaved("1");
+    var looks = new AtomicInteger();
+    var updates = new CopyOnWriteArrayList<Update>();
+    tap.filter(
+        call -> {
+          if (call.response().hasContents() && looks.incrementAndGet() == 1) {
+            rival.update("inventory", id, _ -> "10".getBytes(UTF_8));
+          }
+          return call.request().hasUpdate()
+                  && updates.add(call.request().getUpdate())
+                  && updates.size() == 1
+              ? refuse(call, ErrorCode.UNKNOWN)
+              : call.response();
+        });
+    assertThat(client.ask("add inventory", id, "5")).startsWith("ok 3 ");
+    assertThat(updates.getLast().getKey()).isNotEqualTo(updates.getFirst().getKey());
+
+    var attempts = new AtomicInteger();
+    tap.filter(
+        call ->
+            call.request().hasUpdate()
+                ? refuse(
+                    call,
+                    attempts.incrementAndGet() == 1 ? ErrorCode.UNKNOWN : ErrorCode.WRONG_VERSION)
+                : call.response());
+    assertThat(client.ask("add inventory", id, "5")).isEqualTo("error UNKNOWN");
+    assertThat(client.ask("look inventory", id)).isEqualTo("ok 4 20");
+  }
+
+  @Case
+  void sendsNoUpdateToAClusterWithOlderHosts() throws IOException {
+    String tag = tagOfSaved("1");
+    client.close();
+    tap.filter(
+        call -> {
+          var answer = call.response().toBuilder();
+          if (answer.hasLease()) {
+            answer.getLeaseBuilder().setApiLevel(3);
+          }
+          return answer.build();
+        });
+    client = new Candidate(command, tap.addresses());
+    assertThat(client.ask(update(tag, "2"))).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("look inventory", id)).isEqualTo("ok 1 1");
+  }
+
+  private String tagOfSaved(String state) {
+    own(id).writeAndRelease(state.getBytes(UTF_8));
+    return client.ask("tag inventory", id).substring("ok ".length());
+  }
+
+  private String update(String tag, String state) {
+    return "update inventory " + id + " " + tag + " " + state;
   }
 
   private Owned own(String name) {

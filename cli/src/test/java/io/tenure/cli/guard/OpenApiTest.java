@@ -87,6 +87,9 @@ class OpenApiTest {
     call("showObject", null, "inventory", "ada");
     call("listSessions", null);
     call("release", proof, "inventory", "ada");
+    String tag = call("look", null, "inventory", "ada").get("tag").asString();
+    var change = Map.of("tag", tag, "key", "k", "state", "BA==", "caller", "c", "writer", "w");
+    assertThat(call("update", change, "inventory", "ada").get("version").asLong()).isEqualTo(2);
     call("mint", Map.of("session", session, "request", 2), "inventory");
     call("renewSession", null, session);
     call("closeSession", null, session);

@@ -300,6 +300,30 @@ class TlsTest {
   }
 
   @Test
+  void anUpdateNeedsItsOwnRightAndNamesItsCaller() throws IOException {
+    tenure("certs", "limited", "tool", "--may", "look,update", "--dir", folder);
+    try (var game = Tenure.connect(options(), context("game-server-one"));
+        var shop = Tenure.connect(options(), context("limited-shop"));
+        var tool = Tenure.connect(options(), context("limited-tool"))) {
+      game.activate("inventory", "updated", Claim.FAIL.orCreate()).writeAndRelease(new byte[1]);
+      assertThatThrownBy(() -> shop.update("inventory", "updated", _ -> new byte[2]))
+          .hasMessageStartingWith("FORBIDDEN");
+      assertThat(tool.update("inventory", "updated", _ -> new byte[3]).getVersion()).isEqualTo(2);
+    }
+    Path ann = file("operator-ann");
+    assertThat(tenure("object", "show", "inventory/updated", "--host", url(), "--tls", ann).output())
+        .contains("limited:tool");
+
+    Path state = Files.writeString(folder.resolve("state"), "x");
+    assertThat(
+            logOf(
+                () ->
+                    tenure("object", "write", "inventory/updated", state, "--host", url(), "--tls", ann)))
+        .contains("operator ann asks to update inventory/updated")
+        .doesNotContain("asks to activate");
+  }
+
+  @Test
   void aLimitedOwnerMayDeleteButNotErase() {
     tenure("certs", "limited", "owner", "--may", "own", "--dir", folder);
     HostClient owner = client("limited-owner", 0);

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +42,10 @@ public final class EventLoop implements ClientPorts, Executor, AutoCloseable {
   private final @Nullable SSLContext tls;
   private final Selector selector;
   private final Thread thread;
-  private final RandomGenerator random = new SplittableRandom();
+
+  /** Keys of updates come from it, so no two processes may share a seed. */
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<SocketConnection> unflushed = new ArrayDeque<>();
   private final Queue<Timer> timers = new PriorityQueue<>((a, b) -> Long.signum(a.due() - b.due()));

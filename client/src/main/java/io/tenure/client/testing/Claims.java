@@ -6,7 +6,6 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Mint;
@@ -58,6 +57,7 @@ final class Claims {
 
   void activate(Activate claim, Consumer<Response> connection, Consumer<Response.Builder> reply) {
     leases.reachable(claim.getSession(), connection);
+    Shelves.require(!claim.getErase(), ErrorCode.INVALID, "only a real cluster erases");
     if (claim.getWithdraw()) {
       withdrawn.add(List.of(claim.getSession(), claim.getRequest()));
     }
@@ -125,14 +125,7 @@ final class Claims {
     long now = System.nanoTime();
     if (ifOwned == IfOwned.FAIL || now - waiter.endNanos > 0) {
       leases.doubt(object.tenancy().build());
-      String label = leases.label(object.session);
-      throw new TenureException(
-          Failure.newBuilder()
-              .setCode(ErrorCode.OWNED)
-              .setMessage("the object is owned by \"" + label + "\"")
-              .setOwnerLabel(label)
-              .setOwnerCluster(Leases.CLUSTER)
-              .build());
+      throw shelves.ownedBy(object.session);
     }
     if (waiter.toldEpoch != object.epoch) {
       waiter.toldEpoch = object.epoch;

@@ -63,7 +63,7 @@ public final class InProcessTenure implements AutoCloseable {
   private int writesUntilFault;
   private @Nullable Request doomed;
 
-  /** What can befall a write, a delete or a post. */
+  /** What can befall a write, a delete, a post or an update. */
   public enum Fault {
     /** The caller gets {@code UNKNOWN}, and it took effect. The client gives the object up. */
     UNKNOWN_AND_SAVED,
@@ -103,7 +103,7 @@ public final class InProcessTenure implements AutoCloseable {
     failWrite(0, what);
   }
 
-  /** Lets so many writes, deletes and posts through, and strikes the next. */
+  /** Lets so many writes, deletes, posts and updates through, and strikes the next. */
   public void failWrite(int after, Fault what) {
     ask(
         () -> {
@@ -153,7 +153,7 @@ public final class InProcessTenure implements AutoCloseable {
   }
 
   private static boolean changes(Request request) {
-    return request.hasWrite() || request.hasTransact() || request.hasDelete() || request.hasPost();
+    return request.hasWrite() || request.hasTransact() || request.hasDelete() || request.hasPost() || request.hasUpdate();
   }
 
   /** The client repeats an unknown call, so its repeat is refused, which leaves it unknown. */
@@ -198,7 +198,8 @@ public final class InProcessTenure implements AutoCloseable {
       case RELEASE -> shelves.granted(request.getRelease()).owned = false;
       case DELETE -> shelves.delete(request.getDelete());
       case POST -> answer.setPosted(shelves.post(request.getPost()));
-      case LOOK -> answer.setContents(shelves.existing(request.getLook()).contents());
+      case LOOK -> answer.setContents(shelves.look(request.getLook()));
+      case UPDATE -> answer.setUpdated(shelves.update(request.getUpdate()));
       default ->
           answer.setOrigin(Origin.newBuilder().setGroup(Leases.GROUP).setCluster(Leases.CLUSTER));
     }

@@ -105,7 +105,7 @@ final class Leases {
             .setTtlMs((int) ttl.toMillis())
             .setStandingMs((int) ttl.toMillis())
             .setMintPrefix(mintPrefix(id))
-            .setApiLevel(Requests.TRANSFERS_LEVEL)
+            .setApiLevel(Requests.LEVEL_OF_0_5)
             .setPosition(1)
             .build();
     session.news.clearWanted().clearDoubted();

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.Tag;
+import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Hold;
@@ -13,6 +15,8 @@ import io.tenure.protocol.wire.Outgoing;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Posted;
+import io.tenure.protocol.wire.Update;
+import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.HashMap;
@@ -136,6 +140,47 @@ final class Shelves {
       deliver(to, Letter.newBuilder().setBody(post.getBody()));
     }
     return Posted.newBuilder().setRepeat(repeat).build();
+  }
+
+  Contents look(ObjectRef name) {
+    Stored object = existing(name);
+    return object.contents().toBuilder().setTag(object.tag()).build();
+  }
+
+  /** It forgets no key, so it is always sure whether it has had the update. */
+  Updated update(Update update) {
+    require(Tag.parse(update.getTag()).isPresent(), ErrorCode.INVALID, Tag.MALFORMED);
+    require(!update.getKey().isEmpty(), ErrorCode.INVALID, "an update needs a random key");
+    Stored object = existing(update.getOf());
+    return object.updates.computeIfAbsent(
+        update.getTag() + update.getKey(),
+        first -> {
+          if (owner(object.name) != 0) {
+            throw ownedBy(object.session);
+          }
+          require(
+              object.tag().equals(update.getTag()),
+              ErrorCode.CONFLICT,
+              "the object has changed since that look");
+          object.epoch++;
+          object.version++;
+          object.state = update.getState();
+          object.owned = false;
+          object.session = 0;
+          object.lastWrite = List.of();
+          return Updated.newBuilder().setVersion(object.version).setTag(object.tag()).build();
+        });
+  }
+
+  TenureException ownedBy(long session) {
+    String label = leases.label(session);
+    return new TenureException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.OWNED)
+            .setMessage("the object is owned by \"" + label + "\"")
+            .setOwnerLabel(label)
+            .setOwnerCluster(Leases.CLUSTER)
+            .build());
   }
 
   private void check(Part part, boolean alone) {

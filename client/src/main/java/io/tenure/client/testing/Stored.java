@@ -1,6 +1,7 @@
 package io.tenure.client.testing;
 
 import com.google.protobuf.ByteString;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Inbox;
@@ -8,6 +9,8 @@ import io.tenure.protocol.wire.Letter;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Updated;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +22,10 @@ final class Stored {
   final ObjectRef name;
   final Map<Long, Letter> letters = new LinkedHashMap<>();
   final Set<String> postKeys = new HashSet<>();
+
+  /** By tag and key. */
+  final Map<String, Updated> updates = new HashMap<>();
+
   boolean exists;
   boolean created;
   boolean owned;
@@ -37,6 +44,10 @@ final class Stored {
 
   Contents contents() {
     return Contents.newBuilder().setVersion(version).setState(state).build();
+  }
+
+  String tag() {
+    return new Tag(name.toByteString().hashCode(), epoch, version).text();
   }
 
   Inbox inbox() {

@@ -73,7 +73,7 @@ record Intake(WorkScheduler work, Probe probe) {
 
   private static Work kindOf(Request request) {
     return switch (request.getCallCase()) {
-      case ACTIVATE, MINT, POST, LOOK -> Work.CLAIM;
+      case ACTIVATE, MINT, POST, LOOK, UPDATE -> Work.CLAIM;
       case PREFETCH, RESERVE -> Work.PREFETCH;
       default -> Work.OWNER;
     };

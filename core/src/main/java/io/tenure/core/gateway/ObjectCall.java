@@ -18,7 +18,6 @@ import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.GrantOrBuilder;
-import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Written;
@@ -96,8 +95,8 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   }
 
   private Async<?> route() {
-    if (request.hasPost() || request.hasLook()) {
-      return calls.performAnywhere(request);
+    if (Requests.isSessionless(request)) {
+      return calls.transfers().performAnywhere(request, caller.principal());
     }
     Target to = Target.of(request, calls.configView());
     target = to;
@@ -204,16 +203,12 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
 
   @Override
   public String className() {
-    return target != null ? target.className() : untargeted().getClassName();
+    return target != null ? target.className() : Requests.addressee(request).getClassName();
   }
 
   @Override
   public String id() {
-    return target != null ? target.id() : untargeted().getId();
-  }
-
-  private ObjectRef untargeted() {
-    return request.hasPost() ? request.getPost().getTo() : request.getLook();
+    return target != null ? target.id() : Requests.addressee(request).getId();
   }
 
   @Override

@@ -120,13 +120,6 @@ record ObjectCalls(
     };
   }
 
-  /** For the calls that have no session, and go to the object wherever it is. */
-  Async<Response.Builder> performAnywhere(Request request) {
-    return request.hasPost()
-        ? transfers.post(request.getPost())
-        : transfers.look(request.getLook());
-  }
-
   Async<Grant.Builder> unwrap(
       ServedShard served, Request request, Target target, Grant.Builder grant) {
     var object =

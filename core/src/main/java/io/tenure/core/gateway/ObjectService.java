@@ -146,6 +146,7 @@ public final class ObjectService {
             callers,
             records,
             owners,
+            grants,
             ownerCalls,
             directory,
             inspector,

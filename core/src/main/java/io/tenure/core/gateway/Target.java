@@ -6,6 +6,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -31,9 +32,7 @@ record Target(String className, String id, long session) {
         }
         // Before the call is passed on, as an older primary would take it for a plain claim.
         if (call.getErase() && !configView.groupRuns(Release.V0_5)) {
-          throw Refusals.unavailable(
-              "this call begins once every host of the group runs release 0.5.0; `tenure status`"
-                  + " shows which do not");
+          throw Refusals.unavailable(Requests.NOT_YET_0_5);
         }
         yield new Target(call.getClassName(), call.getId(), call.getSession());
       }

@@ -159,6 +159,7 @@ final class AllowedContacts {
         || step.hasPrepare()
         || step.hasDeliver()
         || step.hasPost()
+        || step.hasUpdate()
         || request.getRidersList().stream().anyMatch(AllowedContacts::bringsState);
   }
 }

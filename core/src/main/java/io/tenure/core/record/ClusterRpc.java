@@ -219,9 +219,9 @@ public final class ClusterRpc {
     if (configView.isOurs(seat)) {
       return receive(request);
     }
-    // A scout that came late could only fetch an object that nobody is waiting for. A post's sender
-    // must learn of each silent try.
-    return request.hasScout() || request.getStep().hasPost()
+    // A scout that came late could only fetch an object that nobody is waiting for. The sender of a
+    // post or update must learn of each silent try.
+    return request.hasScout() || request.getStep().hasPost() || request.getStep().hasUpdate()
         ? send(configView.seat(seat), request, null, null)
         : memory.keepIfRoom(request, kept -> send(configView.seat(seat), request, kept, null));
   }

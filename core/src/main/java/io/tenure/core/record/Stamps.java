@@ -76,7 +76,8 @@ public final class Stamps {
     return record.configView().view().sessions().live(draft.getSession());
   }
 
-  private static Head.Builder version(
+  /** For a new version that no session makes. */
+  public static Head.Builder version(
       SeatRecord record, Head.Builder draft, Stamp.Cause cause, String writer, String principal) {
 
     Stamp before = of(draft);

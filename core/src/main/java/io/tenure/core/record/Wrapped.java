@@ -69,6 +69,8 @@ public record Wrapped(Envelope envelope, ByteString state) {
     return exported
         .clearLastWrite()
         .clearAtomicEpoch()
+        .clearUpdates()
+        .clearUpdatesFrom()
         .setErasedMs(Math.max(envelope.getErasedMs(), erasedMs))
         .setPostsAfterMs(Math.max(envelope.getPostsAfterMs(), head.getPostsAfterMs()))
         .build()

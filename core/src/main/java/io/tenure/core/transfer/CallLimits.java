@@ -7,15 +7,18 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Outgoing;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Transaction;
+import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Refuses a call that is malformed or past a limit, before it touches anything. */
 final class CallLimits {
@@ -77,6 +80,23 @@ final class CallLimits {
         post.getIssuedAtMs() > 0 && post.getIssuedAtMs() <= PostFence.LAST_MS,
         ErrorCode.INVALID,
         "issuedAt is in milliseconds since 1970");
+  }
+
+  static void check(Update update, ConfigView configView) {
+    check(update.getOf(), configView);
+    Refusals.checkState(update.getState().size());
+    tagOf(update);
+    require(!update.getKey().isEmpty(), ErrorCode.INVALID, "an update needs a random key");
+    require(
+        Stream.of(update.getKeyBytes(), update.getCallerBytes(), update.getWriterBytes())
+            .allMatch(text -> text.size() <= Limits.LABEL_BYTES),
+        ErrorCode.TOO_LARGE,
+        "an update's key, caller and writer are at most 256 bytes of UTF-8 each");
+  }
+
+  static Tag tagOf(Update update) {
+    return Tag.parse(update.getTag())
+        .orElseThrow(() -> new Refusal(ErrorCode.INVALID, Tag.MALFORMED));
   }
 
   static void check(ObjectRef name, ConfigView configView) {

@@ -1,10 +1,13 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Transaction;
+import io.tenure.protocol.wire.Update;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
@@ -27,7 +30,26 @@ final class Digests {
   }
 
   static long ofKey(Post post) {
-    return ByteBuffer.wrap(sha256(post.getKeyBytes().toByteArray())).getLong();
+    return of(post.getKey());
+  }
+
+  /** A key that is used again with another tag is another update's. */
+  static long ofKey(Update update) {
+    return of(update.getTag() + update.getKey());
+  }
+
+  /** One that names no caller is its own. */
+  static long ofCaller(Update update) {
+    return update.getCaller().isEmpty() ? ofKey(update) : of("/" + update.getCaller());
+  }
+
+  static long ofScope(Configuration configuration, Place place) {
+    int table = place.served().table();
+    return of(configuration.getGroup() + "/" + configuration.getEra() + "/" + table + "/" + place.id());
+  }
+
+  private static long of(String text) {
+    return ByteBuffer.wrap(sha256(text.getBytes(StandardCharsets.UTF_8))).getLong();
   }
 
   private static byte[] sha256(byte[] bytes) {

@@ -1,6 +1,8 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Ownership;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
@@ -16,6 +18,7 @@ import io.tenure.core.wire.Stamp;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Contents;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An object as the steps of one turn leave it. A step that refuses must not have changed it. */
 final class Draft {
@@ -28,6 +31,11 @@ final class Draft {
 
   /** The ticket of the part that has been applied, or zero. */
   private long appliedTicket;
+
+  /** Who made the new version, if an update did. */
+  private @Nullable Updater updater;
+
+  private record Updater(String writer, String principal) {}
 
   /** A record that does not hold the object has an empty envelope, which must stay so. */
   Draft(SeatRecord record) {
@@ -49,6 +57,14 @@ final class Draft {
     return state;
   }
 
+  long epoch() {
+    return Epochs.of(head);
+  }
+
+  long version() {
+    return head.getVersion();
+  }
+
   Contents contents() {
     return Contents.newBuilder().setVersion(head.getVersion()).setState(state).build();
   }
@@ -57,7 +73,15 @@ final class Draft {
   void write(ByteString next) {
     state = next;
     head.setVersion(head.getVersion() + 1).clearCreated();
+    envelope.clearLastWrite().clearAtomicEpoch().clearUpdates().clearUpdatesFrom();
+  }
+
+  /** Makes the next version under an epoch of its own, which no session has. */
+  void update(ByteString next, String writer, String principal) {
+    state = next;
+    Ownership.of(head).grantedTo(0, 0, false).written(version() + 1, true).applyTo(head);
     envelope.clearLastWrite().clearAtomicEpoch();
+    updater = new Updater(writer, principal);
   }
 
   /** Sets the owner's part of an atomic write aside. */
@@ -127,6 +151,9 @@ final class Draft {
   }
 
   private Head.Builder stamped(Head.Builder next) {
+    if (updater != null) {
+      return Stamps.version(record, next, Stamp.Cause.WRITE, updater.writer(), updater.principal());
+    }
     if (appliedTicket != 0) {
       return Stamps.appliedPart(record, next, appliedTicket);
     }

@@ -17,6 +17,7 @@ import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.core.work.Memory;
+import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.ObjectRef;
 import java.util.LinkedHashMap;
@@ -96,7 +97,14 @@ final class Finder {
                   mayBeElsewhere(refusal) ? Async.of(ClusterRpc.DONE) : Async.refused(refusal))
           .then(led -> led.hasStep() ? Async.of(led) : bySurvey())
           .map(ClusterAnswer::getStep)
-          .recover(refusal -> Async.refused(step.hasPost() ? toPoster(refusal) : refusal));
+          .recover(refusal -> Async.refused(toCaller(refusal)));
+    }
+
+    private Refusal toCaller(Refusal last) {
+      if (step.hasUpdate() && unanswered && last.code() != ErrorCode.CONFLICT) {
+        return new Refusal(Repeats.afterUnknown(last.failure()));
+      }
+      return step.hasPost() ? toPoster(last) : last;
     }
 
     private Refusal toPoster(Refusal last) {

@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -25,7 +26,8 @@ record Reception(
     Courier courier,
     Saves saves,
     Mail mail,
-    Tickets tickets) {
+    Tickets tickets,
+    Updates updates) {
   /** If the record does not hold the object, the answer has only its head. */
   Async<ClusterAnswer> receive(ServedShard served, ClusterRequest request) {
     var fence = EraFence.of(configView, request);
@@ -39,6 +41,9 @@ record Reception(
     }
     if (step.hasLook()) {
       return courier.patiently(place, () -> look(place, fence));
+    }
+    if (step.hasUpdate()) {
+      return courier.patiently(place, () -> steps.make(place, fence, draft -> answer(draft, step)));
     }
     // A part that says it is not sure must not hear otherwise, later, from a decider that was lost.
     return (step.hasIsSure() ? served.pin(configView.version()) : Async.DONE)
@@ -90,13 +95,15 @@ record Reception(
         long nowMs = mail.ports().scheduler().wallMillis();
         answer.setPosted(Posts.take(draft, step.getPost(), mail.newId(), nowMs));
       }
+      case UPDATE -> answer.setUpdated(updates.make(draft, step.getUpdate()));
       case LOOK -> {
         Tickets.requireSettled(draft);
         Stamp stamp = Stamps.of(draft.record.head());
         answer.setContents(
             draft.contents().toBuilder()
                 .setChangedAtMs(stamp.getTimeMs())
-                .setWriter(stamp.getWriter()));
+                .setWriter(stamp.getWriter())
+                .setTag(configView.groupRuns(Release.V0_5) ? updates.tag(draft).text() : ""));
       }
       case PREPARE, KIND_NOT_SET -> throw Refusals.unavailable("this host does not know the step");
     }

@@ -2,15 +2,18 @@ package io.tenure.core.transfer;
 
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Grants;
 import io.tenure.core.ownership.OwnerCalls;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.OwedWork;
 import io.tenure.core.record.SeatRecord;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -19,6 +22,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -29,6 +33,7 @@ import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Written;
 import java.util.List;
 
@@ -47,6 +52,7 @@ public final class Transfers {
       ClosableSessions sessions,
       SeatRecords records,
       Owners owners,
+      Grants grants,
       OwnerCalls ownerCalls,
       Directory directory,
       Inspector inspector,
@@ -54,6 +60,7 @@ public final class Transfers {
     this.configView = configView;
     var mail = new Mail(ports);
     var tickets = new Tickets();
+    var updates = new Updates(configView, owners, grants);
     var steps = new Steps(ports.scheduler(), configView, sessions, records, owners);
     finder = new Finder(ports, configView, rpc, directory, inspector);
     courier = new Courier(ports, configView, steps, finder, owed);
@@ -63,7 +70,7 @@ public final class Transfers {
     records.onChange(this::note);
     rpc.serve(
         ClusterRequest.KindCase.STEP,
-        new Reception(configView, sessions, steps, courier, saves, mail, tickets)::receive);
+        new Reception(configView, sessions, steps, courier, saves, mail, tickets, updates)::receive);
   }
 
   private void note(SeatRecord changed) {
@@ -103,7 +110,26 @@ public final class Transfers {
     return saves.unwrap(served, object.setEpoch(grant.getEpoch()).build(), claim, grant);
   }
 
-  public Async<Response.Builder> post(Post post) {
+  /** For the calls that have no session, and go to the object wherever it is. */
+  public Async<Response.Builder> performAnywhere(Request request, String principal) {
+    return switch (request.getCallCase()) {
+      case POST -> post(request.getPost());
+      case UPDATE -> update(request.getUpdate(), principal);
+      default -> look(request.getLook());
+    };
+  }
+
+  private Async<Response.Builder> update(Update update, String principal) {
+    if (!configView.groupRuns(Release.V0_5)) {
+      throw Refusals.unavailable(Requests.NOT_YET_0_5);
+    }
+    CallLimits.check(update, configView);
+    var step = TransferStep.Update.newBuilder().setUpdate(update).setPrincipal(principal);
+    return ask(update.getOf(), TransferStep.newBuilder().setUpdate(step))
+        .map(answer -> Response.newBuilder().setUpdated(answer.getUpdated()));
+  }
+
+  private Async<Response.Builder> post(Post post) {
     CallLimits.check(post, configView);
     return ask(post.getTo(), TransferStep.newBuilder().setPost(post))
         .handle(
@@ -117,7 +143,7 @@ public final class Transfers {
             });
   }
 
-  public Async<Response.Builder> look(ObjectRef name) {
+  private Async<Response.Builder> look(ObjectRef name) {
     CallLimits.check(name, configView);
     return ask(name, TransferStep.newBuilder().setLook(Empty.getDefaultInstance()))
         .map(answer -> Response.newBuilder().setContents(answer.getContents()));

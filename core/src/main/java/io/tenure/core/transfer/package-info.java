@@ -18,6 +18,7 @@
  *       it.
  * </ul>
  *
- * <p>A prepared object is settled before any grant, read, write or look.
+ * <p>An update is such a step too, with its rules in {@code Updates}. A prepared object is settled
+ * before any grant, read, write, look or update.
  */
 package io.tenure.core.transfer;

@@ -22,12 +22,13 @@ import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Transaction;
+import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Write;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Atomic writes, inboxes, posts and looks. Letters are sent with {@link ObjectRoutes}' write. */
+/** Atomic writes, inboxes, posts, looks and updates. Letters are sent with {@link ObjectRoutes}' write. */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
 public final class TransferRoutes {
   record Sending(
@@ -67,7 +68,7 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer) implements Shown {
+  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag) implements Shown {
     @Override
     public int bytes() {
       return state.length;
@@ -75,6 +76,11 @@ public final class TransferRoutes {
   }
 
   record Posting(String key, String issuedAt, byte[] body) {}
+
+  record Change(
+      String tag, String key, byte[] state, @Nullable String caller, @Nullable String writer) {}
+
+  record Changed(long version, String tag) {}
 
   record Delivered(boolean repeat) {}
 
@@ -130,8 +136,19 @@ public final class TransferRoutes {
                                 seen.getVersion(),
                                 seen.getState().toByteArray(),
                                 seen.getChangedAtMs(),
-                                seen.getWriter())))
+                                seen.getWriter(), seen.getTag().isEmpty() ? null : seen.getTag())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
+    router
+        .post(
+            ObjectRoutes.OBJECT + "update",
+            Role.GAME_SERVER,
+            Change.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setUpdate(update(call, body)))
+                    .map(Response::getUpdated)
+                    .map(made -> new Changed(made.getVersion(), made.getTag())))
+        .describe("update", Changed.class, "Saves an object with no owner, if it is as a look saw");
   }
 
   static Part.Builder part(
@@ -188,6 +205,16 @@ public final class TransferRoutes {
         .setKey(body.key())
         .setIssuedAtMs(unsigned("issuedAt", body.issuedAt()))
         .setBody(UnsafeByteOperations.unsafeWrap(body.body()));
+  }
+
+  private static Update.Builder update(Call call, Change body) {
+    return Update.newBuilder()
+        .setOf(nameIn(call))
+        .setTag(body.tag())
+        .setKey(body.key())
+        .setState(UnsafeByteOperations.unsafeWrap(body.state()))
+        .setCaller(Objects.requireNonNullElse(body.caller(), ""))
+        .setWriter(Objects.requireNonNullElse(body.writer(), ""));
   }
 
   private static ObjectRef nameIn(Call call) {

@@ -43,6 +43,7 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
       case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET -> true;
       case LOOK -> rights.allow(Use.LOOK, request.getLook().getClassName());
       case POST -> rights.allow(Use.POST, request.getPost().getTo().getClassName());
+      case UPDATE -> rights.allow(Use.UPDATE, request.getUpdate().getOf().getClassName());
       case ACTIVATE -> rights.allow(Use.OWN, request.getActivate().getClassName());
       case PREFETCH -> rights.allow(Use.OWN, request.getPrefetch().getClassName());
       case MINT -> rights.allow(Use.OWN, request.getMint().getClassName());

@@ -50,6 +50,7 @@ public record LoggedGateway(Gateway gateway) implements Gateway {
       case DELETE ->
           (request.getDelete().getErase() ? "erase " : "delete ") + name(request.getDelete());
       case POST -> "post to " + name(request.getPost().getTo());
+      case UPDATE -> "update " + name(request.getUpdate().getOf());
       case TRANSACT ->
           request.getTransact().getPartsList().stream()
               .map(LoggedGateway::write)

@@ -22,7 +22,8 @@ public record Rights(Set<Use> uses, Set<String> classes) {
     /** Claims, and all that an owner does, which includes sending letters. */
     OWN,
     LOOK,
-    POST;
+    POST,
+    UPDATE;
 
     @Override
     public String toString() {
@@ -33,7 +34,7 @@ public record Rights(Set<Use> uses, Set<String> classes) {
   public Rights {
     if (uses.isEmpty() || !classes.stream().allMatch(name -> name.matches("[\\w.-]{1,64}"))) {
       throw new IllegalArgumentException(
-          "a limited certificate needs one of own, look and post, and may name classes");
+          "a limited certificate needs one of own, look, post and update, and may name classes");
     }
     uses = Collections.unmodifiableSet(EnumSet.copyOf(uses));
     classes = Collections.unmodifiableSet(new TreeSet<>(classes));

@@ -25,6 +25,7 @@ import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Written;
 import io.tenure.sim.history.Recorder;
 import io.tenure.sim.world.Machine;
@@ -142,6 +143,10 @@ public final class SimClient {
 
   public Async<Contents> look(String className, String id) {
     return ask(callback -> machine.get().core().look(className, id, callback));
+  }
+
+  public Async<Updated> update(String className, String id, String tag, ByteString state) {
+    return ask(callback -> machine.get().core().update(className, id, tag, state, callback));
   }
 
   public Async<Contents> read(Holding holding) {

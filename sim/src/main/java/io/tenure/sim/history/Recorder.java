@@ -5,6 +5,7 @@ import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
 import io.tenure.client.Loss;
 import io.tenure.client.Observer;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
@@ -15,6 +16,7 @@ import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
+import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Write;
 import java.util.HashMap;
 import java.util.Map;
@@ -80,7 +82,7 @@ public final class Recorder implements Observer {
                 .with(write.getVersion(), digest(write.getState()))
                 .releasing(write.getRelease())
             : described;
-    boolean changes = call.op() == Op.WRITE || call.op() == Op.DELETE || call.create();
+    boolean changes = call.saves() || call.op() == Op.DELETE || call.create();
     if (changes || call.take() || call.acceptLoss()) {
       history.accept(call);
     }
@@ -153,6 +155,13 @@ public final class Recorder implements Observer {
       case WRITE -> begin(Op.WRITE, request.getWrite().getHold());
       case READ -> begin(Op.READ, request.getRead());
       case LOOK -> begin(Op.LOOK, request.getLook().getClassName(), request.getLook().getId(), 0);
+      case UPDATE -> {
+        Update asked = request.getUpdate();
+        Tag seen = Tag.parse(asked.getTag()).orElse(new Tag(0, 0, 0));
+        yield begin(Op.UPDATE, asked.getOf().getClassName(), asked.getOf().getId(), 0)
+            .under(seen.epoch() + 1)
+            .with(seen.version() + 1, digest(asked.getState()));
+      }
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
       case DELETE -> begin(Op.DELETE, request.getDelete());
       case TRANSACT,

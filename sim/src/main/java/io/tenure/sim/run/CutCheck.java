@@ -36,7 +36,7 @@ record CutCheck(Keeper.Backup backup, long beganUs, long madeUs) {
       }
     }
     for (Call call : history) {
-      boolean change = call.op() == Op.WRITE || call.op() == Op.DELETE;
+      boolean change = call.saves() || call.op() == Op.DELETE;
       if (change && call.outcome().equals(Call.OK) && call.endUs() < lastSentInside) {
         Call writer = writers.get(call.object());
         SavedObject object = saved.get(call.object());
@@ -46,7 +46,7 @@ record CutCheck(Keeper.Backup backup, long beganUs, long madeUs) {
                 ? (object == null || object.getVersion() == 0)
                     && deletedUnder.getOrDefault(call.object(), -1L) >= call.epoch()
                 : writer.epoch() > call.epoch()
-                    || (call.op() == Op.WRITE
+                    || (call.saves()
                         && writer.epoch() == call.epoch()
                         && writer.version() >= call.version());
         require(
@@ -65,7 +65,7 @@ record CutCheck(Keeper.Backup backup, long beganUs, long madeUs) {
         (name, object) -> digests.put(name, Call.digest(object.getState().asReadOnlyByteBuffer())));
     var writers = new HashMap<String, Call>();
     for (Call call : history) {
-      if (call.op() == Op.WRITE && Long.valueOf(call.state()).equals(digests.get(call.object()))) {
+      if (call.saves() && Long.valueOf(call.state()).equals(digests.get(call.object()))) {
         writers.putIfAbsent(call.object(), call);
       }
     }

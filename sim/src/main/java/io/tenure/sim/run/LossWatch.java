@@ -114,7 +114,7 @@ final class LossWatch {
                               && (call.minted()
                                   || (call.epoch() == last.epoch()
                                       && leftAnOlderTombstone(call, claim)));
-                      case WRITE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
+                      case WRITE, UPDATE, READ, LOOK, RELEASE, PREFETCH, HELD -> false;
                     });
     if (!explained && !askedAwayAfter(lastSeenAtHome(last, calls))) {
       throw new BrokenInvariant(
@@ -162,6 +162,10 @@ final class LossWatch {
    */
   boolean mayUndo(Call kept, Call undone, Call answer) {
     Configuration then = versionsByUs.floorEntry(answer.endUs()).getValue();
+    // No client learns at which seat an update was made, so any such word may have undone it.
+    if (kept.op() == Call.Op.UPDATE || undone.op() == Call.Op.UPDATE) {
+      return then.getRebuildsList().stream().anyMatch(rebuild -> rebuild.getTrustedIn() != 0);
+    }
     int seat = Ids.seatOf(undone.session());
     ObjectClass type = classOf(undone.object());
     return group.configurations().decided().stream()

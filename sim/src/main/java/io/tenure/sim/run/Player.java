@@ -64,6 +64,10 @@ final class Player {
       claimWithOthers(name);
       return;
     }
+    if (dice.oneIn(6)) {
+      update(name).always(this::next);
+      return;
+    }
     Async<Holding> claimed;
     if (dice.oneIn(6)) {
       claimed = mint(load.catalog().anyClass());
@@ -74,6 +78,25 @@ final class Player {
       claimed = client.activate(name.className(), name.id(), anyClaim(name));
     }
     claimed.whenDone(this::hold, refusal -> next());
+  }
+
+  /** Sometimes so long after the look that much has happened to the object. */
+  private Async<?> update(Catalog.Name name) {
+    var looked = new Async<String>();
+    client
+        .look(name.className(), name.id())
+        .whenDone(
+            seen -> later(dice.millis(0.1, dice.oneIn(4) ? 5000 : 5), () -> looked.complete(seen.getTag())),
+            looked::refuse);
+    ByteString state = load.copies().stamp(load.padding());
+    return looked
+        .then(tag -> client.update(name.className(), name.id(), tag, state))
+        .map(
+            made -> {
+              world.count("updated");
+              load.copies().acknowledged(name.className(), state);
+              return made;
+            });
   }
 
   /** The strand goes on with the first of them. Each other is saved once, and let go. */

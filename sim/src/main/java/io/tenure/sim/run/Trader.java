@@ -82,13 +82,27 @@ final class Trader {
       // The history's checker judges the answer.
       var _ = client.look(name.className(), name.id());
     }
-    Async<?> call = purse == null ? claim(name) : use(purse);
+    Async<?> call = purse != null ? use(purse) : dice.oneIn(4) ? tidy(name) : claim(name);
     call.whenDone(
         _ -> inUse.remove(name),
         refusal -> {
           world.count("market_" + refusal.code().name().toLowerCase(Locale.ROOT));
           (purse == null ? Async.DONE : leave(purse)).always(() -> inUse.remove(name));
         });
+  }
+
+  /** An update that passed over a write or a prepared part would copy or destroy an item. */
+  private Async<?> tidy(Catalog.Name name) {
+    Async<?> updated =
+        client
+            .look(name.className(), name.id())
+            .then(
+                seen -> {
+                  List<String> sorted = Market.items(seen.getState()).stream().sorted().toList();
+                  return client.update(name.className(), name.id(), seen.getTag(), Market.text(sorted));
+                });
+    updated.whenDone(_ -> world.count("market_update"), _ -> {});
+    return updated;
   }
 
   private Async<?> claim(Catalog.Name name) {
@@ -221,7 +235,7 @@ final class Trader {
         .map(
             seen -> {
               boolean noLoss = market.group.configurations().latest().getEra() == 0;
-              var contents = seen.toBuilder().clearChangedAtMs().clearWriter().build();
+              var contents = seen.toBuilder().clearChangedAtMs().clearWriter().clearTag().build();
               if (noLoss && purse.holding.isOwned() && !contents.equals(purse.holding.contents())) {
                 throw new BrokenInvariant("A_LOOK_IS_CURRENT", purse.name + " is shown as " + seen);
               }

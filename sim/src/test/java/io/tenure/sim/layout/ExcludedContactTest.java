@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
@@ -79,6 +80,23 @@ class ExcludedContactTest {
             .toList();
     back.forEach(each -> world.await(there.release(each)));
     held.forEach(each -> world.await(game.activate("vault", each.id(), Claim.FAIL)));
+
+    assertTheBarredRackGotNothing();
+  }
+
+  @Test
+  void noUpdateIsSentThroughAnExcludedHost() {
+    start(new ClassSpec("vault", 2, false, RULES));
+    held.forEach(each -> world.await(game.release(each)));
+    SimClient there = group.client("b");
+    for (Holding each : held) {
+      world.await(there.activate("vault", each.id(), Claim.FAIL).then(there::release));
+    }
+    watchTheState();
+    for (Holding each : held) {
+      String tag = world.await(game.look("vault", each.id())).getTag();
+      world.await(game.update("vault", each.id(), tag, ByteString.copyFromUtf8(STATE)));
+    }
 
     assertTheBarredRackGotNothing();
   }
