@@ -348,7 +348,7 @@ public final class Holding {
 
   boolean stillGood() {
     if (!session.covers(needsStanding())) {
-      lose(session.valid() ? Loss.STANDING_ENDED : Loss.SESSION_ENDED);
+      lose(session.valid() ? Loss.STANDING_ENDED : session.whyEnded());
     }
     return loss == null;
   }

@@ -91,6 +91,11 @@ final class Session {
     return covers(false);
   }
 
+  /** For a session that is no longer valid. */
+  Loss whyEnded() {
+    return keeper.closed() ? Loss.CLIENT_CLOSED : Loss.SESSION_ENDED;
+  }
+
   /** A class may be changed to {@code survive: cluster} while its objects are held. */
   boolean needsStanding(String className, Grant grant) {
     return grant.getNeedsStanding() || standingClasses.contains(className);

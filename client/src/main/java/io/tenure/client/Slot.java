@@ -226,7 +226,7 @@ final class Slot {
 
   void sessionEnded() {
     if (holding != null) {
-      holding.lose(session.keeper().closed() ? Loss.CLIENT_CLOSED : Loss.SESSION_ENDED);
+      holding.lose(session.whyEnded());
     }
     resubmit();
   }

@@ -53,6 +53,18 @@ class JointClaimStepsTest {
     assertThat(result.code).isEqualTo(ErrorCode.SESSION_EXPIRED);
   }
 
+  @Test
+  void anObjectThatIsReleasedAsTheClientClosesIsToldOfTheClose() {
+    Holding first = rig.hold("p", 1);
+    Holding second = rig.hold("q", 1);
+    var losses = new ArrayList<Loss>();
+    first.onLost(loss -> second.releaseUnwatched());
+    second.onLost(losses::add);
+    rig.client.close(() -> {});
+
+    assertThat(losses).containsExactly(Loss.CLIENT_CLOSED);
+  }
+
   private boolean isCancelledAfter(int steps, Claim claim) {
     Runnable cancel = rig.client.activateTogether(NAMES, claim, result);
     for (int step = 0; step < steps && result.value == null; step++) {
