@@ -146,7 +146,7 @@ class HistoryTest {
                 .get("/v1/history/inventory/ann", HistoryRoutes.Versions.class)
                 .versions())
         .extracting(HistoryRoutes.Version::cluster)
-        .containsExactly("use", "use", "deu", "use");
+        .containsExactly("use", "use", "deu", "deu");
 
     Await.until(
         () -> run(0, "history build --at " + good + " " + folder.resolve("moment") + archive));

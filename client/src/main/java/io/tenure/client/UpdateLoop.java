@@ -64,7 +64,9 @@ final class UpdateLoop {
 
   private CompletableFuture<Updated> update(Contents seen) {
     byte[] next = change.apply(seen.getState().toByteArray());
-    return result.isDone() ? result : tenure.updateAsync(name.className(), name.id(), seen.getTag(), next);
+    return result.isDone()
+        ? result
+        : tenure.updateAsync(name.className(), name.id(), seen.getTag(), next);
   }
 
   private void failed(Throwable thrown) {

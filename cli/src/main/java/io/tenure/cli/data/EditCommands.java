@@ -47,7 +47,10 @@ abstract class EditCommands implements Callable<Integer> {
     }
   }
 
-  @Command(name = "write", description = "Saves a new state. A free object stays where it is, and an owned one is taken.")
+  @Command(
+      name = "write",
+      description =
+          "Saves a new state. A free object stays where it is, and an owned one is taken.")
   static final class Write extends EditCommands {
     @Parameters(index = "1", paramLabel = "FILE", description = "The state's bytes.")
     Path file;

@@ -311,14 +311,23 @@ class TlsTest {
       assertThat(tool.update("inventory", "updated", _ -> new byte[3]).getVersion()).isEqualTo(2);
     }
     Path ann = file("operator-ann");
-    assertThat(tenure("object", "show", "inventory/updated", "--host", url(), "--tls", ann).output())
+    assertThat(
+            tenure("object", "show", "inventory/updated", "--host", url(), "--tls", ann).output())
         .contains("limited:tool");
 
     Path state = Files.writeString(folder.resolve("state"), "x");
     assertThat(
             logOf(
                 () ->
-                    tenure("object", "write", "inventory/updated", state, "--host", url(), "--tls", ann)))
+                    tenure(
+                        "object",
+                        "write",
+                        "inventory/updated",
+                        state,
+                        "--host",
+                        url(),
+                        "--tls",
+                        ann)))
         .contains("operator ann asks to update inventory/updated")
         .doesNotContain("asks to activate");
   }

@@ -153,7 +153,11 @@ public final class InProcessTenure implements AutoCloseable {
   }
 
   private static boolean changes(Request request) {
-    return request.hasWrite() || request.hasTransact() || request.hasDelete() || request.hasPost() || request.hasUpdate();
+    return request.hasWrite()
+        || request.hasTransact()
+        || request.hasDelete()
+        || request.hasPost()
+        || request.hasUpdate();
   }
 
   /** The client repeats an unknown call, so its repeat is refused, which leaves it unknown. */

@@ -45,7 +45,8 @@ final class Digests {
 
   static long ofScope(Configuration configuration, Place place) {
     int table = place.served().table();
-    return of(configuration.getGroup() + "/" + configuration.getEra() + "/" + table + "/" + place.id());
+    return of(
+        configuration.getGroup() + "/" + configuration.getEra() + "/" + table + "/" + place.id());
   }
 
   private static long of(String text) {

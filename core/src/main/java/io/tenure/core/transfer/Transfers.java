@@ -12,8 +12,8 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.OwedWork;
-import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -70,7 +70,8 @@ public final class Transfers {
     records.onChange(this::note);
     rpc.serve(
         ClusterRequest.KindCase.STEP,
-        new Reception(configView, sessions, steps, courier, saves, mail, tickets, updates)::receive);
+        new Reception(configView, sessions, steps, courier, saves, mail, tickets, updates)
+            ::receive);
   }
 
   private void note(SeatRecord changed) {

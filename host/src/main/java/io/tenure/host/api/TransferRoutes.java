@@ -28,7 +28,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Atomic writes, inboxes, posts, looks and updates. Letters are sent with {@link ObjectRoutes}' write. */
+/**
+ * Atomic writes, inboxes, posts, looks and updates. Letters are sent with {@link ObjectRoutes}'
+ * write.
+ */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
 public final class TransferRoutes {
   record Sending(
@@ -68,7 +71,8 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag) implements Shown {
+  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag)
+      implements Shown {
     @Override
     public int bytes() {
       return state.length;
@@ -136,7 +140,8 @@ public final class TransferRoutes {
                                 seen.getVersion(),
                                 seen.getState().toByteArray(),
                                 seen.getChangedAtMs(),
-                                seen.getWriter(), seen.getTag().isEmpty() ? null : seen.getTag())))
+                                seen.getWriter(),
+                                seen.getTag().isEmpty() ? null : seen.getTag())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
     router
         .post(

@@ -86,7 +86,10 @@ final class Player {
     client
         .look(name.className(), name.id())
         .whenDone(
-            seen -> later(dice.millis(0.1, dice.oneIn(4) ? 5000 : 5), () -> looked.complete(seen.getTag())),
+            seen ->
+                later(
+                    dice.millis(0.1, dice.oneIn(4) ? 5000 : 5),
+                    () -> looked.complete(seen.getTag())),
             looked::refuse);
     ByteString state = load.copies().stamp(load.padding());
     return looked

@@ -99,7 +99,8 @@ final class Trader {
             .then(
                 seen -> {
                   List<String> sorted = Market.items(seen.getState()).stream().sorted().toList();
-                  return client.update(name.className(), name.id(), seen.getTag(), Market.text(sorted));
+                  return client.update(
+                      name.className(), name.id(), seen.getTag(), Market.text(sorted));
                 });
     updated.whenDone(_ -> world.count("market_update"), _ -> {});
     return updated;

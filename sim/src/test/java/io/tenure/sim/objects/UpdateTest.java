@@ -64,7 +64,8 @@ class UpdateTest {
     boolean[] wanted = {false};
     owner.onWanted(() -> wanted[0] = true);
 
-    assertThat(stage.refusal(update("b", RACK, look(RACK).getTag(), "x"))).isEqualTo(ErrorCode.OWNED);
+    assertThat(stage.refusal(update("b", RACK, look(RACK).getTag(), "x")))
+        .isEqualTo(ErrorCode.OWNED);
     stage.run(5);
     assertThat(wanted[0]).isFalse();
     assertThat(stage.await(stage.client("a").write(owner, "shield")).getVersion()).isEqualTo(2);
@@ -157,7 +158,11 @@ class UpdateTest {
     List<Async<?>> adders =
         IntStream.range(0, 12)
             .<Async<?>>mapToObj(
-                i -> add(stage.group.client(stage.group.clusters().get(i % 3), ofSeconds(60)), className, 25))
+                i ->
+                    add(
+                        stage.group.client(stage.group.clusters().get(i % 3), ofSeconds(60)),
+                        className,
+                        25))
             .toList();
     int faults = 0;
     for (; faults < 4 || !adders.stream().allMatch(Async::isDone); faults++) {
@@ -274,7 +279,8 @@ class UpdateTest {
     stage.killClient("a");
     stage.run(15);
 
-    var update = stage.client("b").update(RACK, part, tag, ByteString.copyFromUtf8("axe, sharpened"));
+    var update =
+        stage.client("b").update(RACK, part, tag, ByteString.copyFromUtf8("axe, sharpened"));
     stage.run(3);
     assertThat(update.isDone()).isFalse();
     open.heal();
@@ -369,7 +375,8 @@ class UpdateTest {
     Update.Builder update =
         request(RACK, "k", "").setState(ByteString.copyFrom(new byte[Limits.STATE_BYTES]));
     Machine<Node> host = stage.group.hosts("b").getFirst();
-    SimNetwork.Fault slow = stage.world.network().hold(Exchanges.step(TransferStep.KindCase.UPDATE));
+    SimNetwork.Fault slow =
+        stage.world.network().hold(Exchanges.step(TransferStep.KindCase.UPDATE));
     List<Async<Response>> flood =
         IntStream.range(0, 48)
             .mapToObj(i -> Request.newBuilder().setUpdate(update.setKey("k" + i).build()))
@@ -395,7 +402,8 @@ class UpdateTest {
         .then(
             seen -> {
               int sum = Integer.parseInt(seen.getState().toStringUtf8()) + 1;
-              return server.update(className, "p", seen.getTag(), ByteString.copyFromUtf8("" + sum));
+              return server.update(
+                  className, "p", seen.getTag(), ByteString.copyFromUtf8("" + sum));
             })
         .handle(
             _ -> add(server, className, times - 1),
