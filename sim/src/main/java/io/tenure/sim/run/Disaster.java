@@ -16,6 +16,7 @@ import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardRun;
+import io.tenure.core.wire.ShardState;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.BrokenInvariant;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Two of a cluster's three racks are destroyed, often after working on without the third. An
@@ -102,6 +104,7 @@ final class Disaster {
     world.count("fault_disaster");
     world.runFor(dice.millis(1_000, 10_000));
     aftershocks.begin(cluster);
+    Set<Integer> changingTerms = tablesWithATermToOpen(cluster);
     Runnable comeBack =
         keepAway(group.hosts(cluster).stream().filter(host -> !lost.contains(host)).toList());
     heal.run();
@@ -163,14 +166,26 @@ final class Disaster {
     }
     // Amid faults the rack may have missed news of a term.
     // And a power cut may have torn both a write and its mark on a survivor's disk.
-    boolean torn = unsure.containsAll(doubtedTables());
+    // Or other clusters may have heard of a term that opened just after the rack had left.
+    boolean explained =
+        doubtedTables().stream()
+            .allMatch(table -> unsure.contains(table) || changingTerms.contains(table));
     boolean amidFaults = !calm && plan.disturbsHosts();
-    if ((!unchanged || amidFaults || mayBeReplacing || torn) && isInDoubt()) {
+    if ((!unchanged || amidFaults || mayBeReplacing || explained) && isInDoubt()) {
       world.count("operator_keep_older");
       var keep = new ConfigChange.KeepOlder(cluster, controller.clusterId());
       insist(() -> world.await(group.persist(() -> group.inject(survivor, keep))));
       requireNothingLost(survivor);
     }
+  }
+
+  private Set<Integer> tablesWithATermToOpen(String cluster) {
+    return group.hosts(cluster).stream()
+        .filter(Machine::running)
+        .flatMap(host -> host.get().shards().map().states().stream())
+        .filter(ShardState::hasNext)
+        .map(state -> state.getPlacement().getTable())
+        .collect(Collectors.toSet());
   }
 
   /**

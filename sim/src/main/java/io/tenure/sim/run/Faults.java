@@ -294,7 +294,15 @@ final class Faults {
     return () ->
         hosts.forEach(
             host ->
-                world.after(dice.oneIn(3) ? dice.millis(100, 8000) : Duration.ZERO, host::start));
+                world.after(
+                    dice.oneIn(3) ? dice.millis(100, 8000) : Duration.ZERO, () -> boot(host)));
+  }
+
+  /** Healing has started every host, and a disaster may have destroyed this one since. */
+  private void boot(Machine<Node> host) {
+    if (!healed) {
+      host.start();
+    }
   }
 
   private Runnable spoil(String name, DoubleConsumer setting, double probability) {

@@ -6,6 +6,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.change.ChainIndex;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ListChain;
@@ -37,8 +38,20 @@ final class SeatWatch {
       if (host.running()) {
         host.get().loop().shards().primaries().stream()
             .filter(PrimaryHandle::serving)
-            .forEach(watch::read);
+            .forEach(primary -> watch.readUnlessDamaged(group, primary));
       }
+    }
+  }
+
+  /** This may be the first read to meet a bit that a fault has flipped. */
+  private void readUnlessDamaged(SimGroup group, PrimaryHandle primary) {
+    try {
+      read(primary);
+    } catch (Refusal damaged) {
+      if (group.world().probe("fault_corruption") == 0) {
+        throw damaged;
+      }
+      group.world().count("seat_watch_met_damage");
     }
   }
 
