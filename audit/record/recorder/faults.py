@@ -5,7 +5,7 @@ import json
 import shutil
 from functools import partial
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from typing import Any
 
 from .lab import LOSSY, Heal, Lab, named, now, succeeded
@@ -14,6 +14,7 @@ from .terms import Json
 SOLITARY = ["kill", "pause", "term", "slow"]  # Even in a cluster of one host.
 NEED_A_SPARE = ["wipe", "rollback", "drain"]
 LOCAL = [*SOLITARY, "cut", "oneway", "link", "lodge", *NEED_A_SPARE]
+OF_SEVERAL = ["rack", "three"]
 RETIREMENTS = ["retire", "darkretire", "offretire", "frozenretire", "midretire"]
 WIDE = ["dark", "darkoneway", "freeze", "power", "classes", "rebuild", *RETIREMENTS]
 DISASTERS = ["rebuild", *LOSSY]
@@ -39,8 +40,9 @@ class Faults:
         """Plays every fault of a cluster, in rounds, until its seconds are over. Ends healed."""
         lab = self.lab
         local = [lab.spawn(self._harm_hosts(cluster)) for cluster in lab.sizes]
+        upgrade = lab.spawn(self._upgrade())
         menu = [fault for fault in lab.faults if fault in WIDE + LOSSY]
-        while now() < self.began + self.seconds:
+        while now() < self.began + self.seconds or not upgrade.done():
             # Disasters tend to come early, since they wait for all else to be mended.
             for fault in sorted(menu, key=lambda f: self.dice.random() - 0.6 * (f in DISASTERS)):
                 await lab.nap(2, 7)
@@ -53,6 +55,17 @@ class Faults:
             await asyncio.sleep(0.1)
         lab.calm.set()
         await asyncio.wait(local)
+
+    async def _upgrade(self) -> None:
+        """One host at a time, in any order, in about the first half of the storm."""
+        lab = self.lab
+        for host in self.dice.sample(lab.hosts, len(lab.hosts) if lab.older else 0):
+            await lab.nap(0, self.seconds / len(lab.hosts) / 2)
+            async with self.locks[host["cluster"]]:
+                lab.say("upgrade", c=host["cluster"], h=host["name"])
+                await lab.kill(host, how=self.dice.choice([SIGTERM, SIGKILL]))
+                lab.upgraded.add(named(host))
+                await lab.start(host)
 
     async def _whole(self, cluster: str, seconds: float) -> bool:
         lab, end = self.lab, now() + seconds
@@ -73,7 +86,7 @@ class Faults:
     async def _harm_hosts(self, cluster: str) -> None:
         lab, hosts = self.lab, self.lab.of(cluster)
         if len(hosts) > 3:
-            able, pause = LOCAL, (1, 6)
+            able, pause = LOCAL + OF_SEVERAL, (1, 6)
         elif len(hosts) > 1:
             able, pause = [fault for fault in LOCAL if fault not in NEED_A_SPARE], (8, 22)
         else:
@@ -99,7 +112,15 @@ class Faults:
 
     async def _harm_host(self, fault: str, host: Json, others: list[Json]) -> None:
         lab, dice, cluster = self.lab, self.dice, host["cluster"]
-        if fault == "kill":
+        if fault in OF_SEVERAL:
+            rack = [host, *(each for each in others if each["rack"] == host["rack"])]
+            struck = rack if fault == "rack" else [host, *dice.sample(others, 2)]
+            for each in struck:
+                lab.stall(each)
+            await lab.unplug(*struck)
+            await lab.nap(0, 8)
+            await lab.start(*struck)
+        elif fault == "kill":
             await lab.kill(host)
             await lab.nap(0, 5)
             await lab.start(host)

@@ -2,12 +2,13 @@
 
 import asyncio
 import base64
+import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
 from .lab import Lab, now, short, succeeded
-from .terms import Json, key_of, tag
+from .terms import UPDATER, Json, key_of, tag
 
 AGAIN = ("UNKNOWN", "NOCONN", "UNAVAILABLE", "OVERLOADED", "RULES_UNMET")
 PAUSE = 0.15  # Between a player's visits, on average.
@@ -112,6 +113,9 @@ class Games:
                 post = {"key": name, "issuedAt": int(now() * 1000), "body": b64(name.encode())}
                 for _ in range(dice.choice([1, 1, 2])):
                     lab.spawn(self._post(key, post))
+            elif dice.random() < 0.3 and "/era" not in key:
+                for _ in range(dice.choice([1, 1, 3])):
+                    lab.spawn(self._update(key))
             elif dice.random() < 0.8:
                 lab.spawn(lab.call(lab.any_host(), "look", "GET", f"{path}/look", k=key))
             else:
@@ -124,6 +128,27 @@ class Games:
                 return
             answer = await lab.call(lab.any_host(), "post", "POST", path, post, k=key)
             if answer.get("error") not in AGAIN and lab.dice.random() < 0.7:
+                return
+            await asyncio.sleep(lab.dice.choice([0, 0.1, 1, 6]))
+
+    async def _update(self, key: str) -> None:
+        """It is recorded as a write, under the epoch after its tag's."""
+        lab, path = self.lab, f"/v1/objects/{key}"
+        seen = await lab.call(lab.any_host(), "look", "GET", f"{path}/look", k=key)
+        if not seen.get("tag"):
+            return
+        await asyncio.sleep(lab.dice.choice([0, 0, 0, 0.05, 1, 12]))
+        _, epoch, version = struct.unpack(">3q", base64.urlsafe_b64decode(seen["tag"]))
+        body = {"tag": seen["tag"], "key": f"U{lab.fresh()}", "writer": UPDATER}
+        body["state"] = b64(self.state(seen["state"]))
+        write = body | {"epoch": epoch + 1, "version": version + 1}
+        for _ in range(5):
+            host, sent = lab.any_host(), now()
+            if self.stopping or host["cluster"] in lab.away:
+                return
+            answer = short(await lab.http(host, "POST", f"{path}/update", body))
+            lab.note_call(host, "update", sent, write, answer, k=key)
+            if answer.get("error") not in AGAIN and lab.dice.random() < 0.6:
                 return
             await asyncio.sleep(lab.dice.choice([0, 0.1, 1, 6]))
 

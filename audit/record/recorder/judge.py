@@ -28,7 +28,8 @@ class Record:
         events = Counter(op["what"] for op in self.named("event"))
         if events["harness-failed"]:
             return "the load failed"
-        if events["swept"] <= len(self.named("again")) or not self.feed:
+        fed = self.feed or any("unarchived" in op.get("faults", []) for op in self.ops)
+        if events["swept"] <= len(self.named("again")) or not fed:
             return "the run did not end"
         if not self.named("again") and any("restore" in op.get("faults", []) for op in self.ops):
             return "there was no backup to restore"
@@ -79,6 +80,7 @@ def judge(record: Record) -> Tally:
     _configuration(record, calls, rule)
     for op in record.named("event"):
         rule("F4 no host dies by itself", op["what"] != "DIED", op)
+        rule("no host logs a bug of its own", op["what"] != "BUG", op)
         stuck = op["what"] == "STUCK" or (op["what"] == "swept" and op["left"])
         rule("C15 V5 T20 F3 every runbook, handover and transfer ends", not stuck, op)
     return rule
@@ -140,12 +142,12 @@ def _worlds(
     def before(op: Json) -> bool:
         if "s" in op:
             return bool(opened[op["s"]]["t1"] < closed)
-        return bool(op["t0" if op["op"] == "post" else "t1"] < closed)
+        return bool(op["t0" if op["op"] in ("post", "update") else "t1"] < closed)
 
     def after(op: Json) -> bool:
         if "s" in op:
             return not before(op)
-        return bool(op["t1"] > closed if op["op"] == "post" else op["t0"] > ended)
+        return bool(op["t1"] > closed if op["op"] in ("post", "update") else op["t0"] > ended)
 
     earlier = [op for op in backups if op["t1"] < began]
     later = [op for op in backups if op["t0"] > ended]

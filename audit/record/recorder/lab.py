@@ -48,22 +48,27 @@ def short(value: Any, field: str = "") -> Any:
 
 
 class Lab:
-    def __init__(self, out: Path, seed: int, sizes: dict[str, int], faults: list[str]) -> None:
+    def __init__(
+        self, out: Path, seed: int, sizes: dict[str, int], faults: list[str], older: Path | None
+    ) -> None:
         self.out, self.sizes, self.faults = out, sizes, faults
         self.folder = out / "run"
         self.dice = random.Random(seed)
         self.replicas = min(3, *sizes.values())
         self.lossy = bool(set(LOSSY) & set(faults))
+        self.archived = "unarchived" not in faults
         self.classes = {
             name: {
                 "replicas": self.replicas,
                 "survive": "cluster" if self.lossy else survive,
                 "rules": ["at most 1 per rack"],
-                "history": True,
+                "history": self.archived,
             }
             for name, survive in (("inv", "rack"), ("esc", "cluster"))
         }
         self.hosts: list[Json] = []
+        self.older = older  # The release on which the lab begins, if not on this one.
+        self.upgraded: set[str] = set()
         self.gone: set[str] = set()  # Hosts that were killed on purpose.
         self.away: set[str] = set()  # Clusters that games are kept from.
         self.cuts: list[Json] = []
@@ -119,9 +124,11 @@ class Lab:
         running = [host for host in self.of(cluster) if named(host) not in self.gone]
         return self.dice.choice(running or self.of(cluster))
 
-    async def cli(self, *words: object, env: dict[str, str] | None = None) -> tuple[int, str]:
+    async def cli(
+        self, *words: object, env: dict[str, str] | None = None, tenure: Path = TENURE
+    ) -> tuple[int, str]:
         process = await asyncio.create_subprocess_exec(
-            TENURE,
+            tenure,
             *map(str, words),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
@@ -137,7 +144,11 @@ class Lab:
                 process.kill()
 
     async def command(self, *words: object, env: dict[str, str] | None = None) -> bool:
-        status, said = await self.cli("lab", *words, "--dir", self.folder, env=env)
+        """A host runs the release whose command started it."""
+        tenure = TENURE
+        if self.older and self.upgraded.isdisjoint(words):
+            tenure = self.older / "bin/tenure"
+        status, said = await self.cli("lab", *words, "--dir", self.folder, env=env, tenure=tenure)
         if status:
             self.say("lab-failed", args=list(map(str, words)), out=said[-600:])
         return not status
@@ -266,10 +277,17 @@ class Lab:
             torn = [await asyncio.to_thread(power.cut, Path(h["data"]), self.dice) for h in hosts]
             self.say("unsynced", torn=torn)
 
+    def edit(self, host: Json, **keys: object) -> None:
+        """Changes the file with which the host next starts."""
+        file = Path(host["data"]).with_name("host.json")
+        file.write_text(json.dumps(json.loads(file.read_text()) | keys))
+
     async def start(self, *hosts: Json) -> None:
         async def one(host: Json) -> None:
             if "unsynced" in self.faults:
                 power.watch(Path(host["data"]))
+            if "loops" in self.faults and (not self.older or named(host) in self.upgraded):
+                self.edit(host, loops=self.dice.randint(1, 3))
             skew = str(self.dice.randint(-20, 20))  # Only skew.c reads it.
             await self.command("start", named(host), env={**self.preload, "SKEW": skew})
             self.gone.discard(named(host))

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from blackbox import power
+from blackbox.lab import BUG
 
 from .faults import Faults, handed_over
 from .games import Games
@@ -18,10 +19,15 @@ from .operators import Operators
 
 
 async def record(
-    out: Path, seed: int, seconds: float, faults: list[str], sizes: dict[str, int]
+    out: Path,
+    seed: int,
+    seconds: float,
+    faults: list[str],
+    sizes: dict[str, int],
+    older: Path | None,
 ) -> None:
     out.mkdir(parents=True)
-    lab = Lab(out, seed, sizes, faults)
+    lab = Lab(out, seed, sizes, faults, older)
     operators = Operators(Games(lab))
     if this := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
@@ -32,6 +38,9 @@ async def record(
         _stop(operators)
         operators.scanners.shutdown(cancel_futures=True)
         await lab.command("down")
+        for log in lab.folder.glob("hosts/*/*/host.log"):
+            if bugs := [line for line in log.read_text().splitlines() if BUG in line]:
+                lab.say("BUG", log=str(log), first=bugs[0])
         lab.say("end")
         lab.record.close()
         for host in lab.hosts:
@@ -53,11 +62,13 @@ async def _set_up(operators: Operators) -> bool:
     lab = operators.lab
     settings = {"session-ttl": "6s", "host-lease": "3s", "standing": "8s"}
     topology = {
-        "clusters": {name: {"hosts": size, "racks": size} for name, size in lab.sizes.items()},
+        "clusters": {
+            name: {"hosts": size, "racks": min(size, 6)} for name, size in lab.sizes.items()
+        },
         "joined": list(lab.sizes),
         "rtt": "azure",
         "classes": lab.classes,
-        "shards": 8,
+        "shards": max(8, *lab.sizes.values()),
         "quota": "512MiB",
         "heap": "320MiB",
         "settings": settings | ({"isolation-limit": "6s"} if "abandon" in lab.faults else {}),
@@ -78,6 +89,8 @@ async def _set_up(operators: Operators) -> bool:
         await lab.start(*lab.hosts)
         for host in lab.hosts:
             await lab.must("start", partial(lab.http, host, "GET", "/health"))
+    if not lab.archived:
+        return True
     operators.start_archiver()
     for _ in range(50):
         if "Took a base" not in (lab.out / "archiver.log").read_text():
@@ -113,6 +126,8 @@ async def _play(operators: Operators, seconds: float) -> None:
         await operators.restore(backup)
         await asyncio.sleep(8)
         moments.append(await _finish(operators, servers))
+    if not lab.archived:
+        return
     # The feed holds a change back until the slowest clock has passed the one before it.
     await asyncio.sleep(43 if "skew" in lab.faults else 3)
     await asyncio.gather(*map(operators.save_feed, lab.classes))

@@ -13,12 +13,29 @@ from pathlib import Path
 from blackbox.lab import TENURE
 
 from . import judge, load, plants
-from .faults import LOCAL, WIDE
+from .faults import LOCAL, OF_SEVERAL, WIDE
 from .terms import parts, when
 
 # Each part's least seconds of faults, the faults, and the clusters' sizes.
 PARTS = {
     "storm": (150, [*LOCAL, *WIDE, "erase", "restore", "unsynced"], {"use": 4, "usc": 3, "usw": 3}),
+    "plain": (
+        100,
+        [
+            *LOCAL,
+            "freeze",
+            "power",
+            "classes",
+            "rebuild",
+            "retire",
+            "darkretire",
+            "restore",
+            "unsynced",
+            "unarchived",
+        ],
+        {"use": 4, "usc": 3, "usw": 3},
+    ),
+    "large": (120, [*LOCAL, *OF_SEVERAL, "unsynced", "unarchived"], {"use": 48, "usc": 3}),
     "losses": (
         35,
         ["kill", "pause", "abandon", "putback"],
@@ -66,7 +83,7 @@ def spoil(outs: list[Path], spots: int, demand_all: bool) -> int:
     return KEPT if sound else NOT_JUDGED
 
 
-def run(seed: int, names: list[str]) -> int:
+def run(seed: int, names: list[str], older: Path | None) -> int:
     subprocess.run([TENURE, "history", "--help"], stdout=subprocess.DEVNULL, check=True)
     subprocess.run([TENURE, "prepare"], check=True)
     folder = Path(tempfile.mkdtemp(prefix="record-"))
@@ -74,7 +91,7 @@ def run(seed: int, names: list[str]) -> int:
     verdicts = []
     for name in names:
         line = [*ISOLATED, sys.executable, "-m", "recorder", "load", name, str(seed)]
-        line.append(str(folder / name))
+        line += [str(folder / name), *([f"--older={older}"] if older else [])]
         with (folder / f"{name}.log").open("w") as log:
             if subprocess.run(line, stdout=log, stderr=log, check=False).returncode:
                 print(f"not judged: the load failed; see {log.name}")
@@ -107,10 +124,14 @@ def _parser() -> argparse.ArgumentParser:
     each = commands.add_parser("all", help="the default: run the parts, and judge them")
     each.add_argument("seed", type=int, nargs="?", default=1)
     each.add_argument("--part", choices=PARTS, action="append")
+    each.add_argument(
+        "--older", type=Path, help="begin on this release, and upgrade amid the faults"
+    )
     each = commands.add_parser("load", help="only record one part, in the present network")
     each.add_argument("part", choices=PARTS)
     each.add_argument("seed", type=int)
     each.add_argument("out", type=Path)
+    each.add_argument("--older", type=Path)
     each = commands.add_parser("check", help="judge a record, with a line for each rule")
     each.add_argument("out", type=Path)
     each = commands.add_parser("spoil", help="plant wrong answers in a record")
@@ -126,12 +147,12 @@ def _parser() -> argparse.ArgumentParser:
 
 def main() -> int:
     words = sys.argv[1:]
-    if not words or words[0].isdigit() or words[0] == "--part":
+    if not words or words[0].isdigit() or words[0].startswith(("--part", "--older")):
         words.insert(0, "all")
     asked = _parser().parse_args(words)
     try:
         if asked.command == "all":
-            return run(asked.seed, asked.part or list(PARTS))
+            return run(asked.seed, asked.part or list(PARTS), asked.older)
         if asked.command == "check":
             return check(asked.out, every_rule=True)
         if asked.command == "spoil":
@@ -139,7 +160,9 @@ def main() -> int:
         if asked.command == "show":
             show(asked.out, asked.start, asked.end, asked.names)
         else:
-            asyncio.run(load.record(asked.out.resolve(), asked.seed, *PARTS[asked.part]))
+            asyncio.run(
+                load.record(asked.out.resolve(), asked.seed, *PARTS[asked.part], asked.older)
+            )
     except Exception:  # Python's own status would be 1, which says that a promise was broken.
         traceback.print_exc()
         return NOT_JUDGED

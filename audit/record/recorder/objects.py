@@ -4,7 +4,7 @@ import bisect
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from .terms import INF, Json, Tally, epoch, err, key_of, parent_of, parts, perhaps
+from .terms import INF, UPDATER, Json, Tally, epoch, err, key_of, parent_of, parts, perhaps
 
 Order = tuple[int, float]  # An epoch and a version. A delete comes after every version.
 
@@ -71,6 +71,7 @@ class World:
         seen = list(filter(_shows, self.calls))
         self._reads(seen, self._floors(seen))
         self._births()
+        self._updates()
         self._letters()
         self._kept_letters()
         self._posts()
@@ -110,7 +111,7 @@ class World:
             for key, part in parts(op):
                 group = [each["state"] for _, each in parts(op)]
                 under, version = int(part.get("epoch", 0)), part.get("version", 1)
-                write = Write(key, part["state"], under, version, group, op["s"], part)
+                write = Write(key, part["state"], under, version, group, op.get("s", ""), part)
                 write = self.writes.setdefault(write.state, write)
                 if perhaps(op):
                     write.maybe, write.sent = True, min(write.sent, op["t0"])
@@ -138,7 +139,7 @@ class World:
             if not (write and fits):
                 continue
             if op["op"] == "look" and write.version:
-                label = self.labels[write.session]
+                label = self.labels.get(write.session, UPDATER)
                 rule("T22 a look names the writer", op["r"].get("writer") == label, op, label)
             rule("O5 a refused write is never shown", write.maybe and write.sent < op["t1"], op)
             for each in (self.writes[other] for other in write.group):
@@ -194,6 +195,12 @@ class World:
                 others = [epoch(g) for g in granted[key] if g["s"] != op["s"]]
                 last = max((each for each in others if each < epoch(op)), default=0)
                 rule("O18 created once", not last or self._deleted(key, last, ended), op)
+
+    def _updates(self) -> None:
+        for op in self.calls:
+            if op["op"] == "update" and err(op) == "CONFLICT":
+                saved = self.writes[op["q"]["state"]].saved
+                self.rule("an update that met CONFLICT is never saved", not saved, op)
 
     def _births(self) -> None:
         made: defaultdict[str, float] = defaultdict(lambda: INF)

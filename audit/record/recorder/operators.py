@@ -106,7 +106,7 @@ class Operators:
         options = ["--overwrite"]
 
         async def once() -> Json:
-            where = ["--archive", self.archive, "--host", lab.any_host()["http"]]
+            where = ["--archive", self.archive] * lab.archived + ["--host", lab.any_host()["http"]]
             status, said = await lab.cli("restore", folder, *options, *where)
             lab.say("restored", rc=status, out=said[-700:])
             # Only this refusal is overridden. The judge still demands every other letter.

@@ -38,6 +38,7 @@ class Owners:
         self._sessions()
         self._successions()
         self._uses()
+        self._updates()
 
     def _gather(self) -> None:
         for op in sorted((op for op in self.ops if "q" in op), key=lambda op: op["t1"]):
@@ -169,6 +170,15 @@ class Owners:
                         or self._until(key, older) <= max(held["t1"], second["t1"]) + 0.002
                     )
                     self.rule("B5 B6 O7 O15 C14 never two live owners", apart, first, second)
+
+    def _updates(self) -> None:
+        for op in self.calls:
+            if op["op"] == "update" and not err(op):
+                key, before = op["k"], epoch(op) - 1
+                free = (key, before) not in self.held or self._until(key, before) < op["t1"]
+                free = free or self._taken(key, before, op["t1"])
+                self.rule("an update waits for the owner to go", free, op)
+                self.rule("an update's epoch is no grant's", epoch(op) not in self.grants[key], op)
 
     def _uses(self) -> None:
         for op in self.calls:

@@ -64,6 +64,8 @@ class Plants:
             "half an atomic write": (SHOWS_EVERY_SAVE, self._half()),
             "refused write shown": ("O5 a refused write", self._refused()),
             "two writes of one version": ("B2", self._fork()),
+            "saved update is told CONFLICT": ("an update that met", self._update_refused()),
+            "update takes a grant's epoch": ("an update's epoch", self._update_granted()),
             "false NOT_FOUND": ("O6 T10", self._final({"error": "NOT_FOUND"})),
             "false LOST": ("D12", self._final({"error": "LOST"})),
             "epoch falls": ("O1 epochs rise", self._epoch_falls()),
@@ -131,6 +133,15 @@ class Plants:
 
     def _twice(self, ops: list[Json]) -> Spots:
         return (partial(self.record.ops.append, op) for op in ops)
+
+    def _update_refused(self) -> Spots:
+        return self._twice([op | {"r": {"error": "CONFLICT"}} for op in self._good("update")])
+
+    def _update_granted(self) -> Spots:
+        for op in self._good("update"):
+            grants = [each for each in self.by_key[op["k"]] if each["op"] == "activate"]
+            if later := [each for each in grants if not err(each) and epoch(each) > epoch(op)]:
+                yield partial(later[0]["r"].update, epoch=str(epoch(op)))
 
     def _older(self, name: str) -> Spots:
         for op in self._good(name):

@@ -12,6 +12,7 @@ from typing import Any
 
 Json = dict[str, Any]
 INF = float("inf")
+UPDATER = "updater"  # The writer that updates name. They have no session.
 
 
 class Tally:
@@ -57,7 +58,11 @@ def parts(op: Json) -> list[tuple[str, Json]]:
     """The states that a call sends, by key."""
     if op["op"] == "atomic":
         return [(key_of(part), part) for part in op["q"]["writes"]]
-    return [(op["k"], op["q"])] if op["op"] in ("write", "mint") and "state" in op["q"] else []
+    return (
+        [(op["k"], op["q"])]
+        if op["op"] in ("write", "mint", "update") and "state" in op["q"]
+        else []
+    )
 
 
 def epoch(op: Json) -> int:
