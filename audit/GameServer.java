@@ -2,6 +2,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Loss;
+import io.tenure.client.ObjectName;
 import io.tenure.client.Options;
 import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lends the Java client to {@code blackbox/library.py}, and decides nothing.
@@ -92,7 +95,8 @@ final class GameServer implements AutoCloseable {
                   ? tenure.mint(words[2], Base64.getDecoder().decode(words[3]))
                   : tenure.mint(words[2]));
       case "prefetch" -> String.valueOf(tenure.prefetch(words[2], words[3]));
-      case "activate" -> keep(words[0], tenure.activate(words[2], words[3], claim(words)));
+      case "activate" -> keep(words[0], tenure.activate(words[2], words[3], claim(words, 4)));
+      case "together" -> together(tenure, claim(words, 2), Stream.of(words).skip(5).toList());
       case "close" -> {
         close();
         yield "";
@@ -101,10 +105,21 @@ final class GameServer implements AutoCloseable {
     };
   }
 
-  private static Claim claim(String[] words) {
-    var claim = Map.of("fail", Claim.FAIL, "wait", Claim.WAIT, "take", Claim.TAKE).get(words[4]);
-    claim = claim.upTo(Duration.ofMillis(Long.parseLong(words[5])));
-    return words[6].equals("True") ? claim.orCreate() : claim;
+  private static Claim claim(String[] words, int at) {
+    var claim = Map.of("fail", Claim.FAIL, "wait", Claim.WAIT, "take", Claim.TAKE).get(words[at]);
+    claim = claim.upTo(Duration.ofMillis(Long.parseLong(words[at + 1])));
+    return words[at + 2].equals("True") ? claim.orCreate() : claim;
+  }
+
+  /** Each member is {@code NUMBER/CLASS/ID}, and its grant is named by that number. */
+  private String together(Tenure tenure, Claim claim, List<String> members) {
+    List<String[]> parts = members.stream().map(member -> member.split("/", 3)).toList();
+    ObjectName[] names =
+        parts.stream().map(part -> new ObjectName(part[1], part[2])).toArray(ObjectName[]::new);
+    List<Owned> all = tenure.activateTogether(claim, names).all();
+    return IntStream.range(0, all.size())
+        .mapToObj(at -> keep(parts.get(at)[0], all.get(at)))
+        .collect(Collectors.joining("\t"));
   }
 
   private String keep(String number, Owned owned) {

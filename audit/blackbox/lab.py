@@ -17,6 +17,7 @@ from .api import Answer, Api, Json
 
 ROOT = Path(__file__).resolve().parents[2]
 TENURE = ROOT / "bin" / "tenure"
+BUG = "report this"  # What a host logs when it finds that it has broken its own rules.
 
 
 class LabError(Exception):
@@ -54,6 +55,7 @@ class Lab:
     def __init__(self, folder: Path, tls: bool, release: Path = ROOT) -> None:
         self.folder = folder
         self.release = release  # Whose `bin/tenure` runs commands, and starts hosts.
+        self.newest = release  # What an upgrade brings.
         self.hosts: list[Host] = []
         self.tls = tls
         self.prefix: list[str] = []  # What its commands run under.

@@ -46,6 +46,12 @@ def _start(lab: Lab, line: list[Path | str]) -> subprocess.Popen[str]:
     )
 
 
+def _shown(call: Call, values: list[str]) -> Call:
+    key, epoch, version, state = values
+    state = call.state if call.op == "write" else states.decode(state)
+    return replace(call, key=key, epoch=int(epoch), version=int(version), state=state)
+
+
 def addresses(lab: Lab, cluster: str) -> str:
     return ",".join(host.address for host in lab.of(cluster))
 
@@ -94,6 +100,22 @@ class LibraryClient:
             return self._call(call, call.request, "mint", key)
         return self._call(call, call.request, "activate", *key.split("/", 1), mode, wait, create)
 
+    def activate_together(self, keys: list[str], mode: str, wait: int) -> tuple[list[Call], str]:
+        """In Java only. Gives the grants, each recorded as an activation, or the failure."""
+        start, numbers = now(), [next(self._numbers) for _ in keys]
+        members = (f"{number}/{key}" for number, key in zip(numbers, keys, strict=True))
+        outcome, *values = self._ask(next(self._numbers), "together", mode, wait, True, *members)
+        if outcome != OK:
+            return [], f"{outcome} {values}"
+        call = Call("activate", start, now(), OK, create=True)
+        call = replace(call, session=self.label, host=self.cluster)
+        grants = [
+            _shown(replace(call, request=number), values[4 * n : 4 * n + 4])
+            for n, number in enumerate(numbers)
+        ]
+        self._record.calls.extend(grants)
+        return grants, ""
+
     def mint(self, kind: str, state: str) -> Call:
         call = Call("activate", 0, 0, key=kind, request=next(self._numbers), first_state=state)
         return self._call(call, call.request, "mint", kind, states.encode(state))
@@ -135,12 +157,7 @@ class LibraryClient:
         call = replace(
             call, start=start, end=now(), outcome=outcome, session=self.label, host=self.cluster
         )
-        if outcome == OK:
-            key, epoch, version, state = values
-            state = call.state if call.op == "write" else states.decode(state)
-            call = replace(call, key=key, epoch=int(epoch), version=int(version), state=state)
-        else:
-            call = replace(call, message=" ".join(values))
+        call = _shown(call, values) if outcome == OK else replace(call, message=" ".join(values))
         self._record.calls.append(call)
         return call
 

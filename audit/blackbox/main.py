@@ -18,6 +18,7 @@ from .drills.cascade import Cascade
 from .drills.cloned import Cloned
 from .drills.cut import Cut
 from .drills.data import Data
+from .drills.directory import DamagedDirectory, Directory
 from .drills.drain import Drain
 from .drills.erasures import Erasures
 from .drills.forgotten_mints import ForgottenMints
@@ -26,6 +27,7 @@ from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.keeper import Keeper
+from .drills.kept_copies import KeptArrivals, KeptErasures
 from .drills.last_write import LastWrite
 from .drills.late_claims import LateClaims
 from .drills.late_export import LateExport
@@ -44,6 +46,7 @@ from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
 from .drills.refounded import Refounded
 from .drills.repair import Repair
+from .drills.repeated_erasures import RepeatedErasures
 from .drills.retirement import Retirement
 from .drills.returning_holder import ReturningHolder, ReturningPastAnAbandonment
 from .drills.roaming import Roaming
@@ -56,8 +59,9 @@ from .drills.sick import Sick
 from .drills.sole_voter import SoleVoter
 from .drills.spread import Spread
 from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
-from .drills.stranded import Stranded
+from .drills.stranded import Stranded, StrandedUntold
 from .drills.stranger import Stranger
+from .drills.together import Together
 from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
 from .drills.upheaval import Upheaval
 from .drills.wrong_clocks import WrongClocks
@@ -73,6 +77,7 @@ PARTS: dict[str, type[Stage]] = {
     "repair": Repair,
     "power-cut": PowerCut,
     "network": Network,
+    "directory": Directory,
     "retirement": Retirement,
     "java": Java,
     "native": Native,
@@ -91,6 +96,7 @@ PARTS: dict[str, type[Stage]] = {
     "roaming": Roaming,
     "handover": Handover,
     "stranded": Stranded,
+    "stranded-untold": StrandedUntold,
     "shortage": Shortage,
     "log": Log,
     "full-disk": FullDisk,
@@ -102,6 +108,10 @@ PARTS: dict[str, type[Stage]] = {
     "forgotten-mints": ForgottenMints,
     "rolled-back": RolledBack,
     "erasures": Erasures,
+    "repeated-erasures": RepeatedErasures,
+    "kept-erasures": KeptErasures,
+    "kept-arrivals": KeptArrivals,
+    "damaged-directory": DamagedDirectory,
     "late-claims": LateClaims,
     "cloned": Cloned,
     "abandon": Abandon,
@@ -122,6 +132,7 @@ PARTS: dict[str, type[Stage]] = {
     "unrecorded": Unrecorded,
     "unrecorded-voters": UnrecordedWithVoters,
     "keeper": Keeper,
+    "together": Together,
     "take": Take,
     "trade-login": TradeLogin,
     "sectors": Sectors,
@@ -156,6 +167,12 @@ def main() -> int:
         metavar="DIR",
         help="take hosts and commands from this release or checkout (default this one)",
     )
+    parser.add_argument(
+        "--older",
+        type=Path,
+        metavar="DIR",
+        help="begin on this release; `directory` and `stranded-untold` then upgrade the hosts",
+    )
     options = parser.parse_args()
     if unknown := [part for part in options.parts if part not in PARTS]:
         parser.error(f"there is no part {unknown[0]}; choose from {', '.join(PARTS)}")
@@ -165,6 +182,7 @@ def main() -> int:
         return 0 if _run(parts[0], options) else 1
     line = [sys.executable, sys.argv[0], f"--seed={options.seed}", f"--seconds={options.seconds}"]
     line += [f"--release={options.release}"]
+    line += [f"--older={options.older}"] if options.older else []
     line += ["--tls"] * options.tls + ([f"--keep={options.keep}"] if options.keep else [])
     failed = side_by_side.run({part: PARTS[part].cores for part in parts}, line)
     print(f"FAILED: {', '.join(failed)}" if failed else f"All {len(parts)} parts passed")
@@ -185,7 +203,8 @@ def _run(part: str, options: argparse.Namespace) -> bool:
     record.note(f"on cores {sorted(os.sched_getaffinity(0))}")
     with tempfile.TemporaryDirectory(prefix="tenure-audit-") as folder:
         scratch = Path(folder).resolve()
-        lab = Lab(scratch / "lab", options.tls, options.release.resolve())
+        lab = Lab(scratch / "lab", options.tls, (options.older or options.release).resolve())
+        lab.newest = options.release.resolve()
         refusal = ""
         try:
             lab.up(stage.topology)

@@ -10,7 +10,7 @@ from . import resident
 from .api import Answer, Json
 from .crew import Crew, together
 from .faults import demand_alive
-from .lab import Lab
+from .lab import BUG, Lab
 from .operators import Operators
 from .record import Demand, Record, Steady, now
 from .resident import Resident
@@ -49,6 +49,9 @@ class Stage:
             self.play()
             self.service.fetch_history()
             demand_alive(self.record, [host for host in self.lab.hosts if not host.killed])
+        for log in self.lab.folder.glob("hosts/*/*/host.log"):
+            bugs = [line for line in log.read_text(errors="replace").splitlines() if BUG in line]
+            self.expect("NO_HOST_LOGS_A_BUG", not bugs, log, *bugs[:1])
 
     def expect(self, rule: str, holds: object, *evidence: object) -> None:
         what = " ".join(map(str, evidence))

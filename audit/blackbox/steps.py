@@ -52,6 +52,15 @@ def recover(stage: Stage, survivor: Host, lost: list[Host], *options: str) -> No
     stage.record.note(" ".join(words))
 
 
+def upgrade(stage: Stage, host: Host) -> None:
+    """Restarts it with the newest release, which then also runs every command."""
+    stage.lab.kill([host])
+    stage.lab.release = stage.lab.newest
+    stage.lab.start(host)
+    mended = partial(stage.service.unmended, host)
+    stage.service.demand("FULL_SERVICE", str(host), mended, now() + RECOVERY)
+
+
 def found_again(stage: Stage) -> None:
     """Destroys the lab's only cluster, and founds another group at its addresses."""
     lab, host = stage.lab, stage.lab.hosts[0]

@@ -3,7 +3,7 @@
 from functools import partial
 from typing import ClassVar
 
-from .. import group, stock
+from .. import group, steps, stock
 from ..crew import together
 from ..faults import restart
 from ..record import now
@@ -33,6 +33,7 @@ class Stranded(Stage):
         held = self._travel([dark], [near, dark], [dark, far, dark], [dark, heir, near, dark])
         left = self._travel([dark, near], [dark, heir], [near, dark, far], [dark, near, dark, far])
         others = [heir, near, far, idle]
+        left += self.leave_late(dark, near, others)
 
         self.lab.kill(self.lab.of(dark))
         self.change(partial(self.operators.retire, near, dark, heir))
@@ -52,6 +53,9 @@ class Stranded(Stage):
         together(self.lab.start, self.lab.of(dark))
         self.service.full_service(now())
 
+    def leave_late(self, dark: str, near: str, others: list[str]) -> list[str]:
+        return []
+
     def _travel(self, *journeys: list[str]) -> list[str]:
         keys = []
         for journey in journeys:
@@ -69,3 +73,22 @@ class Stranded(Stage):
         self.service.demand(
             "FULL_SERVICE", key, partial(self.service.cycle, key, cluster), deadline
         )
+
+
+class StrandedUntold(Stranded):
+    """Some leave for a cluster that can tell no other keeper, and then forgets that it meant to."""
+
+    def leave_late(self, dark: str, near: str, others: list[str]) -> list[str]:
+        lab = self.lab
+        keys = self._travel([dark, near, dark], [near, others[-1], near, dark])
+        if lab.release != lab.newest:
+            for cluster in lab.clusters:
+                together(partial(steps.upgrade, self), lab.of(cluster))
+            for host in lab.hosts:
+                inactive = partial(self.service.inactive, host)
+                self.service.demand("EVERY_HOST_ACTIVE", str(host), inactive, now() + RECOVERY)
+        keepers = [host for host in lab.hosts if host.cluster not in (near, dark)]
+        together(lambda host: lab.cut_at(host, (lab.of(near), keepers)), lab.of(near))
+        stock.lay(self, near, keys)
+        restart(lab, self.record, lab.of(near))
+        return keys
