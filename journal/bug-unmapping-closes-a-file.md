@@ -22,4 +22,6 @@ The last part clears the notes that 0.4.1 left wrongly. They would have made zer
 
 **Cost.** Other threads make a system call for each read. A start reads up to 32 MiB for each note. A page that fails only now and then may stop its host more than once.
 
+**Since changed.** That system call was dearer than it looked. Compaction reads record by record, about once for each cycle, and [a profile](cost-of-0-5-0s-fixes.md#the-profile) put it at 2.6 to 3.7 µs. So a mapping now counts its readers after all, in one atomic number, and the last of them closes it.
+
 **Tests.** `FolderDiskTest.unmappingBesideOtherThreadsReadsClosesNoFile` failed in five of seven runs before the fix, two of them with zeros. `aClosedChannelIsNoBadPage` and `aStartRemovesTheNotesOfFilesThatAreSoundOrGone` do not depend on the race. A real host removed a planted note at its start, and one on a device with a bad sector still stopped only once. The race itself was not provoked in a running host.
