@@ -3,6 +3,7 @@ package io.tenure.core;
 import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.gateway.CallLoops;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.ObjectService;
 import io.tenure.core.gateway.SessionGateway;
@@ -10,24 +11,32 @@ import io.tenure.core.layout.Aftermath;
 import io.tenure.core.layout.Layout;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
+import io.tenure.core.shard.Loops;
 import io.tenure.core.shard.service.ShardControl;
 import io.tenure.core.shard.terms.GiveUps;
 import io.tenure.core.shard.terms.Reopener;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.Logs;
 import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.work.WorkScheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * One host's core: every protocol, wired together. A real host and the simulator both run this.
  *
- * <p>Its parts belong to control's thread, but for the {@link #loop} and those listed after that.
+ * <p>Its parts belong to control's thread, but for the {@link #loops} and those listed after that.
  */
 public final class Node {
   private final Ports ports;
@@ -43,15 +52,31 @@ public final class Node {
   private final Aftermath aftermath;
   private final ConfigView configView;
   private final SessionGateway sessionGateway;
-  private final ShardLoop loop;
+  private final Logs logs;
+  private final List<ShardLoop> loops = new ArrayList<>();
+  private final Async<Done> metOlderHost = new Async<>();
+
+  /** With one shard loop, unless the folder has more. */
+  public Node(Ports ports, Settings settings, Map<String, String> tags, List<Address> seeds) {
+    this(ports, settings, tags, seeds, 1);
+  }
 
   /**
    * Builds the parts from the bottom up, each from those before it.
    *
    * @param seeds hosts to start from, of this cluster or any other
+   * @param loopsIfNew how many shard loops an empty folder gets. Any other keeps its count
    */
-  public Node(Ports ports, Settings settings, Map<String, String> tags, List<Address> seeds) {
+  public Node(
+      Ports ports,
+      Settings settings,
+      Map<String, String> givenTags,
+      List<Address> seeds,
+      int loopsIfNew) {
     this.ports = ports;
+    logs = Logs.in(ports.disk(), loopsIfNew);
+    var tags = new TreeMap<>(givenTags);
+    tags.compute(Loops.TAG, (_, _) -> logs.count() == 1 ? null : Integer.toString(logs.count()));
 
     messenger = new Messenger(ports);
 
@@ -70,8 +95,33 @@ public final class Node {
     var control = new LocalControl(controller, group, shards.map(), sessions);
     configView = new ConfigView(publisher.views(), control);
     sessionGateway = new SessionGateway(configView);
-    Ports ofLoop = Objects.requireNonNull(ports.shardLoop()).get();
-    loop = new ShardLoop(ofLoop, settings, this, publisher.views(), control);
+    logs.tidy(ports.disk());
+    while (loops.size() < logs.count()) {
+      Ports ofLoop = Objects.requireNonNull(ports.shardLoop()).get();
+      loops.add(new ShardLoop(ofLoop, settings, this, publisher.views(), control, logs));
+    }
+    controller.onUpgrade(this::followReleases);
+    roster.onChange(this::followReleases);
+  }
+
+  private void followReleases() {
+    if (controller.leastRelease().atLeast(Release.V0_5)) {
+      Logs.allowRedeal(ports.disk());
+    } else if (loops.size() > 1
+        && !metOlderHost.isDone()
+        && roster().admitted()
+        && roster().hosts().stream()
+            .anyMatch(host -> !roster().release(host.peer().name()).atLeast(Release.V0_5))) {
+      metOlderHost.complete(Done.DONE);
+    }
+  }
+
+  /**
+   * Completes if this host has several loops, and its cluster has a host of 0.4.1. It then serves
+   * no shard until it is started with one.
+   */
+  public Async<Done> metOlderHost() {
+    return metOlderHost;
   }
 
   /**
@@ -81,7 +131,7 @@ public final class Node {
   public Node start() {
     controller.start();
     group.start();
-    loop.start();
+    loops.forEach(ShardLoop::start);
     return this;
   }
 
@@ -134,20 +184,34 @@ public final class Node {
     return side == Side.CONTROL ? sessionGateway : gateway();
   }
 
+  public CallLoops callLoops() {
+    return new CallLoops(configView, logs.count());
+  }
+
+  /** Has every shard loop answer a question. */
+  public <T> Async<List<T>> readLoops(Function<ShardLoop, T> question) {
+    return Async.all(loops.stream().map(loop -> loop.read(() -> question.apply(loop))).toList());
+  }
+
+  public List<ShardLoop> loops() {
+    return loops;
+  }
+
+  /** The first, which also does the work that belongs to no shard. The parts below are its own. */
   public ShardLoop loop() {
-    return loop;
+    return loops.getFirst();
   }
 
   public WorkScheduler work() {
-    return loop.work();
+    return loop().work();
   }
 
   public LogStore store() {
-    return loop.store();
+    return loop().store();
   }
 
   public ObjectService objects() {
-    return loop.objects();
+    return loop().objects();
   }
 
   /** Takes any call. */

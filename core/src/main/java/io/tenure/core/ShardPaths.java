@@ -58,13 +58,15 @@ final class ShardPaths implements Neighbourhood {
     bypasses = new Bypasses(ports, messenger, this);
     messenger.route(bypasses);
     messenger.serve(PaddedProbe.class, Messenger.Scope.GROUP, (_, probe) -> Async.of(probe));
-    table.examineWith(to -> toLoop.ask(() -> bypasses.examine(to)));
+    if (self.loop() == 0) {
+      table.examineWith(to -> toLoop.ask(() -> bypasses.examine(to)));
+    }
   }
 
   /** Called every {@link Timings#BEAT_NANOS}. */
   void beat() {
     ClusterView view = views.current();
-    if (++beats % BEATS_PER_TURN != 0 || !view.hints().voters().contains(self)) {
+    if (self.loop() > 0 || ++beats % BEATS_PER_TURN != 0 || !view.hints().voters().contains(self)) {
       return;
     }
     var peers = new ArrayList<>(view.hints().voters());

@@ -8,18 +8,20 @@ final class HeapNeed {
   /** No more, since a virtual machine may take milliseconds to supply each new huge page. */
   private static final int ROOM_SECONDS = 4;
 
-  private static final long MOST_ROOM_BYTES = 1 << 30;
+  private static final long MOST_ROOM_BYTES_A_LOOP = 1 << 30;
 
   private static final long BUSY_BYTES_PER_SECOND = 3 << 20;
 
   private final long maxHeapBytes;
+  private final long mostRoomBytes;
 
   /** The least of these counts, so that a short burst takes no memory. */
   private final long[] lastSeconds = new long[3];
 
   private int next;
 
-  HeapNeed(long maxHeapBytes) {
+  HeapNeed(long maxHeapBytes, int loops) {
+    mostRoomBytes = MOST_ROOM_BYTES_A_LOOP * loops;
     this.maxHeapBytes = maxHeapBytes;
   }
 
@@ -36,7 +38,7 @@ final class HeapNeed {
   OptionalInt freePercentToGrow(long keptBytes, long heapBytes) {
     // G1 marks without a break while more than 45% of the heap is kept.
     long room = Math.max(keptBytes * 5 / 2, ROOM_SECONDS * bytesPerSecond());
-    long wantedBytes = Math.min(maxHeapBytes, keptBytes + Math.min(MOST_ROOM_BYTES, room));
+    long wantedBytes = Math.min(maxHeapBytes, keptBytes + Math.min(mostRoomBytes, room));
     if (!isBusy() || keptBytes == 0) {
       return OptionalInt.empty();
     }

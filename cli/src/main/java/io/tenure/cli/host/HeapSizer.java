@@ -31,14 +31,16 @@ final class HeapSizer extends TimerTask {
           .toList();
   private final VMOption leastFree = java.getVMOption(LEAST_FREE);
   private final VMOption mostFree = java.getVMOption(MOST_FREE);
-  private final HeapNeed need = new HeapNeed(Runtime.getRuntime().maxMemory());
+  private final HeapNeed need;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
 
-  private HeapSizer() {}
+  private HeapSizer(int loops) {
+    need = new HeapNeed(Runtime.getRuntime().maxMemory(), loops);
+  }
 
   /** Does nothing if the operator has chosen another collector, or these ratios. */
-  static void start() {
-    var sizer = new HeapSizer();
+  static void start(int loops) {
+    var sizer = new HeapSizer(loops);
     if (sizer.isOn("UseG1GC")
         && sizer.isOn("ExplicitGCInvokesConcurrent")
         && Stream.of(sizer.leastFree, sizer.mostFree)

@@ -10,8 +10,10 @@ import io.tenure.core.Settings;
 import io.tenure.core.port.Address;
 import io.tenure.host.Host;
 import io.tenure.host.HostSpec;
+import io.tenure.host.LoopCount;
 import io.tenure.host.log.HostLog;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,13 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
   @Nullable Size quota;
 
   @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description =
+          "Threads that serve shards. A folder that has another number is dealt anew first. Default: the folder's own; for a new one, two thirds of the cores from eight up, and otherwise 1.")
+  @Nullable Integer loops;
+
+  @Option(
       names = "--tls",
       paramLabel = "FILE",
       description =
@@ -102,15 +111,19 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
           "Listen beyond loopback without TLS, where anyone who connects may do anything.")
   boolean insecure;
 
+  @SuppressWarnings("NullAway.Init") // Set before anything reads it.
+  private volatile Host host;
+
   @Override
   public Integer call() {
 
     HostSpec spec;
-    Host host;
     try {
-      spec = spec(file == null ? HostFile.EMPTY : StrictFile.read(file, HostFile.class));
+      HostFile given = file == null ? HostFile.EMPTY : StrictFile.read(file, HostFile.class);
+      spec = spec(given);
+      LoopCount count = loopCount(given);
       HostLog.install();
-      host = Host.start(spec);
+      host = Host.start(spec, count);
     } catch (IllegalArgumentException bad) {
       throw CommandFailure.badInput((file == null ? "" : file + ": ") + bad.getMessage());
     } catch (IOException unusable) {
@@ -124,7 +137,8 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
             READY,
             host.address(),
             host.httpUrl());
-    HeapSizer.start();
+    HeapSizer.start(host.loops());
+    var _ = host.metOlderHost().thenRunAsync(() -> restartWithOneLoop(spec));
     // Java runs this at SIGTERM and at Ctrl-C, and ends when it returns.
     var handOver =
         new Thread(
@@ -142,6 +156,32 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
       Runtime.getRuntime().removeShutdownHook(handOver);
     }
     return 0;
+  }
+
+  private LoopCount loopCount(HostFile given) {
+    Integer asked = either(loops, given.loops());
+    if (asked != null) {
+      return new LoopCount(asked, true);
+    }
+    // A lab's hosts share their machine, unless they are told which part is theirs.
+    boolean shares =
+        given.lab() != null
+            && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount="));
+    Runtime java = Runtime.getRuntime();
+    return shares ? LoopCount.ONE : LoopCount.fitting(java.availableProcessors(), java.maxMemory());
+  }
+
+  private void restartWithOneLoop(HostSpec spec) {
+    LoggerFactory.getLogger(Host.class)
+        .warn(
+            "Its cluster has a host of 0.4.1, so this one starts again with one loop. Give it --loops once all are upgraded");
+    try {
+      host.close();
+      host = Host.start(spec, new LoopCount(1, true));
+    } catch (IOException | RuntimeException failed) {
+      Host.crash(failed);
+    }
   }
 
   private HostSpec spec(HostFile given) {

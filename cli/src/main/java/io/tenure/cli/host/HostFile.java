@@ -20,6 +20,7 @@ public record HostFile(
     @Nullable List<String> join,
     @Nullable Map<String, String> tags,
     @Nullable Size quota,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer loops,
     @Nullable String tls,
     boolean insecure,
     @Nullable SettingsFile settings,
@@ -27,7 +28,8 @@ public record HostFile(
 
   static final HostFile EMPTY =
       new HostFile(
-          null, null, null, null, null, null, null, null, null, null, null, false, null, null);
+          null, null, null, null, null, null, null, null, null, null, null, null, false, null,
+          null);
 
   /** The same host, in other conditions. */
   public HostFile withLab(LabConditions conditions) {
@@ -42,6 +44,7 @@ public record HostFile(
         join,
         tags,
         quota,
+        loops,
         tls,
         insecure,
         settings,

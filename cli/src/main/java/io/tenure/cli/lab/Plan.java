@@ -100,6 +100,7 @@ final class Plan {
         seeds(slot),
         tags,
         extras.quota() != null ? extras.quota() : quota,
+        topology.loops(),
         certificates == null
             ? null
             : certificates.host(slot, requireNonNull(places.get(slot.id())).machine()).toString(),

@@ -25,6 +25,7 @@ record Topology(
     @Nullable Integer shards,
     @Nullable Size quota,
     @Nullable Size heap,
+    @Nullable Integer loops,
     @Nullable List<String> javaOptions,
     boolean frozenDiskReadings,
     @Nullable Map<String, Extras> hosts,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
+import io.tenure.core.gateway.CallLoops;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Network;
 import io.tenure.core.port.Packet;
@@ -20,6 +21,7 @@ import io.tenure.core.wire.RelayedPacket;
 import io.tenure.core.work.Memory;
 import io.tenure.host.net.ClientListener;
 import io.tenure.host.net.Entrance;
+import io.tenure.host.net.Entrances;
 import io.tenure.host.net.Guard;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
@@ -264,8 +266,10 @@ class PosingTest {
             return said.equals(says("hold")) ? new Async<>() : Async.of(said);
           });
       var deaf = new Entrance(loop, loop, (_, _, _) -> {}, new Memory(_ -> {}, 1L << 30));
-      ProtocolDetector.serve(
-          listener, loop, guard, _ -> network, new ClientListener(loop, Guard.NONE, deaf, deaf));
+      var clients =
+          new ClientListener(
+              loop, Guard.NONE, new Entrances(deaf, List.of(deaf), new CallLoops(null, 1)));
+      ProtocolDetector.serve(listener, loop, guard, (_, _) -> network, () -> clients);
       return made;
     }
 

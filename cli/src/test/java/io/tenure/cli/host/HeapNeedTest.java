@@ -37,7 +37,7 @@ class HeapNeedTest {
   }
 
   private static HeapNeed after(long maxHeapMib, long... mibEachSecond) {
-    var need = new HeapNeed(maxHeapMib * MIB);
+    var need = new HeapNeed(maxHeapMib * MIB, 1);
     for (long mib : mibEachSecond) {
       need.noteSecond(mib * MIB);
     }

@@ -39,8 +39,11 @@ class LoadGatheringTest {
             host ->
                 Monitor.watch(
                     host.get(),
-                    new Spotlight(
-                        host.get().ports().self(), host.get().loop().ports().scheduler(), _ -> {}),
+                    List.of(
+                        new Spotlight(
+                            host.get().ports().self(),
+                            host.get().loop().ports().scheduler(),
+                            _ -> {})),
                     Guard.NONE,
                     new Router(),
                     Runnable::run,

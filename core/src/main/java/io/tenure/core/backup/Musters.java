@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -167,7 +168,7 @@ final class Musters {
   }
 
   private Async<MusterAnswer> call(Address to, Muster muster, long timeoutNanos) {
-    return to.equals(self)
+    return to.isSameLoop(self)
         ? Async.attempt(() -> receive(muster))
         : messenger.call(to, muster, MusterAnswer.class, timeoutNanos);
   }
@@ -238,7 +239,7 @@ final class Musters {
   }
 
   private Async<MusterAnswer> passOn(Muster muster) {
-    var byHost = new LinkedHashMap<Address, Muster.Builder>();
+    var byHost = new TreeMap<Address, Muster.Builder>(Address.BY_LOOP);
     Function<Address, Muster.Builder> blank = _ -> muster.toBuilder().setPassedOn(true);
     boolean whole = muster.getStep() != Muster.Step.KEEP && muster.getStep() != Muster.Step.END;
     // The leader is the first to know of a new session, class or cluster.
@@ -257,6 +258,13 @@ final class Musters {
         } else if (whole) {
           throw Refusals.unavailable(shards.whyUnavailable(shard));
         }
+      }
+    }
+    for (int index = 0; index < servedShards.shardCount(); index++) {
+      // A host that keeps a cut keeps its directory's entries too, whichever loop has them.
+      Address primary = shards.primaryAddress(new ShardId(ShardId.DIRECTORY, index));
+      if (primary != null && byHost.keySet().stream().anyMatch(primary::equals)) {
+        byHost.computeIfAbsent(primary, blank);
       }
     }
     if (muster.getNewRecordsCount() > 0) {

@@ -7,7 +7,9 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.HostPolicy;
@@ -29,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,10 +79,13 @@ public final class Gatekeeper implements HostPolicy {
   private long refusedAtNanos;
   // How often it has begun to turn copies away since the hosts or the operator's orders changed.
   private int refusals;
-  private long reservedBytes;
+  private AtomicLong reserved = new AtomicLong();
   private long expectedBytes;
   private long waryUntilNanos;
   private boolean toldExhausted;
+  private final Map<Integer, DiskNotice> noticesByLoop = new TreeMap<>();
+  private Gatekeeper first = this;
+  private @Nullable Hop toFirst;
 
   public Gatekeeper(Ports ports, Messenger messenger, Views views, Memory memory, Store store) {
     this.store = store;
@@ -96,14 +103,25 @@ public final class Gatekeeper implements HostPolicy {
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
     waryUntilNanos = ports.scheduler().nowNanos();
     terms = new TermJudge(views, tables);
-    lender = new Lender(ports, messenger, views, disk, () -> reservedBytes, notice::request);
+    lender = new Lender(ports, messenger, views, disk, this::reservedBytes, notice::request);
     views.onShardChange(shard -> expectedBytes -= expected.removeLong(ShardId.unpack(shard)));
     views.onChange(this::follow);
   }
 
+  /** For a further shard loop. The first lends the room, paces the copies and tells the leader. */
+  public void deferTo(Gatekeeper ofFirstLoop, Hop hop) {
+    first = ofFirstLoop;
+    toFirst = hop;
+    reserved = ofFirstLoop.reserved;
+  }
+
+  private Async<Done> atFirst(Supplier<Async<Done>> step) {
+    return toFirst == null ? step.get() : toFirst.ask(step);
+  }
+
   /** What this host has set aside for copies under way. */
   public long reservedBytes() {
-    return reservedBytes;
+    return reserved.get();
   }
 
   /** Whether no rule keeps the third host from states that all these ends of a route may hold. */
@@ -176,13 +194,13 @@ public final class Gatekeeper implements HostPolicy {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;
     }
-    if (paced && (isPaused() || pacer.behind())) {
+    if (paced && (isPaused() || first.pacer.behind(ports.scheduler().nowNanos()))) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
     double headroom = shard.getCompleteCount() > 1 ? Terrain.HEADROOM : Terrain.HEADROOM / 2;
     // Turning one away makes the planner take back those under way too, so they finish first.
-    if ((reservedBytes > 0 && !fits(table, bytes, headroom)) || !admit(table, bytes, headroom)) {
+    if ((reserved.get() > 0 && !fits(table, bytes, headroom)) || !admit(table, bytes, headroom)) {
       return null;
     }
     return new Room(table, bytes, headroom, paced);
@@ -227,7 +245,7 @@ public final class Gatekeeper implements HostPolicy {
   private boolean admit(int table, long bytes, double headroom) {
     boolean fits = fits(table, bytes, headroom);
     if (fits) {
-      reservedBytes += bytes;
+      reserved.addAndGet(bytes);
     } else {
       turnAway(table, bytes);
     }
@@ -252,9 +270,9 @@ public final class Gatekeeper implements HostPolicy {
   private boolean fits(int table, long bytes, double headroom) {
     long floor = Math.min(MAX_FLOOR_BYTES, ports.disk().capacityBytes() / 100 * FLOOR_PERCENT);
     return memory.level() == Memory.Level.ROOMY
-        && ports.disk().freeBytes() - reservedBytes - bytes
+        && ports.disk().freeBytes() - reserved.get() - bytes
             > Math.max(floor, store.clearanceBytes())
-        && disk.excluding(table, reservedBytes + bytes, headroom) == null;
+        && disk.excluding(table, reserved.get() + bytes, headroom) == null;
   }
 
   /** Goes on after the replicas have gone, or a stale reading would bring them straight back. */
@@ -279,20 +297,17 @@ public final class Gatekeeper implements HostPolicy {
     boolean wary = waryUntilNanos - now > 0;
 
     ports.probe().count("layout_disk_notice");
-    Address leader = views.current().leader();
-    if (leader != null) {
-      messenger.send(
-          leader,
-          DiskNotice.newBuilder()
-              .setFreeBytes(disk.freeBytes(0))
-              .setCapacityBytes(ports.disk().capacityBytes())
-              .setExhausted(exhausted)
-              .setWary(wary)
-              .addAllShortTables(lender.shortTables())
-              .addAllCrampedTables(lender.crampedTables())
-              .addAllFullTables(refusedBytes.keySet())
-              .build());
-    }
+    DiskNotice own =
+        DiskNotice.newBuilder()
+            .setFreeBytes(disk.freeBytes(0))
+            .setCapacityBytes(ports.disk().capacityBytes())
+            .setExhausted(exhausted)
+            .setWary(wary)
+            .addAllShortTables(lender.shortTables())
+            .addAllCrampedTables(lender.crampedTables())
+            .addAllFullTables(refusedBytes.keySet())
+            .build();
+    var _ = atFirst(() -> first.tellLeader(ports.self().address().loop(), own));
     toldExhausted = exhausted;
     toldTightness.clear();
     tables
@@ -301,6 +316,30 @@ public final class Gatekeeper implements HostPolicy {
     if (wary || toldTightness.values().stream().anyMatch(each -> each > 0)) {
       repeat.request();
     }
+  }
+
+  private Async<Done> tellLeader(int loop, DiskNotice latest) {
+    noticesByLoop.remove(loop);
+    DiskNotice.Builder sum = latest.toBuilder();
+    for (DiskNotice other : noticesByLoop.values()) {
+      sum.mergeFrom(other.toBuilder().clearFreeBytes().clearCapacityBytes().build());
+    }
+    noticesByLoop.put(loop, latest);
+    Address leader = views.current().leader();
+    if (leader != null) {
+      messenger.send(leader, sum.build());
+    }
+    return Async.DONE;
+  }
+
+  /** Completes once no loan stands in a page's way, and the throttle lets it pass. */
+  private Async<Done> clear(int table, long bytes, boolean paced) {
+    if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
+      // Loans that were made before this copy was admitted shrink as they are renewed.
+      lender.recallAbove(0);
+      return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the room is lent"));
+    }
+    return paced ? pacer.spend(bytes) : Async.DONE;
   }
 
   private final class Room implements Reservation {
@@ -320,34 +359,24 @@ public final class Gatekeeper implements HostPolicy {
     public Async<Done> pace(long bytes) {
       long used = Math.min(bytes, leftBytes);
       leftBytes -= used;
-      reservedBytes -= used;
+      reserved.addAndGet(-used);
       // The size was an estimate, and clients write meanwhile, so the room is checked at each page.
       if (!admit(table, 0, headroom / 2)) {
         return Async.refused(
             new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
       }
-      if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
-        // Loans that were made before this copy was admitted shrink as they are renewed.
-        lender.recallAbove(0);
-        var later = new Async<Done>();
-        ports.scheduler().after(RECALL_NANOS, () -> pace(0).forwardTo(later));
-        return later;
-      }
-      if (!paced) {
-        return Async.DONE;
-      }
-      return pacer
-          .spend(bytes)
-          .then(
+      return atFirst(() -> first.clear(table, bytes, paced))
+          .handle(
               _ ->
-                  isPaused()
+                  paced && isPaused()
                       ? Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "repair is paused"))
-                      : Async.DONE);
+                      : Async.DONE,
+              lent -> Delays.after(ports.scheduler(), RECALL_NANOS).then(_ -> pace(0)));
     }
 
     @Override
     public void release() {
-      reservedBytes -= leftBytes;
+      reserved.addAndGet(-leftBytes);
       leftBytes = 0;
     }
   }

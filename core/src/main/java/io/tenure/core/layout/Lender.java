@@ -45,7 +45,7 @@ final class Lender {
 
   private record Denial(long bytes, long atNanos) {}
 
-  private record Borrower(Peer process, int table) {}
+  private record Borrower(Peer process, int loop, int table) {}
 
   private record Lent(long request, long bytes, long atNanos) {}
 
@@ -85,7 +85,7 @@ final class Lender {
 
   private RoomLent lend(Peer from, RoomRequest request) {
     int table = request.getTable();
-    var borrower = new Borrower(from, table);
+    var borrower = new Borrower(from, from.address().loop(), table);
     Lent last = loans.get(borrower);
     if (last != null && last.request() >= request.getNumber()) {
       return RoomLent.getDefaultInstance();

@@ -18,11 +18,13 @@ final class Pacer {
   private double bytesPerNano;
   private double owedBytes;
   private long asOfNanos;
+  private volatile long paidAtNanos;
 
   Pacer(Scheduler scheduler, long bytesPerSecond) {
     this.scheduler = scheduler;
     bytesPerNano = bytesPerSecond / 1e9;
     asOfNanos = scheduler.nowNanos();
+    paidAtNanos = asOfNanos;
   }
 
   /** Completes once these bytes, and all before them, are paid for. */
@@ -35,10 +37,12 @@ final class Pacer {
     return paid;
   }
 
-  /** Whether new copies should wait. A copy of one page never waits for {@link #spend}. */
-  boolean behind() {
-    pay();
-    return owedBytes > BURST_NANOS * bytesPerNano;
+  /**
+   * From any loop: whether new copies should wait. A copy of one page never waits for {@link
+   * #spend}.
+   */
+  boolean behind(long nowNanos) {
+    return paidAtNanos - nowNanos > BURST_NANOS;
   }
 
   void setRate(long bytesPerSecond) {
@@ -58,6 +62,7 @@ final class Pacer {
       timer.cancel();
     }
     pay();
+    paidAtNanos = asOfNanos + (long) (owedBytes / bytesPerNano);
     if (owedBytes >= 1) {
       timer = scheduler.after((long) Math.ceil(owedBytes / bytesPerNano), this::release);
       return;

@@ -31,15 +31,26 @@ public final class BootMemory {
   private final long lock;
   private final LongFunction<LongBuffer> memory;
   private final LongBuffer words;
+  private final LongBuffer ends;
 
   /**
    * @param lock see {@link Disk#lock}
    * @param memory gives the {@link #WORDS} that the machine keeps under a key, all zero at first
    */
   public BootMemory(long lock, LongFunction<LongBuffer> memory) {
+    this(lock, memory, lock);
+  }
+
+  private BootMemory(long lock, LongFunction<LongBuffer> memory, long keyOfEnds) {
     this.lock = lock;
     this.memory = memory;
     words = memory.apply(lock);
+    ends = memory.apply(keyOfEnds);
+  }
+
+  /** For one of the folder's further logs, which has an end of its own under that number. */
+  public BootMemory ofAnotherLog(int number) {
+    return new BootMemory(lock, memory, lock ^ ((long) number << 48));
   }
 
   /** The id is the one that the folder shares with its copies. */
@@ -60,7 +71,7 @@ public final class BootMemory {
 
   /** A new process has found that the log on the disk ends there. */
   public void opened(Log log, long end) {
-    if (end < words.get(log.ordinal())) {
+    if (end < ends.get(log.ordinal())) {
       words.put(FINDING, Finding.PUT_BACK.ordinal());
     }
     mayShrinkTo(log, end);
@@ -68,11 +79,11 @@ public final class BootMemory {
 
   /** Comes before a write that may shorten the log, since a process may end at any time. */
   public void mayShrinkTo(Log log, long end) {
-    synced(log, Math.min(end, words.get(log.ordinal())));
+    synced(log, Math.min(end, ends.get(log.ordinal())));
   }
 
   /** Comes before anybody is told of the sync. */
   public void synced(Log log, long end) {
-    words.put(log.ordinal(), end);
+    ends.put(log.ordinal(), end);
   }
 }

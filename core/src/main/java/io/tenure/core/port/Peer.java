@@ -10,6 +10,10 @@ public record Peer(String cluster, String name, long incarnation, Address addres
     address = address.of(cluster, name);
   }
 
+  public Peer ofLoop(int loop) {
+    return new Peer(cluster, name, incarnation, address.ofLoop(loop));
+  }
+
   @Override
   public String toString() {
     return cluster + "/" + name;

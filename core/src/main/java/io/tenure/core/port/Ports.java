@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who this process is, and everything outside itself that one of its core's threads may touch.
  *
- * @param shardLoop on control's thread: gives the ports of the thread that serves shards, once
+ * @param shardLoop on control's thread: starts one more thread that serves shards, and gives its
+ *     ports
  */
 public record Ports(
     Peer self,
@@ -18,4 +19,9 @@ public record Ports(
     long heapBytes,
     RandomGenerator random,
     Probe probe,
-    @Nullable Supplier<Ports> shardLoop) {}
+    @Nullable Supplier<Ports> shardLoop) {
+  public Ports with(Disk otherDisk, long otherHeapBytes) {
+    return new Ports(
+        self, release, scheduler, network, otherDisk, otherHeapBytes, random, probe, shardLoop);
+  }
+}

@@ -5,6 +5,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Probe.Awaited;
+import io.tenure.core.port.Release;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -264,7 +265,9 @@ public final class ClusterRpc {
     }
     // The contact's own call gives up first, so that silence here means the contact is silent.
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMs() + WORK_MS / 4L);
-    Async<ClusterAnswer> call = messenger.call(contact, request, ClusterAnswer.class, timeoutNanos);
+    // Between hosts with as many loops and shards, that is the loop which has the shard.
+    Address loop = configView.groupRuns(Release.V0_5) ? contact.ofLoop(self.loop()) : contact;
+    Async<ClusterAnswer> call = messenger.call(loop, request, ClusterAnswer.class, timeoutNanos);
     if (repeat != null && !isBackground(request)) {
       contactWatch.watch(call, seat, contact);
     }

@@ -130,7 +130,7 @@ public final class ServedShards {
   <R extends Message> Async<R> forwardUnwatched(
       ShardId shard, boolean forwarded, Message request, Class<R> replyType, int timeoutMs) {
     Address address = shards.primaryAddress(shard);
-    if (address == null || address.equals(ports.self().address())) {
+    if (address == null || address.isSameLoop(ports.self().address())) {
       throw Refusals.unavailable(shards.whyUnavailable(shard));
     }
     if (forwarded) {

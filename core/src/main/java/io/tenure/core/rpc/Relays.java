@@ -25,6 +25,8 @@ public final class Relays {
                 .setAddress(from.address().text()))
         .setTo(to.text())
         .setMeantFor(to.meantFor())
+        .setFromLoop(from.address().loop())
+        .setToLoop(to.loop())
         .setTypeId(Network.typeId(packet.body()))
         .setGroup(packet.group())
         .setClusterId(packet.clusterId())
@@ -36,8 +38,8 @@ public final class Relays {
 
   public static Peer sender(RelayedPacket envelope) {
     LinkHello from = envelope.getFrom();
-    return new Peer(
-        from.getCluster(), from.getName(), from.getIncarnation(), new Address(from.getAddress()));
+    var address = new Address(from.getAddress(), "", envelope.getFromLoop());
+    return new Peer(from.getCluster(), from.getName(), from.getIncarnation(), address);
   }
 
   /** Null for a body that this host cannot read, which a link would drop as well. */

@@ -4,8 +4,12 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.ErrorCode;
 
-/** How much of the heap the store takes, as it replays its log from a segment to an address. */
-record Footprint(Segments segments, long firstSegment, long end, long heapBytes) {
+/**
+ * How much of the heap the store takes, as it replays its log from a segment to an address.
+ *
+ * @param besideBytes what the host's other logs have taken so far
+ */
+record Footprint(Segments segments, long firstSegment, long end, long heapBytes, long besideBytes) {
   static long bytes(Segments segments, int replicas) {
     return segments.rows() * Memory.RECORD_BYTES + replicas * Memory.REPLICA_BYTES;
   }
@@ -13,9 +17,10 @@ record Footprint(Segments segments, long firstSegment, long end, long heapBytes)
   /** Ends a replay that has come to this address, before it runs out of heap. */
   void requireRoom(int replicas, long address) {
     long kept = bytes(segments, replicas) + replicas * Memory.MAPPED_SHARD_BYTES;
-    if (kept > Memory.startableBytes(heapBytes)) {
+    if (besideBytes + kept > Memory.startableBytes(heapBytes)) {
       throw new Refusal(
-          ErrorCode.INVALID, Memory.tooSmall(heapBytes, (long) (kept / shareBefore(address))));
+          ErrorCode.INVALID,
+          Memory.tooSmall(heapBytes, besideBytes + (long) (kept / shareBefore(address))));
     }
   }
 

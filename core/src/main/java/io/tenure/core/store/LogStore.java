@@ -5,6 +5,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.store.Logs.Usage;
 import io.tenure.core.store.MarkFiles.Mark;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.work.WorkScheduler;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The store: one log for all of a host's replicas, in which each entry is written once. */
+/** The store: one log for all of a shard loop's replicas, in which each entry is written once. */
 public final class LogStore implements Store {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -36,6 +37,8 @@ public final class LogStore implements Store {
   private static final int HIGH_WATER_TICKS = 10;
 
   private final Ports ports;
+  private final Logs logs;
+  private final int loop;
   private final Segments segments;
   private final Log log;
   private final Long2ObjectMap<LogReplica> replicas = new Long2ObjectLinkedOpenHashMap<>(4);
@@ -58,6 +61,13 @@ public final class LogStore implements Store {
   private int ticksInSegment;
   private final boolean mayLackLastWrite;
   private boolean inDoubt;
+  private boolean mayHaveLostReplicas;
+  private Async<?> settled = Async.DONE;
+
+  /** For a folder with one log. */
+  public LogStore(Ports ports, WorkScheduler work, Supplier<Async<Done>> noteLoss) {
+    this(ports, work, noteLoss, new Logs(1), 0);
+  }
 
   /**
    * Recovers what the disk holds.
@@ -65,8 +75,22 @@ public final class LogStore implements Store {
    * @param noteLoss called if damage may have cost a replica. No frame is written until it
    *     completes, since the log then forgets that
    */
-  public LogStore(Ports ports, WorkScheduler work, Supplier<Async<Done>> noteLoss) {
-    this.ports = ports;
+  public LogStore(
+      Ports ofHost, WorkScheduler work, Supplier<Async<Done>> noteLoss, Logs logs, int loop) {
+    this(ofHost, work, logs, loop);
+    work.memory().keep(() -> logs.sumBeside(loop, Usage::keptBytes));
+    Async<Done> noted = mayHaveLostReplicas ? noteLoss.get() : Async.DONE;
+    writer.startAfter(settled.then(_ -> noted));
+    publishUsage();
+    ports.scheduler().soon(compactor::consider);
+    ports.scheduler().every(TICK_NANOS, this::tick);
+  }
+
+  /** It adds nothing to the log, and so leaves all signs of damage for the next process. */
+  private LogStore(Ports ofHost, WorkScheduler work, Logs logs, int loop) {
+    ports = ofHost.with(logs.diskOf(loop, ofHost.disk()), ofHost.heapBytes());
+    this.logs = logs;
+    this.loop = loop;
     mostUnsyncedBytes = work.memory().mostUnsyncedBytes();
     markFiles = new MarkFiles(ports.disk(), "mark-");
     highWater = new HighWater(ports.disk());
@@ -99,14 +123,27 @@ public final class LogStore implements Store {
     log.onNewSegment(
         () -> {
           ticksInSegment = 0;
+          publishUsage();
           compactor.consider();
         });
     work.memory().keep(() -> Footprint.bytes(segments, replicas.size()));
     boolean marksLost = mark == null && (markFiles.areBothDamaged() || highWater.address() > 0);
-    Recovery recovery = recover(mark, marksLost, noteLoss);
+    Recovery recovery = recover(mark, marksLost);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
-    ports.scheduler().soon(compactor::consider);
-    ports.scheduler().every(TICK_NANOS, this::tick);
+  }
+
+  /** For reading only. It refuses a log that a host must see first, to draw the consequences. */
+  static List<Replica> soundReplicas(Ports ports, WorkScheduler work, Logs logs, int loop) {
+    var store = new LogStore(ports, work, logs, loop);
+    requireSound(!store.mayHaveLostReplicas && !store.inDoubt && !store.mayLackLastWrite);
+    store.publishUsage();
+    return store.replicas();
+  }
+
+  static void requireSound(boolean sound) {
+    if (!sound) {
+      throw Redeal.refusal("its log is torn or damaged; restart it once it has been repaired");
+    }
   }
 
   @Override
@@ -116,6 +153,11 @@ public final class LogStore implements Store {
         .map(Replica.class::cast)
         .sorted(Comparator.comparingLong(Replica::id))
         .toList();
+  }
+
+  @Override
+  public boolean isPlaceOf(long id) {
+    return logs.loopOf(id) == loop;
   }
 
   @Override
@@ -189,17 +231,17 @@ public final class LogStore implements Store {
 
   @Override
   public long clearanceBytes() {
-    return compactor.clearanceBytes();
+    return compactor.clearanceBytes() + logs.sumBeside(loop, Usage::clearanceBytes);
   }
 
   @Override
   public long owedBytes(long moreBytes) {
-    return compactor.owedBytes(moreBytes);
+    return compactor.owedBytes(moreBytes) + logs.sumBeside(loop, Usage::owedBytes);
   }
 
   @Override
   public void keepFree(LongUnaryOperator wantedBytes) {
-    compactor.keepFree(wantedBytes);
+    compactor.keepFree(share -> wantedBytes.applyAsLong(share * logs.count()) / logs.count());
   }
 
   @Override
@@ -224,9 +266,14 @@ public final class LogStore implements Store {
     }
   }
 
-  private Recovery recover(@Nullable Mark mark, boolean marksLost, Supplier<Async<Done>> noteLoss) {
+  private Recovery recover(@Nullable Mark mark, boolean marksLost) {
     var footprint =
-        new Footprint(segments, log.replayFrom(), mark == null ? 0 : mark.end(), ports.heapBytes());
+        new Footprint(
+            segments,
+            log.replayFrom(),
+            mark == null ? 0 : mark.end(),
+            ports.heapBytes(),
+            logs.sumBeside(loop, Usage::keptBytes));
     var recovery =
         new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
@@ -237,9 +284,8 @@ public final class LogStore implements Store {
     }
     // Nor does damage that the marks show.
     memory.opened(BootMemory.Log.STORE, Math.max(end, mark == null ? 0 : mark.end()));
-    boolean lost = recovery.mayHaveLostReplicas() || end < highWater.address();
-    Async<Done> noted = lost ? noteLoss.get() : Async.DONE;
-    writer.startAfter(log.resumeAfter(end).then(_ -> noted));
+    mayHaveLostReplicas = recovery.mayHaveLostReplicas() || end < highWater.address();
+    settled = log.resumeAfter(end);
     inDoubt =
         recovery.endsTorn() || segments.foundBadHeader() || (marksLost && !recovery.endIsProven());
     shared.commits.apply();
@@ -275,6 +321,9 @@ public final class LogStore implements Store {
 
   private LogReplica add(ReplicaState state) {
     long id = state.id;
+    if (!isPlaceOf(id)) {
+      throw new IllegalStateException("replica " + id + " does not belong to loop " + loop);
+    }
     var replica =
         new LogReplica(state, log, rollCall, vouches, ports.scheduler(), () -> replicas.remove(id));
     replica.observer = observer;
@@ -291,6 +340,11 @@ public final class LogStore implements Store {
       compactor.want();
       damageListeners.forEach(listener -> listener.accept(replica));
     }
+  }
+
+  private void publishUsage() {
+    long kept = Footprint.bytes(segments, replicas.size());
+    logs.publish(loop, new Usage(kept, compactor.owedBytes(0), compactor.clearanceBytes()));
   }
 
   private void moveHighWater() {
@@ -321,6 +375,7 @@ public final class LogStore implements Store {
       segments.spares.drop();
     }
     compactor.trimSpare();
+    publishUsage();
     scrub.request();
   }
 }

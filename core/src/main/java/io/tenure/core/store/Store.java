@@ -50,6 +50,11 @@ public interface Store {
   /** Every replica that has been changed and not dropped, in order of id. */
   List<Replica> replicas();
 
+  /** Whether a replica belongs here, and not with another of the host's loops. */
+  default boolean isPlaceOf(long id) {
+    return true;
+  }
+
   /** The replica with that id; if there is none, an empty one that costs no disk until changed. */
   Replica replica(long id);
 

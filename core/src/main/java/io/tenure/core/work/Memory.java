@@ -111,9 +111,9 @@ public final class Memory {
 
   private final Probe probe;
   private final long keptLimit;
-  private final long callsLimit;
-  private final long statesLimit;
-  private final long unsyncedLimit;
+  private long callsLimit;
+  private long statesLimit;
+  private long unsyncedLimit;
   private final List<LongSupplier> kept = new ArrayList<>();
   private final Map<Use, Long> statesByUse = new EnumMap<>(Use.class);
   private long callsBytes;
@@ -127,6 +127,13 @@ public final class Memory {
     callsLimit = Math.min((long) (usable * CALLS_SHARE), MOST_CALLS_BYTES);
     statesLimit = (long) (usable * STATES_SHARE);
     unsyncedLimit = Math.max((long) (usable * UNSYNCED_SHARE), LEAST_UNSYNCED_BYTES);
+  }
+
+  /** Each of so many shard loops has an equal part for what passes. What is kept counts for all. */
+  public void shareAmong(int loops) {
+    callsLimit /= loops;
+    statesLimit /= loops;
+    unsyncedLimit = Math.max(unsyncedLimit / loops, LEAST_UNSYNCED_BYTES);
   }
 
   /** How much a host with that heap may keep before it is {@link Level#TIGHT}. */

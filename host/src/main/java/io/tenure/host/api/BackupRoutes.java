@@ -205,7 +205,13 @@ public final class BackupRoutes implements RouteSet {
     router.get(
         "/v1/backup/served/{class}",
         Role.OPERATOR,
-        call -> Async.of(new Served(backups.served(call.path("class")))));
+        call ->
+            node.loop()
+                .askAll(
+                    loop ->
+                        Async.of(
+                            loop.objects().backupService().backups().served(call.path("class"))))
+                .map(all -> new Served(all.stream().flatMap(List::stream).toList())));
     router.post(
         "/v1/backup/keep",
         Role.OPERATOR_STEP,

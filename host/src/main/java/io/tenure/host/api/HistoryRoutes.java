@@ -59,7 +59,7 @@ public final class HistoryRoutes implements RouteSet {
         Pull.class,
         (call, body) -> {
           Addressee.require(node, call);
-          return node.objects().feeds().pull(body.parsed()).map(Binary::new);
+          return node.loop().pullAll(body.parsed()).map(Binary::new);
         });
     var desk = new ArchiveDesk(node.loop().ports().scheduler());
     router.post(

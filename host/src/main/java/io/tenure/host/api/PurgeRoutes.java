@@ -1,6 +1,7 @@
 package io.tenure.host.api;
 
 import io.tenure.core.Node;
+import io.tenure.core.ShardLoop;
 import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.history.Feeds;
@@ -91,7 +92,6 @@ public final class PurgeRoutes implements RouteSet {
   }
 
   private static Async<Done> begin(Node node, Wish wish) {
-    var remains = new Remains(node.store(), node.work());
     Feeds feeds = node.objects().feeds();
     var byShard = new HashMap<ShardId, Map<String, Long>>();
     for (Erased each : wish.objects()) {
@@ -99,6 +99,11 @@ public final class PurgeRoutes implements RouteSet {
           .computeIfAbsent(feeds.shardOf(each.className(), each.id()), _ -> new HashMap<>())
           .merge(each.id(), each.generation(), Math::max);
     }
+    return node.loop().askAll(loop -> purge(loop, byShard)).map(_ -> Done.DONE);
+  }
+
+  private static Async<Done> purge(ShardLoop loop, Map<ShardId, Map<String, Long>> byShard) {
+    var remains = new Remains(loop.store(), loop.work());
     return Async.all(
             byShard.entrySet().stream()
                 .map(each -> remains.requireNone(each.getKey(), each.getValue()))
@@ -106,7 +111,7 @@ public final class PurgeRoutes implements RouteSet {
         .then(
             _ -> {
               var purged = new Async<Done>();
-              node.store().purge(() -> purged.complete(Done.DONE));
+              loop.store().purge(() -> purged.complete(Done.DONE));
               return purged;
             });
   }

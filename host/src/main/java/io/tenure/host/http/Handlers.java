@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
+import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -18,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs routes' handlers on the core's thread for connections that are served on another. So TLS,
@@ -41,6 +43,11 @@ public final class Handlers {
 
   /** Only the connections' loop touches this. */
   private final Queue<Unsent> unsent = new ArrayDeque<>();
+
+  /** Finds a route's thread. The id is that of the object whose shard loop is wanted, if any. */
+  public interface Choice {
+    Handlers of(Side side, @Nullable String id);
+  }
 
   private record Unsent(int bytes, Runnable send) {}
 

@@ -19,7 +19,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -31,7 +30,6 @@ import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Function;
 
 /** One HTTP/1.1 connection. Its requests are carried out and answered one at a time, in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -46,7 +44,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final Loop loop;
   private final Router router;
   private final Access access;
-  private final Function<Side, Handlers> handlers;
+  private final Handlers.Choice handlers;
   private final Channel channel;
   private final Listener listener;
   private final RequestLimiter limiter;
@@ -60,7 +58,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean halfClosed;
 
   private HttpConnection(
-      Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
+      Loop loop, Router router, Guard guard, Handlers.Choice handlers, Channel channel) {
     super(false);
     this.loop = loop;
     this.router = router;
@@ -72,7 +70,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   public static void setUp(
-      Loop loop, Router router, Guard guard, Function<Side, Handlers> handlers, Channel channel) {
+      Loop loop, Router router, Guard guard, Handlers.Choice handlers, Channel channel) {
     var connection = new HttpConnection(loop, router, guard, handlers, channel);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     guard.accepted(channel);
@@ -180,7 +178,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         var call = new Call(match.parts(), target.parameters(), principal, access.isExposed());
         byte[] body = ByteBufUtil.getBytes(request.content());
         handlers
-            .apply(route.side())
+            .of(route.side(), route.byObject() ? match.parts().get("id") : null)
             .run(
                 body.length,
                 route.reader().read(call, body),

@@ -29,27 +29,38 @@ public final class Router {
     Supplier<Async<?>> read(Call call, byte[] body);
   }
 
-  record Route(String method, List<String> pattern, Role role, Side side, Reader reader) {}
+  record Route(
+      String method, List<String> pattern, Role role, Side side, boolean byObject, Reader reader) {}
 
   record Match(Route route, Map<String, String> parts) {}
 
   private final List<Route> routes;
   private final List<Operation<?>> operations;
   private final Side side;
+  private final boolean byObject;
 
   public Router() {
-    this(new ArrayList<>(), new ArrayList<>(), Side.CONTROL);
+    this(new ArrayList<>(), new ArrayList<>(), Side.CONTROL, false);
   }
 
-  private Router(List<Route> routes, List<Operation<?>> operations, Side side) {
+  private Router(List<Route> routes, List<Operation<?>> operations, Side side, boolean byObject) {
     this.routes = routes;
     this.operations = operations;
     this.side = side;
+    this.byObject = byObject;
   }
 
   /** The same router, for adding handlers that run on that thread. */
   public Router on(Side thread) {
-    return new Router(routes, operations, thread);
+    return new Router(routes, operations, thread, false);
+  }
+
+  /**
+   * The same, for handlers that run on the shard loop of the path's {@code id}, or on the first if
+   * it has none. So they run side by side, and may share nothing that changes.
+   */
+  public Router onLoopOfObject() {
+    return new Router(routes, operations, Side.SHARDS, true);
   }
 
   /** Serves HEAD too, which load balancers probe with. The codec leaves the body out. */
@@ -89,6 +100,7 @@ public final class Router {
                     route.pattern(),
                     route.role(),
                     route.side(),
+                    route.byObject(),
                     (call, body) -> {
                       check.run();
                       return route.reader().read(call, body);
@@ -126,7 +138,7 @@ public final class Router {
     if (routes.stream().anyMatch(r -> r.method().equals(method) && r.pattern().equals(pattern))) {
       throw new IllegalStateException("two handlers for " + method + " " + operation.path);
     }
-    routes.add(new Route(method, pattern, operation.role, side, reader));
+    routes.add(new Route(method, pattern, operation.role, side, byObject, reader));
     operations.add(operation);
     return operation;
   }

@@ -39,12 +39,12 @@ public final class ClusterTop {
   private static final long SLACK_MS = 2_000;
 
   private final Node node;
-  private final Spotlight spotlight;
+  private final List<Spotlight> spotlights;
 
   /** Made before the node starts, as it answers other hosts too. */
-  public ClusterTop(Node node, Spotlight spotlight) {
+  public ClusterTop(Node node, List<Spotlight> spotlights) {
     this.node = node;
-    this.spotlight = spotlight;
+    this.spotlights = spotlights;
     node.messenger()
         .serve(
             TopRequest.class,
@@ -55,7 +55,8 @@ public final class ClusterTop {
   }
 
   public Async<Top> own(long spanMs) {
-    return node.loop().read(() -> spotlight.top(spanMs));
+    return node.readLoops(loop -> spotlights.get(node.loops().indexOf(loop)).top(spanMs))
+        .map(tops -> tops.size() == 1 ? tops.getFirst() : join(tops));
   }
 
   public Async<Top> of(String cluster, long spanMs) {

@@ -24,8 +24,10 @@ import io.tenure.core.work.Memory;
 import io.tenure.host.net.Guard;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,10 @@ final class Gauges {
   /** {@code labels} has names and values in turn. */
   record Gauge(String name, String help, double value, List<String> labels) {}
 
+  /** The loops' readings of these do not add up, and the greatest counts. */
+  private static final Pattern OF_THE_HOST =
+      Pattern.compile("disk_(free|capacity|full)|memory_(kept|keepable)|_seconds$");
+
   private final List<Gauge> gauges = new ArrayList<>();
 
   private Gauges() {}
@@ -43,14 +49,32 @@ final class Gauges {
   /** A part that cannot be read just now is left out. */
   static Async<List<Gauge>> read(Node node, Guard guard, List<ClassCount> classes) {
     var reading = new Gauges();
-    return node.loop()
-        .read(
-            () -> {
-              reading.loop(node.loop());
-              classes.forEach(count -> reading.objects(node.loop(), count));
-              return node.objects().handoverProgress();
+    return node.readLoops(loop -> ofLoop(loop, classes))
+        .then(
+            ofLoops -> {
+              var sums = new LinkedHashMap<List<?>, Gauge>();
+              ofLoops.stream()
+                  .flatMap(List::stream)
+                  .forEach(
+                      each -> sums.merge(List.of(each.name(), each.labels()), each, Gauges::join));
+              reading.gauges.addAll(sums.values());
+              reading.add("loops", "Threads that serve this host's shards", ofLoops.size());
+              return node.loop().read(node.objects()::handoverProgress);
             })
         .then(handover -> readControl(node, guard, reading, handover));
+  }
+
+  private static List<Gauge> ofLoop(ShardLoop loop, List<ClassCount> classes) {
+    var reading = new Gauges();
+    reading.loop(loop);
+    classes.forEach(count -> reading.objects(loop, count));
+    return reading.gauges;
+  }
+
+  private static Gauge join(Gauge one, Gauge other) {
+    boolean adds = !OF_THE_HOST.matcher(one.name()).find();
+    double value = adds ? one.value() + other.value() : Math.max(one.value(), other.value());
+    return new Gauge(one.name(), one.help(), value, one.labels());
   }
 
   private static Async<List<Gauge>> readControl(

@@ -12,8 +12,6 @@ import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Reply;
-import io.tenure.core.gateway.SessionGateway;
-import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
@@ -25,6 +23,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One game server's connection, in the format of client.proto. It is read and written on the {@link
  * ClientListener}'s loop; {@link Caller}'s and {@link Reply}'s methods are called on the core's.
  */
-final class ClientConnection extends Framed implements Caller {
+final class ClientConnection extends Framed {
   static final String FORMAT = "TNC1";
   private static final int MAX_OPEN_REQUESTS = 65_536;
   private static final int SMALL_ANSWER_BYTES = 1 << 10;
@@ -56,8 +55,8 @@ final class ClientConnection extends Framed implements Caller {
   /** A client that leaves this much unread is not read from until it catches up. */
   private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(4 << 20, 16 << 20);
 
-  private final Entrance shards;
-  private final Entrance control;
+  private final Entrances entrances;
+  private final IdentityHashMap<Entrance, Door> doors = new IdentityHashMap<>(2);
   private final Outbox outbox;
   private final RequestLimiter limiter;
   private final Channel channel;
@@ -65,14 +64,12 @@ final class ClientConnection extends Framed implements Caller {
   private int openRequests;
 
   ClientConnection(
-      Entrance shards,
-      Entrance control,
+      Entrances entrances,
       RequestLimiter limiter,
       Outbox outbox,
       Channel channel,
       String principal) {
-    this.shards = shards;
-    this.control = control;
+    this.entrances = entrances;
     this.outbox = outbox;
     this.channel = channel;
     this.principal = principal;
@@ -93,36 +90,6 @@ final class ClientConnection extends Framed implements Caller {
   }
 
   @Override
-  public String principal() {
-    return principal;
-  }
-
-  @Override
-  public boolean tellWanted(Tenancy tenancy) {
-    if (!channel.isActive() || outbox.isFull()) {
-      return false;
-    }
-    shards.answers().pass(0, () -> outbox.add(Requests.notice(tenancy)));
-    return true;
-  }
-
-  @Override
-  public boolean connected() {
-    return channel.isActive();
-  }
-
-  @Override
-  public void tellRoutes(Routes routes) {
-    if (!outbox.isFull()) {
-      shards
-          .answers()
-          .pass(
-              routes.getSerializedSize(),
-              () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
-    }
-  }
-
-  @Override
   void read(ByteBuf frame) throws InvalidProtocolBufferException {
     limiter.completed();
     Request request = outbox.scratch().parse(KNOWN_FIELDS, frame);
@@ -134,18 +101,19 @@ final class ClientConnection extends Framed implements Caller {
   }
 
   private void serve(Request request, int bytes) {
-    Refusal refusal = objection(request, bytes);
+    Entrance entrance = entrances.of(request);
+    Refusal refusal = objection(entrance, request, bytes);
     if (refusal != null) {
       outbox.add(failure(request.getId(), refusal));
       return;
     }
     openRequests++;
-    Entrance entrance = entranceOf(request);
-    entrance.requests().pass(bytes, new Call(entrance, request));
-  }
-
-  private Entrance entranceOf(Request request) {
-    return SessionGateway.sideOf(request) == Side.CONTROL ? control : shards;
+    var call = new Call(doors.computeIfAbsent(entrance, Door::new), request);
+    if (entrances.choice().followsAll(request)) {
+      entrances.afterEveryLoop(() -> entrance.requests().pass(bytes, call));
+    } else {
+      entrance.requests().pass(bytes, call);
+    }
   }
 
   @Override
@@ -174,15 +142,13 @@ final class ClientConnection extends Framed implements Caller {
     super.exceptionCaught(context, parting == null ? cause : parting);
   }
 
-  private @Nullable Refusal objection(Request request, int bytes) {
+  private @Nullable Refusal objection(Entrance entrance, Request request, int bytes) {
     if (openRequests >= MAX_OPEN_REQUESTS || outbox.isFull()) {
       return new Refusal(
           ErrorCode.OVERLOADED, "too many requests or unread answers on one connection", 200);
     }
     boolean ping = request.getCallCase() == Request.CallCase.CALL_NOT_SET;
-    if (!ping
-        && !request.hasRenew()
-        && entranceOf(request).requests().untakenBytes() > MAX_UNTAKEN_BYTES) {
+    if (!ping && !request.hasRenew() && entrance.requests().untakenBytes() > MAX_UNTAKEN_BYTES) {
       return new Refusal(ErrorCode.OVERLOADED, "this host is far behind with its requests", 200);
     }
     if (bytes - Requests.stateBytes(request) > MAX_BYTES_BESIDE_STATE) {
@@ -200,9 +166,49 @@ final class ClientConnection extends Framed implements Caller {
     return null;
   }
 
+  /** This connection, as one of the core's threads tells it things. */
+  private final class Door implements Caller {
+    private final Entrance entrance;
+
+    Door(Entrance entrance) {
+      this.entrance = entrance;
+    }
+
+    @Override
+    public String principal() {
+      return principal;
+    }
+
+    @Override
+    public boolean tellWanted(Tenancy tenancy) {
+      if (!channel.isActive() || outbox.isFull()) {
+        return false;
+      }
+      entrance.answers().pass(0, () -> outbox.add(Requests.notice(tenancy)));
+      return true;
+    }
+
+    @Override
+    public boolean connected() {
+      return channel.isActive();
+    }
+
+    @Override
+    public void tellRoutes(Routes routes) {
+      if (!outbox.isFull()) {
+        entrance
+            .answers()
+            .pass(
+                routes.getSerializedSize(),
+                () -> outbox.add(Response.newBuilder().setRoutes(routes).build()));
+      }
+    }
+  }
+
   /** Runs twice: on the core's loop to begin, and on the connection's to send its answer. */
   private final class Call implements Runnable, Reply {
     private final Entrance entrance;
+    private final Door door;
     private final boolean onlyReads;
     private @Nullable Request request;
     private @Nullable Response response;
@@ -214,8 +220,9 @@ final class ClientConnection extends Framed implements Caller {
     private int accountedBytes;
     private @Nullable Permit permit;
 
-    Call(Entrance entrance, Request request) {
-      this.entrance = entrance;
+    Call(Door door, Request request) {
+      this.door = door;
+      entrance = door.entrance;
       this.request = request;
       onlyReads = Requests.onlyReads(request);
     }
@@ -225,7 +232,7 @@ final class ClientConnection extends Framed implements Caller {
       Request asked = request;
       if (asked != null) {
         request = null;
-        entrance.gateway().handle(ClientConnection.this, asked, this);
+        entrance.gateway().handle(door, asked, this);
         return;
       }
       if (accountedBytes > 0) {

@@ -11,15 +11,13 @@ public final class ClientListener {
   private final Guard guard;
 
   private final Outbox.Pool outboxes;
-  private final Entrance shards;
-  private final Entrance control;
+  private final Entrances entrances;
 
   /** {@code loop} is for the connections, and may be the shard loop. */
-  public ClientListener(Loop loop, Guard guard, Entrance shards, Entrance control) {
+  public ClientListener(Loop loop, Guard guard, Entrances entrances) {
     this.loop = loop;
     this.guard = guard;
-    this.shards = shards;
-    this.control = control;
+    this.entrances = entrances;
     outboxes = new Outbox.Pool(loop);
   }
 
@@ -32,7 +30,7 @@ public final class ClientListener {
         () -> {
           var outbox = new Outbox(outboxes);
           RequestLimiter limiter = Listener.of(connection).limiter(loop, guard);
-          new ClientConnection(shards, control, limiter, outbox, connection, principal).start();
+          new ClientConnection(entrances, limiter, outbox, connection, principal).start();
           ready.run();
         });
   }

@@ -19,7 +19,9 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -34,7 +36,7 @@ public final class Listener {
   private static final AttributeKey<Listener> LISTENER = AttributeKey.valueOf("listener");
 
   private final int maxCallers;
-  private final RequestLimiter.Pool gathered = new RequestLimiter.Pool();
+  private final Map<Loop, RequestLimiter.Pool> gathered = new ConcurrentHashMap<>();
   private final Probe probe;
   private final Channel socket;
   private Consumer<Channel> setUp = Channel::close;
@@ -125,7 +127,8 @@ public final class Listener {
 
   /** A handler for one connection, whose bound is shared with the port's others on that loop. */
   public RequestLimiter limiter(Loop loop, Guard guard) {
-    return new RequestLimiter(loop, guard, gathered);
+    return new RequestLimiter(
+        loop, guard, gathered.computeIfAbsent(loop, _ -> new RequestLimiter.Pool()));
   }
 
   /**

@@ -17,7 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Reads the four bytes that name a new connection's format, and hands it over or refuses it. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -31,8 +32,8 @@ public final class ProtocolDetector extends ByteToMessageDecoder {
   private final Loop loop;
   private final Guard guard;
   private final Outbox outbox;
-  private final Function<Side, TcpNetwork> networks;
-  private final ClientListener clientListener;
+  private final BiFunction<Side, Integer, TcpNetwork> networks;
+  private final Supplier<ClientListener> clients;
   private Scheduler.Timer patience = () -> {};
   private boolean refused;
   private boolean welcomed;
@@ -42,22 +43,28 @@ public final class ProtocolDetector extends ByteToMessageDecoder {
       Loop loop,
       Guard guard,
       Outbox outbox,
-      Function<Side, TcpNetwork> networks,
-      ClientListener clientListener) {
+      BiFunction<Side, Integer, TcpNetwork> networks,
+      Supplier<ClientListener> clients) {
     this.loop = loop;
     this.guard = guard;
     this.outbox = outbox;
     this.networks = networks;
-    this.clientListener = clientListener;
+    this.clients = clients;
   }
 
-  /** Takes both hosts and clients on the one port. {@code loop} is the listener's. */
+  /**
+   * Takes both hosts and clients on the one port.
+   *
+   * @param loop the listener's
+   * @param networks by the side and the number of the loop that a link asks for
+   * @param clients asked once for each game server's connection
+   */
   public static void serve(
       Listener listener,
       Loop loop,
       Guard guard,
-      Function<Side, TcpNetwork> networks,
-      ClientListener clients) {
+      BiFunction<Side, Integer, TcpNetwork> networks,
+      Supplier<ClientListener> clients) {
     var outboxes = new Outbox.Pool(loop);
     listener.accept(
         connection -> {
@@ -104,8 +111,9 @@ public final class ProtocolDetector extends ByteToMessageDecoder {
                 guard.admit(
                     context.channel(), Set.of(Kind.GAME_SERVER, Kind.OPERATOR, Kind.LIMITED));
             welcomed = true;
-            clientListener.welcome(
-                context.channel(), principal, () -> context.pipeline().remove(this));
+            clients
+                .get()
+                .welcome(context.channel(), principal, () -> context.pipeline().remove(this));
           }
           case "GET ", "POST", "DELE" -> redirect(context);
           default -> throw unknown(format);
@@ -124,18 +132,19 @@ public final class ProtocolDetector extends ByteToMessageDecoder {
     int length = Math.clamp(in.getInt(in.readerIndex()), 0, MOST_HELLO_BYTES);
     if (in.readableBytes() >= Integer.BYTES + length) {
       welcomed = true;
-      Way way = wayOf(in.nioBuffer(in.readerIndex() + Integer.BYTES, length));
+      LinkHello hello = parse(in.nioBuffer(in.readerIndex() + Integer.BYTES, length));
+      Way way = Way.accepted(hello);
       networks
-          .apply(way.near())
+          .apply(way.near(), hello.getThreads().getToLoop())
           .welcome(context.channel(), way, () -> context.pipeline().remove(this));
     }
   }
 
-  private static Way wayOf(ByteBuffer hello) {
+  private static LinkHello parse(ByteBuffer hello) {
     try {
-      return Way.accepted(LinkHello.parseFrom(hello));
+      return LinkHello.parseFrom(hello);
     } catch (InvalidProtocolBufferException reportedByTheLink) {
-      return Way.OF_CONTROL;
+      return LinkHello.getDefaultInstance();
     }
   }
 

@@ -115,7 +115,7 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void send(Address to, Packet packet) {
-    Link link = linkWithRoom(to, new Way(side, Side.of(packet), Lane.of(packet.body())));
+    Link link = linkWithRoom(to, Way.to(to, side, Side.of(packet), Lane.of(packet.body())));
     if (link != null) {
       link.send(sealed(packet));
     }
@@ -162,7 +162,7 @@ public final class TcpNetwork implements Network {
 
   @Override
   public boolean isStalled(Address to) {
-    Link link = states.get(to);
+    Link link = routes(Way.to(to, Side.SHARDS, Side.SHARDS, Lane.DATA)).get(to);
     return link != null && link.isStalled();
   }
 
@@ -172,7 +172,7 @@ public final class TcpNetwork implements Network {
 
   @Override
   public void sendFlat(Address to, Packet stamps, byte[] bytes, int offset, int length) {
-    Link link = linkWithRoom(to, new Way(side, Side.SHARDS, Lane.DATA));
+    Link link = linkWithRoom(to, Way.to(to, side, Side.SHARDS, Lane.DATA));
     if (link != null) {
       link.sendFlat(stamps, bytes, offset, length);
     }

@@ -87,7 +87,8 @@ class HttpConnectionTest {
     loop.execute(
         () ->
             listener.accept(
-                channel -> HttpConnection.setUp(http, router, Guard.NONE, _ -> handlers, channel)));
+                channel ->
+                    HttpConnection.setUp(http, router, Guard.NONE, (_, _) -> handlers, channel)));
   }
 
   @AfterEach

@@ -95,7 +95,7 @@ class LargeAnswersTest {
                 http,
                 router,
                 Guard.NONE,
-                _ -> {
+                (_, _) -> {
                   encodedAtEachRequest.add(encoded.get());
                   return handlers;
                 },

@@ -10,6 +10,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import io.tenure.core.gateway.CallLoops;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Network;
@@ -132,12 +133,9 @@ class TcpNetworkTest {
                       reply.respond(Response.newBuilder().setId(request.getId()).build());
                     },
                     new Memory(_ -> {}, 1L << 30));
-            ProtocolDetector.serve(
-                listener,
-                loop,
-                guard,
-                _ -> network,
-                new ClientListener(clients, Guard.NONE, entrance, entrance));
+            var entrances = new Entrances(entrance, List.of(entrance), new CallLoops(null, 1));
+            var served = new ClientListener(clients, Guard.NONE, entrances);
+            ProtocolDetector.serve(listener, loop, guard, (_, _) -> network, () -> served);
           });
     }
 

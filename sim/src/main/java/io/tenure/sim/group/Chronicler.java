@@ -126,7 +126,7 @@ public final class Chronicler {
     FeedPull pull = cursors.pull(host.name(), false);
     host.submit(
         () ->
-            Async.attempt(() -> host.get().objects().feeds().pull(pull))
+            Async.attempt(() -> host.get().loop().pullAll(pull))
                 .whenDone(
                     pages -> {
                       if (cursors.equals(source.cursors)) {

@@ -6,6 +6,7 @@ import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.HttpLease;
 import io.tenure.core.gateway.SessionGateway;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Side;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Request;
@@ -61,10 +62,22 @@ final class ClientSocket implements Connection, Caller {
     up.carry(
         () -> {
           if (accept()) {
-            host.submit(SessionGateway.sideOf(request), () -> serve(request));
+            submit(
+                request,
+                host.get().callLoops().followsAll(request) ? host.get().loops().size() - 1 : 0);
           }
         });
     return true;
+  }
+
+  /** It first passes through so many further loops. */
+  private void submit(Request request, int passes) {
+    if (passes > 0) {
+      host.submit(Side.SHARDS, passes, () -> submit(request, passes - 1));
+    } else {
+      int loop = host.get().callLoops().of(request);
+      host.submit(SessionGateway.sideOf(request), loop, () -> serve(request, loop));
+    }
   }
 
   @Override
@@ -123,10 +136,11 @@ final class ClientSocket implements Connection, Caller {
     return !broken;
   }
 
-  private void serve(Request request) {
+  private void serve(Request request, int loop) {
     world.trace().message(client, request);
-    host.get()
-        .gateway(SessionGateway.sideOf(request))
+    (loop == 0
+            ? host.get().gateway(SessionGateway.sideOf(request))
+            : host.get().loops().get(loop).objects().gateway())
         .handle(this, request)
         .whenDone(
             this::answer,

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.Node;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.LogStore;
 import io.tenure.core.store.ReplicaObserver;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ObjectClass;
@@ -36,26 +37,29 @@ final class DropWatch {
   }
 
   void watch(Machine<Node> host, Node node) {
-    node.store()
-        .observe(
-            new ReplicaObserver() {
-              @Override
-              public void metaChanged(Store.Replica copy) {
-                ReplicaMeta meta = parse(copy.meta());
-                if (meta.getGapsCount() == 0) {
-                  holders(host, copy).merge(host, meta.getTerm(), Math::max);
-                }
-              }
+    node.loops().forEach(loop -> watch(host, node, loop.store()));
+  }
 
-              @Override
-              public void discarding(Store.Replica copy, long through) {
-                // What such a disk throws away is not the copy that the others count on.
-                if (!host.disk().tampered()) {
-                  holders(host, copy).remove(host);
-                  check(host, node, copy, termAt(parse(copy.meta()), through));
-                }
-              }
-            });
+  private void watch(Machine<Node> host, Node node, LogStore store) {
+    store.observe(
+        new ReplicaObserver() {
+          @Override
+          public void metaChanged(Store.Replica copy) {
+            ReplicaMeta meta = parse(copy.meta());
+            if (meta.getGapsCount() == 0) {
+              holders(host, copy).merge(host, meta.getTerm(), Math::max);
+            }
+          }
+
+          @Override
+          public void discarding(Store.Replica copy, long through) {
+            // What such a disk throws away is not the copy that the others count on.
+            if (!host.disk().tampered()) {
+              holders(host, copy).remove(host);
+              check(host, node, copy, termAt(parse(copy.meta()), through));
+            }
+          }
+        });
   }
 
   private void check(Machine<Node> host, Node node, Store.Replica copy, long term) {

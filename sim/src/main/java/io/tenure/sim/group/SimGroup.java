@@ -15,6 +15,7 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +52,8 @@ public final class SimGroup {
   private static final int SEEDS = 3;
 
   private final World world;
+  private ToIntFunction<Machine<Node>> loopsIfNew =
+      _ -> drawLoops(Integer.getInteger("sim.loops", 1));
   private final Settings settings;
   private final Map<String, List<Machine<Node>>> clusters = new LinkedHashMap<>();
   private final List<Machine<Node>> hosts = new ArrayList<>();
@@ -351,7 +355,7 @@ public final class SimGroup {
         .limit(seedsWidely ? clusters.size() : 2)
         .flatMap(other -> seeds(other).stream().limit(seedsWidely ? 2 : 1))
         .forEach(seeds::add);
-    var node = new Node(ports, settings, tags(host), seeds);
+    var node = new Node(ports, settings, tags(host), seeds, loopsIfNew.applyAsInt(host));
     node.group().onChange(() -> configurations.saw(host, node.group().configuration()));
     if (comparesMaps) {
       controllers.watch(host, node);
@@ -364,6 +368,17 @@ public final class SimGroup {
     attendant.started(host);
     configurations.saw(host, node.group().configuration());
     return node;
+  }
+
+  /** How many shard loops each host gets that starts with an empty folder from now on. */
+  public void giveLoops(ToIntFunction<Machine<Node>> count) {
+    loopsIfNew = count;
+  }
+
+  /** From one to so many. A real host that met an older one would start again with one. */
+  public int drawLoops(int most) {
+    boolean mixed = hosts.stream().anyMatch(each -> !each.release().atLeast(Release.V0_5));
+    return mixed || most == 1 ? 1 : 1 + world.random().nextInt(most);
   }
 
   private List<Address> seeds(String cluster) {
@@ -382,7 +397,10 @@ public final class SimGroup {
     long shards =
         (configurations.latest().getClassesCount() + 1L) * node(cluster).controller().shardCount();
     return running.stream().allMatch(node -> node.group().active())
-        && running.stream().mapToInt(node -> node.loop().shards().primaries().size()).sum()
+        && running.stream()
+                .flatMap(node -> node.loops().stream())
+                .mapToInt(loop -> loop.shards().primaries().size())
+                .sum()
             >= shards;
   }
 

@@ -12,7 +12,7 @@ final class TermWatch {
   private TermWatch() {}
 
   static void watch(Machine<Node> host, Node node) {
-    node.loop().shards().onServe(handle -> check(host, node, handle));
+    node.loops().forEach(loop -> loop.shards().onServe(handle -> check(host, node, handle)));
   }
 
   private static void check(Machine<Node> host, Node node, PrimaryHandle handle) {

@@ -100,7 +100,10 @@ final class Audit {
   private void requireNoStatesHeld() {
     for (var host : group.hosts()) {
       BooleanSupplier clear =
-          () -> !host.running() || host.get().work().memory().statesBytes() == 0;
+          () ->
+              !host.running()
+                  || host.get().loops().stream()
+                      .allMatch(loop -> loop.work().memory().statesBytes() == 0);
       if (!group.world().pollWithin(HANDOVER, clear)) {
         throw new BrokenInvariant("MEMORY_IS_RETURNED", host + " still counts a large state");
       }

@@ -182,6 +182,7 @@ final class Faults {
           LOST_SHARDS,
           TRANSFERS,
           HISTORY,
+          LOOPS,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
@@ -196,7 +197,7 @@ final class Faults {
     long[] ballast = {memory.keepableBytes() / 100 * dice.pick(List.of(95, 105, 140))};
     world.trace().note("the memory of " + host + " fills");
     world.count("sim_memory_filled");
-    memory.keep(() -> ballast[0]);
+    host.get().loops().forEach(loop -> loop.work().memory().keep(() -> ballast[0]));
     return () -> ballast[0] = 0;
   }
 

@@ -158,7 +158,12 @@ record Plan(
     var troubles = EnumSet.noneOf(Trouble.class);
     for (Trouble trouble :
         EnumSet.complementOf(
-            EnumSet.of(Trouble.BACKUPS, Trouble.LOST_SHARDS, Trouble.TRANSFERS, Trouble.HISTORY))) {
+            EnumSet.of(
+                Trouble.BACKUPS,
+                Trouble.LOST_SHARDS,
+                Trouble.TRANSFERS,
+                Trouble.HISTORY,
+                Trouble.LOOPS))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }

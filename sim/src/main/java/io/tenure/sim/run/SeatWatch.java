@@ -36,7 +36,8 @@ final class SeatWatch {
     var watch = new SeatWatch(group);
     for (Machine<Node> host : group.hosts()) {
       if (host.running()) {
-        host.get().loop().shards().primaries().stream()
+        host.get().loops().stream()
+            .flatMap(loop -> loop.shards().primaries().stream())
             .filter(PrimaryHandle::serving)
             .forEach(primary -> watch.readUnlessDamaged(group, primary));
       }

@@ -32,6 +32,8 @@ public final class SeededRun {
   private static final int LOST_SHARDS_ONE_IN = 6;
 
   private static final int MARKETS_ONE_IN = 4;
+  private static final int LOOPS_ONE_IN = 4;
+  private static final int MOST_LOOPS = 4;
   private static final int HISTORY_ONE_IN = 5;
 
   /** Most past bugs lay where two features met, so a market has more of both. */
@@ -64,6 +66,10 @@ public final class SeededRun {
     world = new World(seed);
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
+    if (allowed.contains(Trouble.LOOPS)
+        && new Dice(new SplittableRandom(seed * 43)).oneIn(LOOPS_ONE_IN)) {
+      group.giveLoops(_ -> group.drawLoops(MOST_LOOPS));
+    }
     group.checkDrops();
     if (seed % 4 == 3) {
       group.keepIdFromClients();

@@ -39,7 +39,8 @@ public enum Trouble {
   BACKUPS,
   LOST_SHARDS,
   TRANSFERS,
-  HISTORY;
+  HISTORY,
+  LOOPS;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.Loops;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
@@ -227,7 +228,9 @@ public final class Copier {
                 messenger,
                 steps,
                 replica,
-                sources.stream().map(Peer::address).toList(),
+                sources.stream()
+                    .map(source -> Loops.address(views.current().hosts(), source, replica.id))
+                    .toList(),
                 reservation,
                 () ->
                     isMember(replica)

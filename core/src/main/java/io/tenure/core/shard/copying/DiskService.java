@@ -4,6 +4,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PageSource;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.Replicas;
@@ -15,6 +16,8 @@ import io.tenure.core.wire.DiskInquiry;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.DiskReports;
 import io.tenure.core.wire.PositionRange;
+import io.tenure.protocol.wire.ErrorCode;
+import java.util.function.LongPredicate;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public final class DiskService {
@@ -33,14 +36,19 @@ public final class DiskService {
     this.steps = steps;
   }
 
-  public void serve(Messenger messenger) {
+  /** A loop that is asked for another's shard must not say that this host has no copy. */
+  public void serve(Messenger messenger, LongPredicate isOwnShard) {
     messenger.serve(
         CopyRequest.class,
         Messenger.Scope.CLUSTER,
         (from, asked) ->
-            fetch(asked)
+            (isOwnShard.test(asked.getShard()) ? fetch(asked) : misdirected())
                 .then(
                     _ -> steps.inTurn(ShardId.unpack(asked.getShard()), from, () -> page(asked))));
+  }
+
+  private static Async<Done> misdirected() {
+    return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the host has dealt its shards anew"));
   }
 
   /** The first stretch that is asked for is as a rule the one that is sent. */

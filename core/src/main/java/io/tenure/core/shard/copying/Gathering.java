@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.Loops;
 import io.tenure.core.shard.PageSink;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Ranges;
@@ -95,7 +96,11 @@ public record Gathering(
     private void fetch(Roster.Host source, Ranges left) {
       CopyRequest request = new PageSink(replica).requestForAll(left);
       messenger
-          .call(source.peer().address(), request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
+          .call(
+              Loops.address(views.current().hosts(), source.peer(), replica.id),
+              request,
+              CopyPage.class,
+              2 * Timings.PAGE_PATIENCE_NANOS)
           .whenDone(page -> take(source, left, request, page), this::passOver);
     }
 

@@ -3,12 +3,11 @@ package io.tenure.core.shard.health;
 import io.tenure.core.port.Disk;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +29,12 @@ public final class ProbeService {
     this.ports = ports;
   }
 
-  /** A probe passes through the shard loop, as a host is of no use if that stands still. */
-  public void serve(Messenger messenger, Hop toLoop, BooleanSupplier sheds) {
+  /** A probe passes through the shard loops, as a host is of no use if one stands still. */
+  public void serve(Messenger messenger, Supplier<Async<Boolean>> anyLoopSheds) {
     messenger.serve(
         HealthProbe.class,
         Messenger.Scope.CLUSTER,
-        (_, probe) ->
-            toLoop.ask(() -> Async.of(sheds.getAsBoolean())).then(is -> answer(probe, is)));
+        (_, probe) -> anyLoopSheds.get().then(is -> answer(probe, is)));
   }
 
   private Async<HealthProbeReply> answer(HealthProbe probe, boolean sheds) {

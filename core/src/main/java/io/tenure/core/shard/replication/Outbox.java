@@ -1,9 +1,13 @@
 package io.tenure.core.shard.replication;
 
+import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.Loops;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.health.Lookout;
 import io.tenure.core.store.Store;
 import io.tenure.core.view.Views;
@@ -28,7 +32,11 @@ public final class Outbox {
   /** After a pulse, this host's own sync waits so long to share one with its peers' batches. */
   private static final long SHARING_NANOS = Duration.ofMillis(1).toNanos();
 
-  private record PeerKey(String host, long incarnation) {}
+  private record PeerKey(String host, long incarnation, int loop) {
+    PeerKey(Peer peer) {
+      this(peer.name(), peer.incarnation(), peer.address().loop());
+    }
+  }
 
   private final Ports ports;
   private final Messenger messenger;
@@ -62,15 +70,18 @@ public final class Outbox {
     lookout.watchOwnDisk(store::stuckNanos);
   }
 
-  Link link(ShardMember member) {
+  Link link(ShardMember member, ShardId shard) {
+    Hosts hosts = views.current().hosts();
+    Roster.Host host = hosts.host(member.getHost());
+    Address address = host == null ? null : Loops.address(hosts, host.peer(), shard);
     return links.computeIfAbsent(
-        new PeerKey(member.getHost(), member.getIncarnation()),
+        new PeerKey(
+            member.getHost(), member.getIncarnation(), address == null ? 0 : address.loop()),
         process -> {
-          Roster.Host host = views.current().hosts().host(process.host());
           // A late answer to an earlier link, or to an earlier process here, must prove nothing.
           return new Link(
               member,
-              host == null ? null : host.peer().address(),
+              address,
               ports.random().nextLong(1L << 62),
               new Link.Lateness(ports, views, process.host()),
               messenger,
@@ -174,14 +185,14 @@ public final class Outbox {
   }
 
   private void acknowledge(Peer from, ShardBatchAck ack) {
-    Link link = links.get(new PeerKey(from.name(), from.incarnation()));
+    Link link = links.get(new PeerKey(from));
     if (link != null) {
       link.acknowledge(ack);
     }
   }
 
   private void hear(Peer from, StillSyncing word) {
-    Link link = links.get(new PeerKey(from.name(), from.incarnation()));
+    Link link = links.get(new PeerKey(from));
     if (link != null) {
       link.hear(word);
     }

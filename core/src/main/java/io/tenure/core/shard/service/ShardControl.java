@@ -26,24 +26,29 @@ import io.tenure.core.view.ClusterView;
 import io.tenure.core.view.ViewPublisher;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.DiskInquiry;
+import io.tenure.core.wire.DiskReports;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Control's part in keeping the cluster's shards: their map, their terms, and hosts' health. */
 public final class ShardControl {
   private final Ports ports;
-  private final Messenger messenger;
   private final Controller controller;
   private final Views views;
   private final ShardMapMachine map;
   private final HostHealth health;
   private final Receipts receipts;
   private final Complainant complainant;
+  private final List<Served> loops = new ArrayList<>();
+  private long replayedBytes;
+
+  private record Served(Hop hop, ShardService service, WorkScheduler work) {}
 
   public ShardControl(
       Ports ports,
@@ -52,7 +57,6 @@ public final class ShardControl {
       Roster roster,
       ViewPublisher publisher) {
     this.ports = ports;
-    this.messenger = messenger;
     this.controller = controller;
     map = new ShardMapMachine(controller);
     map.onChange(
@@ -70,10 +74,35 @@ public final class ShardControl {
     receipts = new Receipts(ports, messenger, controller, roster);
     new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
     complainant = new Complainant(ports, messenger, controller, roster, health);
+    map.onMove(this::requireRoom);
+    new ProbeService(ports)
+        .serve(
+            messenger,
+            () -> askAll(loop -> loop.work().isShedding()).map(all -> all.contains(true)));
+    controller.reportUnsureTables(
+        () ->
+            askAll(loop -> loop.service().unsureTables())
+                .map(all -> all.stream().flatMap(List::stream).distinct().toList()));
+    messenger.serve(
+        DiskInquiry.class,
+        Messenger.Scope.CLUSTER,
+        (_, asked) -> controller.catchUp(asked.getPosition()).then(_ -> reports(asked)));
+  }
+
+  private <T> Async<List<T>> askAll(Function<Served, T> question) {
+    return Async.all(
+        loops.stream().map(loop -> loop.hop().ask(() -> Async.of(question.apply(loop)))).toList());
+  }
+
+  private Async<DiskReports> reports(DiskInquiry asked) {
+    long after = controller.diskDeclaredCurrentAfter();
+    return askAll(loop -> loop.service().reports(asked, after))
+        .map(
+            all -> all.stream().reduce((a, b) -> a.toBuilder().mergeFrom(b).build()).orElseThrow());
   }
 
   /** The map may be loaded only in part, so the heap that is named has room for the largest. */
-  private void requireRoomBeside(long replayedBytes) {
+  private void requireRoom() {
     long kept = replayedBytes + map.states().size() * Memory.MAPPED_SHARD_BYTES;
     if (kept > Memory.startableBytes(ports.heapBytes())) {
       long most = (Classes.MAX_CLASSES + 1L) * controller.shardCount();
@@ -83,7 +112,7 @@ public final class ShardControl {
   }
 
   /**
-   * Makes the shard loop's part from that loop's own things, with all that the two ask each other.
+   * Makes a shard loop's part from that loop's own things, with all that the two ask each other.
    */
   public ShardService serveOn(
       Hop toLoop,
@@ -93,8 +122,7 @@ public final class ShardControl {
       Views seen,
       Store store,
       LongSupplier ownGraceNanos) {
-    long replayedBytes = work.memory().keptBytes();
-    map.onMove(() -> requireRoomBeside(replayedBytes));
+    replayedBytes = work.memory().keptBytes();
     Hop back = toLoop.back();
 
     var service =
@@ -113,16 +141,7 @@ public final class ShardControl {
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
-    new ProbeService(ports).serve(messenger, toLoop, work::isShedding);
-    controller.reportUnsureTables(() -> toLoop.ask(() -> Async.of(service.unsureTables())));
-    messenger.serve(
-        DiskInquiry.class,
-        Messenger.Scope.CLUSTER,
-        (_, asked) ->
-            controller
-                .catchUp(asked.getPosition())
-                .map(_ -> controller.diskDeclaredCurrentAfter())
-                .then(after -> toLoop.ask(() -> Async.of(service.reports(asked, after)))));
+    loops.add(new Served(toLoop, service, work));
     return service;
   }
 

@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.HostPolicy;
+import io.tenure.core.shard.Loops;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.PrimaryHandle;
@@ -55,6 +56,7 @@ public final class ShardService implements Shards {
   private final Messenger messenger;
 
   private final Views views;
+  private final Store store;
   private final DiskService disks;
   private final Replicas replicas;
   private final Primaries primaries;
@@ -75,6 +77,7 @@ public final class ShardService implements Shards {
     this.ports = ports;
     this.messenger = messenger;
     this.views = views;
+    this.store = store;
     placementCheck = new PlacementCheck(ports.scheduler(), store, work.memory());
     work.memory().keep(() -> views.current().shards().size() * Memory.MAPPED_SHARD_BYTES);
     replicas = new Replicas(store, ports.probe());
@@ -103,7 +106,7 @@ public final class ShardService implements Shards {
     new Backup(
         ports, messenger, store, views, replicas, primaries, placementCheck, copier::consider);
     disks = new DiskService(ports.self(), replicas, primaries, steps);
-    disks.serve(messenger);
+    disks.serve(messenger, store::isPlaceOf);
 
     var changed =
         new Backlog<ShardId>(ports.scheduler(), SHARDS_AT_A_TIME, all -> all.forEach(this::follow));
@@ -159,7 +162,7 @@ public final class ShardService implements Shards {
     ShardState state = views.current().shard(shard.packed());
     Peer primary =
         state == null ? null : Terms.running(Terms.primary(state), views.current().hosts());
-    return primary == null ? null : primary.address();
+    return primary == null ? null : Loops.address(views.current().hosts(), primary, shard);
   }
 
   @Override
@@ -174,7 +177,7 @@ public final class ShardService implements Shards {
       return ports.scheduler().nowNanos() - rosterChangedNanos < FAILOVER_NANOS;
     }
     ShardState state = views.current().shard(shard.packed());
-    return address.equals(ports.self().address()) && state != null && state.hasNext();
+    return address.isSameLoop(ports.self().address()) && state != null && state.hasNext();
   }
 
   @Override
@@ -218,7 +221,9 @@ public final class ShardService implements Shards {
   }
 
   private void follow(ShardId shard) {
-    primaries.follow(shard);
+    if (store.isPlaceOf(shard.packed())) {
+      primaries.follow(shard);
+    }
     if (!betweenPrimaries(shard)) {
       failoverWaits.end(shard);
     }
