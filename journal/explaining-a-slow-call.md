@@ -57,6 +57,8 @@ No cost shows, but runs that differ by 20% cannot resolve 1%. So the two hooks o
 loop with warm caches: 16 to 44 ns a call, the sampling of hot objects included. A cycle takes 91 µs of a core, so that is
 about 0.15% for three calls. It leaves out the hooks of batches and syncs, the count by class, and cache misses.
 
+Three profiles of a host that ran flat out on a quiet machine then put all of the hooks at 0.43, 0.49 and 0.70% of the shard thread. One on a busy machine, while it was still compiling, had 1.3%.
+
 In a lab of four hosts with 18 players, one disk was made to take 2 s a sync, and its host was replaced in half a second.
 The twelve worst calls, at all four hosts, named that host and its disk. Ordinary saves with a standby 100 ms away logged
 nothing, though the first activations on cold hosts did.
