@@ -135,7 +135,9 @@ public final class LogStore implements Store {
   /** For reading only. It refuses a log that a host must see first, to draw the consequences. */
   static List<Replica> soundReplicas(Ports ports, WorkScheduler work, Logs logs, int loop) {
     var store = new LogStore(ports, work, logs, loop);
-    requireSound(!store.mayHaveLostReplicas && !store.inDoubt && !store.mayLackLastWrite);
+    // Doubt is about the replicas that it has, and a log that was never written has no marks.
+    boolean doubts = (store.inDoubt || store.mayLackLastWrite) && !store.replicas().isEmpty();
+    requireSound(!store.mayHaveLostReplicas && !doubts);
     store.publishUsage();
     return store.replicas();
   }

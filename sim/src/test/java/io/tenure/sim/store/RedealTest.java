@@ -69,6 +69,19 @@ class RedealTest {
     assertThat(openWhole()).isOne();
   }
 
+  /** As a new host does that finds an older one in its cluster. */
+  @Test
+  void aFolderWhoseLogsWereNeverWrittenGoesBackToOne() {
+    fill(1);
+    models = Map.of();
+    machine.kill();
+    machine.disk().wipe();
+    assertThat(openWhole()).isEqualTo(9);
+
+    assertThat(finish(redeal(1))).isEmpty();
+    assertThat(openWhole()).isOne();
+  }
+
   @Test
   void aDiskWithoutRoomForTwoSetsKeepsTheOld() {
     fill(1);
