@@ -80,6 +80,8 @@ A figure is the median and range of the turns. A turn's p99 is that of its media
 
 So the pulse stays on. It saves a tenth of the CPU and costs a write 2 ms, and the p99's difference is within the noise.
 
+A host that is short of CPU [spaces its turns](spaced-turns.md) instead.
+
 ## Quick saves
 
 [They were built](../experiments/quick-saves/README.md): an owner's write is answered once every member has synced it, and a rebuild keeps it. A new primary then cannot know what the old one alone has. So it

@@ -3,7 +3,7 @@
 ## The problem
 
 One thread runs all of a host's shards, so a host gains little beyond two cores. The goal is four times the cycles on 12 cores as on two.
-[A patch](../experiments/shard-loops/README.md) comes near that. It is not in the product.
+[A patch](../experiments/shard-loops/README.md) came near that, and [the product](#finishing-it) now has a finished form. The sections before that are about the patch.
 
 ## The design
 
@@ -54,7 +54,7 @@ Eighteen virtual machines of four cores ran the patch on `730e6368`, once with t
 Both refused under 0.02% at every rate, and kept every promise in 250,000 sampled calls. Two loops halve each batch, and sent 11 to 28% more packets, which is what such machines pay for.
 One loop carried twice the dense target's rate while 0.58 busy. So what limits a dense host is not the count of calls. It has ten times the data, standbys in other clusters, and had uneven primaries.
 
-## What it lacks
+## What the patch lacked
 
 | Part | Needed |
 |---|---|
@@ -65,3 +65,56 @@ One loop carried twice the dense target's rate while 0.58 busy. So what limits a
 | The first loop | It takes all HTTP calls, imports, posts and looks, and passes them on over the loopback |
 | `history erase` | Refused, as it would purge one log only |
 | A restarted peer | A loop may keep a dead link to its earlier process, and report the new one as gone |
+
+## Finishing it
+
+A model ran the patch again at 730e6368, with control on its own thread: one host with one replica on a quiet machine, three rounds, of which the first was disturbed.
+
+| Cores; loops | Thousand cycles a second | µs a cycle | Activation p99, ms |
+|---|---|---|---|
+| 2; 1 | 19, 42, 36 | 61, 26, 31 | 745, 55, 67 |
+| 12; 6 | 172, 192, 217 | 41, 35, 34 | 86, 48, 55 |
+| 12; 8, with the generator on the parallel collector | 249, 308, 287 | 37, 31, 34 | 33, 42, 38 |
+
+The p99 of a second was gone, and eight loops met the goal. So the count is two thirds of the cores, from eight up. These were the decisions left.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How a loop is named | A number in `Address` that is no part of its equality. All code about paths, contacts and routes goes on seeing hosts, and only a few places tell loops apart | The patch's `host:port#2`. It needed `host()` wherever addresses are compared, and there is more such code now |
+| How the count travels | The tag `#loops`, which no operator can give | A field on the roster. A leader of 0.4.1 would drop it from its snapshots |
+| A shard's loop | `(index + index / K) % K` | `index % K`. A host that leads every third shard would use two of six loops |
+| Between one host's loops | A `Hop`, with nothing serialized | The loopback |
+| Heap | Equal parts for what passes. What is kept counts for all, from sums that each log publishes every second and segment | Equal parts of everything, where one loop is full early. Or loans in chunks, which need a protocol for what is one addition |
+| Disk | Each log sees an equal part of what is free, so compactions side by side cannot fill it. Reservations are one shared number. The first loop lends, paces copies and tells the leader | A lender for each loop, which would lend the same room K times |
+| Closing a session; a ping | They pass through every loop first | Straight to the first, where a close could overtake its connection's last saves |
+| HTTP | A call with an id in its path runs on that object's loop | All through the first loop |
+
+Imports, mints over HTTP, parties and atomic writes over HTTP still begin on the first loop.
+
+**A trap.** A host may come back with another count while a peer still holds its old address. The wrong loop would answer a request for a copy with an empty page, which the asker takes for proof that the
+host has none, and it may then give records up. So that loop refuses. A log also stops its host if it is given another loop's replica.
+
+### Changing the count
+
+| Option | |
+|---|---|
+| Drain the host and empty its folder | A cluster of one host cannot, nor one with no room to spare |
+| A fixed number of logs, dealt among the threads | A small host would flush many logs, and 0.4.1's folders have one |
+| Move replicas between the logs in place | It needs no room, but cannot turn back when it meets damage halfway |
+| **Write a second set of logs, and switch with one small file** | It needs room for the objects twice, on the disk and in the heap. The old set is only read, so any refusal or kill leaves it whole |
+
+It runs only when `--loops` asks, since a host with 50 GB would otherwise be down for minutes at an ordinary restart. So an upgraded folder keeps its one loop until then. It refuses a log that is torn or
+damaged, because a host draws consequences from that at its start, and the copy would hide it. The boot memory marks the old logs, so that a snapshot from before still shows as put back.
+
+### Beside 0.4.1
+
+Such a host sends everything to the first loop. A new host cannot know that it has one in its cluster until it has joined, and by then its count is on the roster. So until the floor is 0.5.0 its loops take no packet. If it finds an
+older host, it starts again inside its process, with one loop. To other clusters, the first loop speaks for all until the group is upgraded: 0.4.1 drops a call that 32 later ones of its host have overtaken.
+
+### What the tests found
+
+- A redeal on a full disk waited for ever, since a new log believes that it has room until its first check.
+- The first run beside real hosts of 0.4.1 stayed at three loops, and was set aside. A log that has never been written has no marks, and the redeal took that for damage. The simulator's test had only checked that the host asks for one loop.
+- By reading: the relayed envelope's sender is signed once for each process, so loops' numbers could not go there; and each loop would have kept a sixteenth of the free disk for its archivers.
+
+`RedealTest` cuts the power at each 150 µs of three redeals. A quarter of the seeds give each host one to four loops, and 100 seeds passed with all doing so. No seed changes a count.
