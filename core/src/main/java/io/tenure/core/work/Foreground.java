@@ -40,6 +40,15 @@ final class Foreground {
   private static final Limits RUSH = new Limits(Duration.ofMillis(25).toNanos(), 2_000, 0);
 
   /**
+   * A burst's first second may bring several seconds' writes. So that claims are not shut out
+   * meanwhile, one starts after so many owners' calls (journal/no-claim-quota.md).
+   */
+  private static final int MOST_OVERTAKES = 24;
+
+  /** But none does while an owner has waited so long that it may be refused. */
+  private static final long AT_RISK_NANOS = Timings.OWNER_PATIENCE_NANOS * 3 / 4;
+
+  /**
    * So few calls are no queue. If claims among them are late, the process was kept from running,
    * and turning them away would cost about as much as starting them.
    */
@@ -60,7 +69,6 @@ final class Foreground {
   private final Scheduler scheduler;
   private final Probe probe;
   private final Lag lag;
-  private final ClaimQuota quota;
   private final Queue<Job> owners = new ArrayDeque<>(0);
   private final Queue<Job> claims = new ArrayDeque<>(0);
   private final Queue<Job> prefetches = new ArrayDeque<>(0);
@@ -69,6 +77,7 @@ final class Foreground {
           ErrorCode.OVERLOADED, "this host has more work than it can do", Timings.RETRY_AFTER_MS);
   private IntSupplier uncommitted = () -> 0;
   private int sliceLeft = SLICE;
+  private int overtakes;
   private boolean queueing;
   private long queueingSinceNanos;
   private long rushEndsNanos;
@@ -82,7 +91,6 @@ final class Foreground {
     rushEndsNanos = scheduler.nowNanos();
     pressedUntilNanos = rushEndsNanos;
     overloadedUntilNanos = rushEndsNanos;
-    quota = new ClaimQuota(rushEndsNanos);
   }
 
   void watch(IntSupplier uncommittedChanges) {
@@ -134,16 +142,11 @@ final class Foreground {
     if (kind == Work.PREFETCH) {
       return isPressed(now) || isPast(RUSH, now);
     }
-    if (kind == Work.CLAIM && isPast(limits(now), now)) {
-      rush(now);
-      return true;
+    boolean tooMany = kind == Work.CLAIM && isPast(limits(now), now);
+    if (tooMany) {
+      rushEndsNanos = now + RUSH_NANOS;
     }
-    return kind == Work.CLAIM && !quota.admits(now, quota.isOn() && isPast(RUSH, now));
-  }
-
-  private void rush(long now) {
-    rushEndsNanos = now + RUSH_NANOS;
-    quota.tooMuch(now);
+    return tooMany;
   }
 
   private void nextSlice() {
@@ -173,11 +176,18 @@ final class Foreground {
   }
 
   private Work next(long now) {
+    long ownersNanos = longestWaitNanos(owners, now);
     long owedNanos = Math.min(longestWaitNanos(claims, now), limits(now).fairNanos());
     // An owner that was queued during this slice may have a later time than the slice's own.
-    if (!owners.isEmpty() && (claims.isEmpty() || longestWaitNanos(owners, now) >= owedNanos)) {
+    boolean claimsTurn =
+        !claims.isEmpty()
+            && (ownersNanos < owedNanos
+                || (overtakes >= MOST_OVERTAKES && ownersNanos < AT_RISK_NANOS));
+    if (!owners.isEmpty() && !claimsTurn) {
+      overtakes = Math.min(overtakes + 1, MOST_OVERTAKES);
       return Work.OWNER;
     }
+    overtakes = 0;
     return claims.isEmpty() ? Work.PREFETCH : Work.CLAIM;
   }
 
@@ -187,7 +197,7 @@ final class Foreground {
       Job job = queue.remove();
       // A caller that came with no time to spare says nothing about the host.
       if (kind != Work.PREFETCH && job.waitNanos(now) > CALM.waitNanos()) {
-        rush(now);
+        rushEndsNanos = now + RUSH_NANOS;
       }
       job.shed(shed(kind));
     }

@@ -24,6 +24,7 @@ class WorkSchedulerTest {
   private int slowness = 1;
   private int granted;
   private int refusals;
+  private int unsaved;
   private long longestWriteWaitNanos;
 
   @Test
@@ -193,16 +194,35 @@ class WorkSchedulerTest {
 
   /** The thread can carry 10,000 claims a second, with their three writes each. */
   @Test
-  void underLastingOverloadClaimsComeEvenlySoThatTheirWritesDoNotPileUp() {
-    var claims = new ArrayList<Integer>();
-    var waits = new ArrayList<Long>();
-    for (int rate : List.of(5, 5, 5, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 25, 5, 5)) {
-      claims.addAll(offer(1, rate, this::claim));
-      waits.add(longestWriteWaitNanos / MILLI);
+  void atTenTimesTheGreatestLoadWithRepeatsEverySaveIsInTimeAndRenewalsGetTheThread() {
+    offer(3, 5, this::claim);
+    var ticks = new ArrayList<Long>();
+    thread.every(10 * MILLI, () -> ticks.add(thread.now));
+
+    for (int second = 0; second < 12; second++) {
+      offer(1, 100, () -> claimAgainUpTo(2));
+      assertThat(longestWriteWaitNanos).isLessThan(3 * SECOND);
     }
-    assertThat(claims.subList(6, 15)).allMatch(each -> each > 5_000 && each < 11_000);
-    assertThat(waits.subList(6, 15)).allMatch(millis -> millis < 150);
-    assertThat(claims.getLast()).isBetween(4_950, 5_050);
+
+    assertThat(IntStream.range(1, ticks.size()).mapToObj(i -> ticks.get(i) - ticks.get(i - 1)))
+        .allMatch(gap -> gap < 30 * MILLI);
+    offer(5, 5, this::claim);
+    assertThat(offer(1, 5, this::claim).getFirst()).isBetween(4_950, 5_050);
+    assertThat(unsaved).as("only those of the last two seconds' holds").isLessThan(2 * 3 * 5_000);
+  }
+
+  @Test
+  void aLaunchThatFitsIsRefusedForUnderASecondAfterAStall() {
+    offer(5, 3, this::claimUntilGranted);
+    slowness = 5;
+    offer(2, 7, () -> claimAgainUpTo(2));
+    slowness = 1;
+    offer(1, 7, () -> claimAgainUpTo(2));
+    int untilThen = refusals;
+
+    offer(5, 7, () -> claimAgainUpTo(2));
+
+    assertThat(refusals).isPositive().isEqualTo(untilThen);
   }
 
   @Test
@@ -218,9 +238,6 @@ class WorkSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-after-overload: its first second's writes fill the next two",
-      withExceptions = AssertionError.class)
   void everySecondOfABurstHasGrants() {
     offer(3, 5, this::claim);
 
@@ -321,6 +338,18 @@ class WorkSchedulerTest {
                     (Timings.RETRY_AFTER_MS + ++refusals % 200) * MILLI, this::claimUntilGranted));
   }
 
+  private void claimAgainUpTo(int times) {
+    claim()
+        .whenDone(
+            _ -> {},
+            _ -> {
+              long afterMs = Timings.RETRY_AFTER_MS + ++refusals % 200;
+              if (times > 0) {
+                thread.after(afterMs * MILLI, () -> claimAgainUpTo(times - 1));
+              }
+            });
+  }
+
   private Async<Integer> claim() {
     return work.run(
         Work.CLAIM,
@@ -330,23 +359,26 @@ class WorkSchedulerTest {
           thread.now += 10 * MICRO * slowness;
           long holdNanos = (500 + granted * 37L % 1_500) * MILLI;
           for (int i = 1; i <= 3; i++) {
-            thread.after(Math.min(i, 2) * holdNanos / 2, this::write);
+            thread.after(Math.min(i, 2) * holdNanos / 2, () -> write(thread.now));
+unsaved++;
           }
           return Async.of(granted++);
         });
   }
 
-  private void write() {
-    long asked = thread.now;
+  /** It is repeated until it is saved. */
+  private void write(long askedNanos) {
     work.run(
-        Work.OWNER,
-        0,
-        WorkScheduler.NO_DEADLINE,
-        () -> {
-          thread.now += 30 * MICRO * slowness;
-          longestWriteWaitNanos = Math.max(longestWriteWaitNanos, thread.now - asked);
-          return Async.DONE;
-        });
+            Work.OWNER,
+            0,
+            Timings.OWNER_PATIENCE_NANOS,
+            () -> {
+              thread.now += 30 * MICRO * slowness;
+              longestWriteWaitNanos = Math.max(longestWriteWaitNanos, thread.now - askedNanos);
+              return Async.of(--unsaved);
+            })
+        .whenDone(
+            _ -> {}, _ -> thread.after(Timings.RETRY_AFTER_MS * MILLI, () -> write(askedNanos)));
   }
 
   private void keepBusy(Work kind) {
