@@ -30,6 +30,8 @@ tests:
       - { series: 'tenure_calls_total{cluster="eu",host="h1"}', values: 0+1000x40 }
       - { series: 'tenure_calls_failed_total{cluster="eu",host="h1"}', values: 0+50x40 }
       - { series: 'tenure_events_total{cluster="eu",host="h1",event="store_record_damaged"}', values: _x35 1x4 }
+      - { series: 'tenure_background_held_back{cluster="us",host="h1",work="refill"}', values: 1x40 }
+      - { series: 'tenure_background_held_back{cluster="eu",host="h1",work="handover"}', values: 0x38 1x1 }
       - { series: 'tenure_cluster_repair_backlog{cluster="us",host="h1"}', values: 9x40 }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h1",state="down"}', values: 1x35 stale }
       - { series: 'tenure_cluster_hosts{cluster="us",host="h2",state="down"}', values: _x36 1x4 }
@@ -43,6 +45,7 @@ tests:
       - expr: count by (alertname, cluster, peer) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
+          - { labels: '{alertname="TenureBackgroundSlow",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureCallsFailing",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureCertificateExpiring",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureChangeUnsettled",cluster="eu"}', value: 1 }

@@ -167,6 +167,15 @@ groups:
           summary: "{{ $labels.cluster }} has {{ $value }} replicas to copy, and is not catching up"
           action: "`tenure repair` shows whether it is paused or throttled."
 
+      - alert: TenureBackgroundSlow
+        expr: >
+          count by (cluster, work) (avg_over_time(tenure_background_held_back[2m]) > 0.7) > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} hosts of {{ $labels.cluster }} have almost no time for {{ $labels.work }} beside game servers"
+          action: It advances, but may take 25 times as long as usual. Add hosts, or send some players elsewhere.
+
       - alert: TenureRulesRelaxed
         expr: max by (cluster, class) (last_over_time(tenure_cluster_shards_relaxed[45s])) > 0
         for: 1h

@@ -278,12 +278,13 @@ def main() -> None:
     add("--names", type=int, default=0, help="empty ones elsewhere, for their directory entries")
     add("--profile", action="store_true", help="sample the last event into target/profile")
     add("--every", type=int, default=1, help="after 30 s, show one second in so many")
+    add("--tree", type=Path, default=ROOT, help="measure another checkout's product")
     add("--dir", default="/var/tmp")
     add("--keep", action="store_true", help="leave the logs")
     options = parser.parse_args()
     os.environ["JAVA_HOME"] = java_home = run([ROOT / "bin/find-jdk"]).strip()
     scratch = Path(tempfile.mkdtemp(prefix="tenure-causes-", dir=options.dir))
-    play(Bench(ROOT, scratch, True, Machine.here(), Path(java_home)), options)
+    play(Bench(options.tree.resolve(), scratch, True, Machine.here(), Path(java_home)), options)
     if not options.keep:
         shutil.rmtree(scratch)
 

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +87,7 @@ public final class BulkHandover {
     this.ports = ports;
     this.settings = settings;
     this.work = work;
-    pace = new Pace(ports.scheduler(), work, Work.HANDOVER, work.timetable());
+    pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     this.configView = configView;
     this.shards = shards;
     this.servedShards = servedShards;
@@ -137,22 +136,9 @@ public final class BulkHandover {
     }
   }
 
-  private void schedule(List<PrimaryHandle> primaries, Set<Integer> tables) {
-    var swept =
-        primaries.stream()
-            .filter(each -> each.serving() && tables.contains(each.shard().table()))
-            .mapToLong(Pass::mostBytes)
-            .summaryStatistics();
-    if (swept.getCount() > 0) {
-      int all = tables.size() * servedShards.shardCount();
-      work.timetable().add(swept.getSum(), (double) swept.getCount() / all);
-    }
-  }
-
   /** Urgent, as it is what tells a retired cluster's owners to leave. */
   private void takeUp(List<PrimaryHandle> primaries, List<Cohort> news) {
     if (!news.isEmpty()) {
-      schedule(primaries, news.stream().map(Cohort::table).collect(Collectors.toSet()));
       takingUp++;
       new Slices<PrimaryHandle, Done>(work, Work.URGENT, _ -> 0, primary -> takeUp(primary, news))
           .run(primaries, WorkScheduler.NO_DEADLINE)

@@ -83,11 +83,6 @@ final class Pass {
     batch = served.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
   }
 
-  /** About the most that a pass over the shard moves, with a round at each end. */
-  static long mostBytes(PrimaryHandle shard) {
-    return shard.bytes() + HEAD_BYTES * shard.records() + 2 * Pace.ROUND_BYTES;
-  }
-
   /** True once every record's chore has succeeded. */
   Async<Boolean> run() {
     failed.forEach(lots::add);

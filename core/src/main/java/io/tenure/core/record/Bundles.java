@@ -35,6 +35,9 @@ final class Bundles {
   /** A bundle or its answer is closed once it is this large. */
   private static final int FULL_BYTES = 256 << 10;
 
+  /** Bundles that wait longer pile up in the heap and lengthen collections, so senders slow down. */
+  private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** What the commit of a parcel's item costs later, as so many bytes of state. */
   private static final int ITEM_BYTES = 256;
 
@@ -97,9 +100,7 @@ final class Bundles {
     List<ClusterRequest> requests =
         new ArrayList<>(List.of(bundle.toBuilder().clearRiders().build()));
     requests.addAll(bundle.getRidersList());
-    if (bundle.getTimetabled()) {
-      work.timetable().noteKeptAfar();
-    }
+    long cameNanos = scheduler.nowNanos();
     var gatheredBytes = new AtomicLong();
     ClusterRequest first = requests.getFirst();
     var slices =
@@ -116,8 +117,11 @@ final class Bundles {
                     : Async.of(ClusterOutcome.getDefaultInstance()));
     return slices
         .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
-        .then(Async::all)
-        .map(this::answer);
+        .then(
+            started -> {
+              boolean queued = scheduler.nowNanos() - cameNanos > QUEUED_NANOS;
+              return Async.all(started).map(outcomes -> answer(outcomes, queued));
+            });
   }
 
   /** An outcome that the answer has no room for is dropped at once, and asked for again alone. */
@@ -152,11 +156,12 @@ final class Bundles {
         == served.index();
   }
 
-  private ClusterAnswer answer(List<ClusterOutcome> outcomes) {
+  private ClusterAnswer answer(List<ClusterOutcome> outcomes, boolean queued) {
     var answer =
         ClusterAnswer.newBuilder()
             .setShards(servedShards.shardCount())
-            .setHasClients(work.hasClients());
+            .setHasClients(work.hasClients())
+            .setQueued(queued);
     int bytes = 0;
     for (int i = 0; i < outcomes.size() && bytes < FULL_BYTES; i++) {
       answer.addOutcomes(outcomes.get(i));
@@ -183,8 +188,7 @@ final class Bundles {
   }
 
   private void dispatch(List<Rider> riders) {
-    ClusterRequest.Builder bundle =
-        riders.getFirst().request().toBuilder().setTimetabled(work.timetable().isKept());
+    ClusterRequest.Builder bundle = riders.getFirst().request().toBuilder();
     // The first request is always answered, so it is not kept: it may be a large one.
     Async<ClusterAnswer> first = riders.getFirst().result();
     List<Rider> others = List.copyOf(riders.subList(1, riders.size()));
@@ -197,7 +201,7 @@ final class Bundles {
               long began = scheduler.freshNanos();
               shardsBySeat.put(seat, answer.getShards());
               if (answer.getHasClients()) {
-                work.timetable().noteClientsAfar();
+                work.noteClientsAfar(answer.getQueued());
               }
               handOut(first, others, answer.getOutcomesList());
               work.charge(kind, scheduler.freshNanos() - began);

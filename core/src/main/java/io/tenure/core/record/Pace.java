@@ -2,7 +2,6 @@ package io.tenure.core.record;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.work.Timetable;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
@@ -19,9 +18,6 @@ public final class Pace {
   /** A step that moves more state than this counts as several. */
   public static final int STEP_BYTES = 128 << 10;
 
-  /** What a round among replicas costs however little it carries, as so many bytes. */
-  public static final int ROUND_BYTES = 16 << 10;
-
   private static final int FEWEST = 2;
   private static final int AT_FIRST = 8;
   private static final int MOST = 64;
@@ -31,7 +27,6 @@ public final class Pace {
 
   private final Scheduler scheduler;
   private final WorkScheduler work;
-  private final Timetable timetable;
   private final Queue<Runnable> waiting = new ArrayDeque<>(0);
   private Work kind;
   private double width = AT_FIRST;
@@ -41,11 +36,6 @@ public final class Pace {
   private boolean starting;
 
   public Pace(Scheduler scheduler, WorkScheduler work, Work kind) {
-    this(scheduler, work, kind, Timetable.none());
-  }
-
-  public Pace(Scheduler scheduler, WorkScheduler work, Work kind, Timetable timetable) {
-    this.timetable = timetable;
     this.scheduler = scheduler;
     this.work = work;
     this.kind = kind;
@@ -72,7 +62,7 @@ public final class Pace {
 
   /** How much state a step should gather. */
   public int lotBytes() {
-    return timetable.stepBytes();
+    return work.stepBytes(kind);
   }
 
   /** Something that a step set out to do is done for good. A step may end with nothing done. */
@@ -94,19 +84,9 @@ public final class Pace {
       open += weight;
       outcome.always(() -> leave(weight, scheduler.nowNanos() - beganNanos));
     }
-    long restNanos =
-        timetable.restAfter(outcome.isDone() ? stepBytes : Math.max(stepBytes, ROUND_BYTES));
-    if (restNanos == 0) {
-      rested();
-    } else {
-      scheduler.after(restNanos, this::rested);
-    }
-    return outcome;
-  }
-
-  private void rested() {
     starting = false;
     startNext();
+    return outcome;
   }
 
   private void leave(long weight, long tookNanos) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Gives all background work together about one short slice in each turn of the thread. A turn lasts
  * its fixed costs divided by the share of the thread that calls leave free. So a fixed slice
  * lengthens every turn by the same small factor, whatever the load: it is most of an idle thread,
- * and next to nothing of a full one. The most important class has the slice, and each also has its
- * {@link Work#floor floor}.
+ * and next to nothing of a full one. The most important class has the slice, and each also has the
+ * share that {@link Headroom} finds for it.
  *
  * <p>Most of a step's cost comes after it, as messages and syncs at three replicas, and clients
  * feel those however idle the thread is. So beside clients a {@link Work.Manner#GENTLE gentle}
@@ -44,27 +44,14 @@ final class Background {
   /** With no clients to feel it, a slice of parcels is long, so that many share each sync. */
   private static final long UNWATCHED_SLICE_NANOS = 40 * SLICE_NANOS;
 
-  /** A gentle class gains its floor once more for each such time that its work has lasted. */
-  private static final double GROWTH_NANOS = Duration.ofSeconds(10).toNanos();
+  /** A class that has only the gaps rests at most so many times as long as it has worked. */
+  private static final double MOST_REST = 25;
 
-  /** The same for an insistent class, which so has a quarter of the thread after 16 s. */
-  private static final double INSISTENT_GROWTH_NANOS = Duration.ofSeconds(3).toNanos();
+  /** A thread that is so late is about to queue its calls. */
+  private static final long STRAINED_LAG_NANOS = Duration.ofMillis(10).toNanos();
 
-  /**
-   * Handover then has a quarter of the thread. One that keeps a timetable has that at once, since
-   * parcels that waited for a lower share would only lengthen the collections.
-   */
-  private static final double MOST_GROWTH = 6.25;
-
-  /** Until a handover ends, claims cost more and data has fewer copies. So it keeps about 12%. */
-  private static final double MOST_GROWTH_IN_OVERLOAD = 3;
-
-  /**
-   * A host stays gentle for so long after the last claim. A retired cluster's clients leave at
-   * once, and at full speed its parcels would queue in the heir's heap and lengthen its
-   * collections.
-   */
-  private static final long AFTER_CLAIMS_NANOS = Duration.ofMinutes(1).toNanos();
+  /** A host stays gentle for so long after the last sign of clients. */
+  private static final long AFTER_CLAIMS_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A class's work has ended once there has been none for so long. */
   private static final long LULL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -72,7 +59,7 @@ final class Background {
   /** So that one pause of the process in the middle of a step does not stop the work for long. */
   private static final long MOST_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Turns may be longer than a floor's rests, so that much unused time is made up for. */
+  /** Turns may be longer than a share's rests, so that much unused time is made up for. */
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Each asker has a few steps waiting at most, so only a fault could come near this. */
@@ -82,10 +69,9 @@ final class Background {
     final Work kind;
     final Queue<Job> jobs = new ArrayDeque<>(0);
 
-    /** When its floor alone would let it run again. */
+    /** When its share alone would let it run again. */
     long owedAtNanos;
 
-    long busySinceNanos;
     long lastRanNanos;
 
     Lane(Work kind, long now) {
@@ -93,30 +79,18 @@ final class Background {
       owedAtNanos = now;
       lastRanNanos = now - LULL_NANOS;
     }
-
-    void noteRun(long now) {
-      if (now - lastRanNanos >= LULL_NANOS) {
-        busySinceNanos = now;
-      }
-      lastRanNanos = now;
-    }
-
-    double growth() {
-      double stepNanos =
-          kind.manner == Work.Manner.INSISTENT ? INSISTENT_GROWTH_NANOS : GROWTH_NANOS;
-      return Math.min(MOST_GROWTH, 1 + (lastRanNanos - busySinceNanos) / stepNanos);
-    }
   }
 
   private final Scheduler scheduler;
   private final Lag lag;
   private final Foreground clients;
-  private final Timetable timetable;
+  private final Headroom headroom;
   private final Map<Work, Lane> lanes = new EnumMap<>(Work.class);
   private final Refusal busy =
       new Refusal(ErrorCode.OVERLOADED, "this host has enough background work");
   private long restedAtNanos;
   private long lastClaimNanos;
+  private long clientsAfarNanos;
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
   private long stepBeganNanos;
@@ -127,9 +101,10 @@ final class Background {
     this.scheduler = scheduler;
     this.lag = lag;
     this.clients = clients;
-    timetable = new Timetable(scheduler::nowNanos, this::hasClients);
+    headroom = new Headroom(scheduler);
     restedAtNanos = scheduler.nowNanos();
     lastClaimNanos = restedAtNanos - AFTER_CLAIMS_NANOS;
+    clientsAfarNanos = lastClaimNanos;
     Arrays.stream(Work.values())
         .filter(Work::isBackground)
         .forEach(kind -> lanes.put(kind, new Lane(kind, restedAtNanos)));
@@ -153,8 +128,8 @@ final class Background {
         && stepBytes * NANOS_PER_BYTE < 2 * SLICE_NANOS;
   }
 
-  Timetable timetable() {
-    return timetable;
+  Headroom headroom() {
+    return headroom;
   }
 
   boolean hasClients() {
@@ -169,46 +144,62 @@ final class Background {
     lastClaimNanos = scheduler.nowNanos();
   }
 
+  void noteClientsAfar() {
+    clientsAfarNanos = scheduler.nowNanos();
+  }
+
+  /** Whether clients could feel the class's work, here or where it is sent. */
+  boolean isGentle(Work kind) {
+    return kind.manner == Work.Manner.GENTLE
+        && (hasClients() || scheduler.nowNanos() - clientsAfarNanos < AFTER_CLAIMS_NANOS);
+  }
+
+  /** What the class gets however few gaps there are. */
+  double share(Work kind) {
+    return switch (kind.manner) {
+      case CALL, FIRM -> kind.share;
+      case PRESSING -> Math.min(kind.share, headroom.spare());
+      case GENTLE -> Math.min(kind.share, headroom.unfelt());
+    };
+  }
+
+  /** Whether the class has work, and clients leave it little more than the least share. */
+  boolean isHeldBack(Work kind) {
+    return !laneOf(kind).jobs.isEmpty() && hasClients() && share(kind) < 3 * Headroom.LEAST;
+  }
+
   void charge(Work kind, long nanos) {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
-    boolean pressed = clients.isPressed(now);
-    double growth =
-        kind == Work.HANDOVER && timetable.isKeptAtEitherEnd() ? MOST_GROWTH : lane.growth();
-    double most = !pressed ? MOST_GROWTH : kind == Work.HANDOVER ? MOST_GROWTH_IN_OVERLOAD : 1;
-    double floor =
-        kind.floor
-            * (kind.manner == Work.Manner.INSISTENT
-                ? growth
-                : isGentle(lane) ? Math.min(growth, most) : 1);
-    lane.owedAtNanos = later(lane.owedAtNanos, now - MOST_CREDIT_NANOS, now, nanos / floor);
-    rest(lane, nanos, now);
+    boolean gentle = isGentle(kind);
+    headroom.noteWork(
+        gentle ? nanos : 0, clients.isStrained(now) || lag.nanos() > STRAINED_LAG_NANOS);
+    long notBefore = now + (gentle ? headroom.pauseLeftNanos() : 0) - MOST_CREDIT_NANOS;
+    lane.owedAtNanos = later(lane.owedAtNanos, notBefore, now, nanos / share(kind));
+    rest(kind, nanos, now);
   }
 
-  /** It comes out of the time to spare, and out of no class's floor. */
+  /** It comes out of the gaps, and out of no class's share. */
   void tax(long nanos) {
-    rest(laneOf(Work.URGENT), nanos, scheduler.nowNanos());
+    rest(Work.URGENT, nanos, scheduler.nowNanos());
   }
 
-  private void rest(Lane lane, long nanos, long now) {
-    // While clients are turned away there is nothing to spare, and only the floors are left.
-    boolean pressed = clients.isPressed(now);
-    double turns = pressed ? Double.MAX_VALUE : (double) lag.nanos() / SLICE_NANOS;
-    double rest =
-        isUnwatched(lane, now) && !pressed
-            ? LEAST_REST
-            : Math.clamp(turns, LEAST_REST, 1 / lane.kind.floor);
+  private void rest(Work kind, long nanos, long now) {
+    double rest;
+    if (clients.isPressed(now)) {
+      // While clients are turned away there are no gaps, and only the shares are left.
+      rest = 1 / Headroom.LEAST;
+    } else if (isUnwatched(kind)) {
+      rest = LEAST_REST;
+    } else {
+      rest = Math.clamp((double) lag.nanos() / SLICE_NANOS, LEAST_REST, MOST_REST);
+    }
     restedAtNanos = later(restedAtNanos, now, now, nanos * rest);
   }
 
-  private boolean isGentle(Lane lane) {
-    return lane.kind.manner == Work.Manner.GENTLE && hasClients();
-  }
-
   /** Whether a class that goes in parcels has the host to itself. */
-  private boolean isUnwatched(Lane lane, long now) {
-    return (lane.kind == Work.BULK || lane.kind == Work.HANDOVER)
-        && now - lastClaimNanos >= LULL_NANOS;
+  private boolean isUnwatched(Work kind) {
+    return (kind == Work.BULK || kind == Work.HANDOVER) && !hasClients() && !isGentle(kind);
   }
 
   private static long later(long time, long notBefore, long now, double byNanos) {
@@ -226,7 +217,7 @@ final class Background {
     setTimer();
   }
 
-  /** A class that is under its floor, or else the most important if the shared rest is over. */
+  /** A class that is under its share, or else the most important if the shared rest is over. */
   private @Nullable Lane due() {
     long now = scheduler.nowNanos();
     Lane first = null;
@@ -237,7 +228,7 @@ final class Background {
       if (now - lane.owedAtNanos >= 0) {
         return lane;
       }
-      first = first == null && !isGentle(lane) ? lane : first;
+      first = first == null && !isGentle(lane.kind) ? lane : first;
     }
     return now - restedAtNanos >= 0 ? first : null;
   }
@@ -253,15 +244,15 @@ final class Background {
   private void runSlice(Lane lane) {
     long began = scheduler.nowNanos();
     long owedBefore = lane.owedAtNanos;
-    long leastNanos = isGentle(lane) ? GENTLE_SLICE_NANOS : 0;
-    long mostNanos = isUnwatched(lane, began) ? UNWATCHED_SLICE_NANOS : leastNanos;
-    lane.noteRun(began);
+    long leastNanos = isGentle(lane.kind) ? GENTLE_SLICE_NANOS : 0;
+    long mostNanos = isUnwatched(lane.kind) ? UNWATCHED_SLICE_NANOS : leastNanos;
+    lane.lastRanNanos = began;
     long spentNanos = 0;
     do {
       spentNanos += step(lane.jobs.remove());
     } while (spentNanos < mostNanos && hasWork(lane, began));
     charge(lane.kind, Math.max(spentNanos, leastNanos));
-    // What a class gets beyond its floor in quiet times is no debt.
+    // What a class gets beyond its share in quiet times is no debt.
     if (began - owedBefore < 0) {
       lane.owedAtNanos = owedBefore;
     }
@@ -281,7 +272,7 @@ final class Background {
     long delay = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
       if (!lane.jobs.isEmpty()) {
-        long spareIn = isGentle(lane) ? Long.MAX_VALUE : restedAtNanos - now;
+        long spareIn = isGentle(lane.kind) ? Long.MAX_VALUE : restedAtNanos - now;
         delay = Math.min(delay, Math.max(0, Math.min(spareIn, lane.owedAtNanos - now)));
       }
     }

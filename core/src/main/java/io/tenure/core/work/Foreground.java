@@ -123,6 +123,14 @@ final class Foreground {
     return now - pressedUntilNanos < 0;
   }
 
+  /** Whether the queues are a tenth of the way to the limits at which claims are turned away. */
+  boolean isStrained(long now) {
+    long waitNanos = Math.max(longestWaitNanos(owners, now), longestWaitNanos(claims, now));
+    return isPressed(now)
+        || (isCrowded() && waitNanos > CALM.waitNanos() / 10)
+        || uncommitted.getAsInt() > CALM.uncommitted() / 10;
+  }
+
   /** Whether claims have lately been turned away as they came, for there being too many. */
   boolean isOverloaded() {
     return scheduler.nowNanos() - overloadedUntilNanos < 0;

@@ -6,56 +6,55 @@ package io.tenure.core.work;
  */
 public enum Work {
   /** A write, read or release, or a part of one. It finishes what the host has already taken on. */
-  OWNER(0),
+  OWNER(Manner.CALL),
   /** An activation, or a part of one. Refusing it also spares the host the calls that follow. */
-  CLAIM(0),
+  CLAIM(Manner.CALL),
   /** Getting ready for a claim that may come. Nobody waits for it, so it is shed first. */
-  PREFETCH(0),
+  PREFETCH(Manner.CALL),
   /** What cannot wait for a quiet moment: a shard's last copy, space that is running out. */
-  URGENT(0.25),
+  URGENT(Manner.FIRM, 0.25),
   /** Handing changes to an archiver. The later that is, the more of them must be copied. */
-  FEED(0.4),
+  FEED(Manner.FIRM, 0.4),
   /** Copying for a shard that lacks a sound copy. */
-  REFILL(0.04, Manner.INSISTENT),
+  REFILL(Manner.PRESSING, Headroom.MOST_SPARE),
   /** Finishing what calls have left behind. It must keep up with them. */
-  OWED(0.04),
+  OWED(Manner.PRESSING, 0.04),
   /** Keeping replicas in order: copying for balance or a drain, and compaction. */
-  REPAIR(0.04),
+  REPAIR(Manner.GENTLE, 0.5),
   /** Moving records and directory entries between clusters. */
-  HANDOVER(0.04, Manner.GENTLE),
+  HANDOVER(Manner.GENTLE, 0.5),
   /** Moving objects into or out of the group. */
-  BULK(0.04),
+  BULK(Manner.PRESSING, 0.04),
   /** Shipping an added cluster its share of the directory, for which nobody waits. */
-  SHARING(0.005, Manner.GENTLE),
+  SHARING(Manner.GENTLE, 0.03),
   /** What only needs doing some time: clearing up, checking for damage. */
-  TIDY(0.005, Manner.GENTLE);
+  TIDY(Manner.GENTLE, 0.03);
 
-  /** How a background class behaves while game servers claim objects on this host. */
+  /** What a class gets of a thread that has clients. */
   enum Manner {
-    /** It takes whatever they leave of the thread. */
-    EAGER,
-    /** So does this, and its floor soon grows, even if claims must then be turned away. */
-    INSISTENT,
-    /** It keeps to its floor, which grows as the work drags on. */
+    /** It is theirs. */
+    CALL,
+    /** The gaps that they leave, and its share even if they must be refused for it. */
+    FIRM,
+    /** The gaps, and as much of its share as is {@linkplain Headroom spare}. */
+    PRESSING,
+    /** Only as much of its share as is {@linkplain Headroom unfelt}. */
     GENTLE
   }
 
-  /** The share of the thread that a background class gets however busy the host is. */
-  final double floor;
-
   final Manner manner;
+  final double share;
 
-  Work(double floor) {
-    this(floor, Manner.EAGER);
+  Work(Manner manner) {
+    this(manner, 0);
   }
 
-  Work(double floor, Manner manner) {
-    this.floor = floor;
+  Work(Manner manner, double share) {
     this.manner = manner;
+    this.share = share;
   }
 
-  /** Background work runs in the gaps that clients leave. */
   public boolean isBackground() {
-    return floor > 0;
+    return manner != Manner.CALL;
   }
 }

@@ -8,8 +8,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
- * Decides when each piece of a host's work starts, or that it does not. Nothing else in the core
- * paces itself, so this bounds the sum.
+ * Decides when each piece of a host's work starts, or that it does not.
  *
  * <p>Only a start waits here; what follows from it runs when its input comes. So ask before taking
  * a key's lock, and a client will never wait behind background work that waits for a slice.
@@ -70,7 +69,7 @@ public final class WorkScheduler {
 
   /**
    * Notes thread time that went to work which could not wait. Background work makes way for it, but
-   * keeps its floors however long that lasts.
+   * keeps its shares however long that lasts.
    */
   public void tax(long nanos) {
     background.tax(nanos);
@@ -81,9 +80,37 @@ public final class WorkScheduler {
     background.noteClaim();
   }
 
-  /** Whether one has done so in the last minute. */
+  /** Such a claim has been granted, with no help from another cluster. */
+  public void noteWait(long nanos) {
+    background.headroom().noteWait(nanos);
+  }
+
+  /** Whether one has been made in the last seconds. */
   public boolean hasClients() {
     return background.hasClients();
+  }
+
+  /**
+   * A host that this one sends background work to has clients.
+   *
+   * @param queued whether it has had to keep that work waiting for their sake
+   */
+  public void noteClientsAfar(boolean queued) {
+    background.noteClientsAfar();
+    if (queued) {
+      background.headroom().noteFeltAfar();
+    }
+  }
+
+  /** How much state one step should send. Its syncs are dear, and a client may wait behind it. */
+  public int stepBytes(Work kind) {
+    double share = background.isGentle(kind) ? background.share(kind) : 1;
+    return Math.clamp((long) (share * (1 << 20)), 48 << 10, 256 << 10);
+  }
+
+  /** Whether the class has work, which is many times slower than it could be, for clients' sake. */
+  public boolean isHeldBack(Work kind) {
+    return background.isHeldBack(kind);
   }
 
   /** The refusal of a client's call that would be too late for some other reason, counted. */
@@ -104,11 +131,6 @@ public final class WorkScheduler {
   /** Gives the number of changes that wait for their replicas, which is the queue at the disks. */
   public void watch(IntSupplier uncommittedChanges) {
     foreground.watch(uncommittedChanges);
-  }
-
-  /** That of the handovers which this host sends. */
-  public Timetable timetable() {
-    return background.timetable();
   }
 
   public Lag lag() {

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tenure.core.rpc.Async;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who gets how much of a thread whose turns the test makes as long as it likes. */
 class WorkSchedulerTest {
@@ -21,6 +22,7 @@ class WorkSchedulerTest {
   private final Turns thread = new Turns();
   private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
   private final Map<Work, Long> usedNanos = new EnumMap<>(Work.class);
+  private long allUsedNanos;
   private int slowness = 1;
   private int granted;
   private int refusals;
@@ -28,77 +30,113 @@ class WorkSchedulerTest {
   private long longestWriteWaitNanos;
 
   @Test
-  void onAnIdleThreadTheMostImportantClassGetsMuchAndTheOthersTheirFloors() {
+  void onAnIdleThreadTheMostImportantClassGetsMuchAndTheOthersTheirShares() {
     List.of(Work.TIDY, Work.BULK, Work.REPAIR).forEach(this::keepBusy);
     thread.run(SECOND, 10 * MICRO);
     assertThat(share(Work.REPAIR)).isBetween(0.3, 0.5);
     assertThat(share(Work.BULK)).isBetween(0.025, 0.045);
-    assertThat(share(Work.TIDY)).isBetween(0.003, 0.006);
+    assertThat(share(Work.TIDY)).isBetween(0.006, 0.012);
   }
 
   @Test
-  void theShareFallsAsTurnsGrowButNeverBelowTheFloor() {
-    keepBusy(Work.REPAIR);
+  void theGapsShrinkAsTurnsGrowButTheLeastShareIsLeft() {
+    keepBusy(Work.BULK);
+    thread.every(SECOND, work::noteClaim);
     var shares = new ArrayList<Double>();
     for (long turn : List.of(10 * MICRO, MILLI, 20 * MILLI)) {
-      thread.run(SECOND, turn);
+      thread.run(2 * SECOND, turn);
       usedNanos.clear();
       thread.run(SECOND, turn);
-      shares.add(share(Work.REPAIR));
+      shares.add(share(Work.BULK));
     }
     assertThat(shares.get(0)).isGreaterThan(0.3);
     assertThat(shares.get(1)).isBetween(0.05, 0.15);
-    assertThat(shares.get(2)).isBetween(0.025, 0.045);
+    assertThat(shares.get(2)).isBetween(0.006, 0.012);
   }
 
   @Test
-  void whileClientsAreTurnedAwayOnlyTheFloorsRun() {
+  void whileClientsAreTurnedAwayALastCopyKeepsAQuarterAndAllOtherWorkStillAdvances() {
+    List<Work> others = List.of(Work.REFILL, Work.HANDOVER, Work.BULK);
+    others.forEach(this::keepBusy);
     keepBusy(Work.URGENT);
-    keepBusy(Work.BULK);
-    for (int i = 0; i < 10; i++) {
-      work.shed(Work.CLAIM);
-      thread.run(SECOND / 10, 10 * MICRO);
-    }
-    assertThat(share(Work.URGENT)).isCloseTo(0.2, within(0.05));
-    assertThat(share(Work.BULK)).isCloseTo(0.033, within(0.01));
-  }
-
-  @Test
-  void theyDoSoWhileCompactionTakesHalfOfTheThread() {
-    keepBusy(Work.URGENT);
-    keepBusy(Work.REPAIR);
+    thread.every(SECOND, work::noteClaim);
     thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
     thread.every(2 * MILLI, () -> work.tax(MILLI));
 
     assertThat(shareAfter(5, Work.URGENT)).isCloseTo(0.2, within(0.05));
-    assertThat(share(Work.REPAIR)).isCloseTo(0.033, within(0.01));
+    assertThat(others).map(this::share).allMatch(share -> share > 0.005 && share < 0.012);
+    assertThat(work.isHeldBack(Work.REFILL)).isTrue();
   }
 
   @Test
-  void aRepairThatLastsTakesAQuarterOfTheThreadFromClaims() {
+  void atSevenTenthsOfTheGreatestLoadARepairHasItsQuarterAtOnceAndNothingIsRefused() {
+    thread.every(SECOND, work::noteClaim);
+    offer(5, 7, this::claim);
     keepBusy(Work.REFILL);
-    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
 
-    assertThat(shareAfter(1, Work.REFILL)).isLessThan(0.06);
-    assertThat(shareAfter(14, Work.REFILL)).isCloseTo(0.2, within(0.05));
+    for (int second = 0; second < 5; second++) {
+      usedNanos.clear();
+      offer(1, 7, () -> claimAgainUpTo(0));
+      assertThat(share(Work.REFILL)).isGreaterThan(0.18);
+    }
+
+    assertThat(refusals).isZero();
+    assertThat(work.isHeldBack(Work.REFILL)).isFalse();
   }
 
   @Test
-  void aGentleClassStillGetsItsWholeFloor() {
-    keepBusy(Work.HANDOVER);
-    work.noteClaim();
-    thread.run(SECOND, 20 * MILLI);
-    assertThat(share(Work.HANDOVER)).isBetween(0.025, 0.045);
-  }
-
-  @Test
-  void aGentleClassTakesAnIdleThreadOnlyWhileNobodyClaims() {
+  void gentleWorkTakesAnIdleThreadOnlyWhileNobodyClaimsAtEitherEnd() {
     keepBusy(Work.HANDOVER);
     assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
     work.noteClaim();
-    assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.025, 0.045);
-    assertThat(shareAfter(5, Work.HANDOVER)).as("just after they left").isLessThan(0.07);
-    assertThat(shareAfter(55, Work.HANDOVER)).isGreaterThan(0.3);
+    assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.006, 0.015);
+    assertThat(shareAfter(5, Work.HANDOVER)).isGreaterThan(0.3);
+
+    thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
+    assertThat(shareAfter(5, Work.HANDOVER)).isBetween(0.006, 0.015);
+  }
+
+  @Test
+  void gentleWorkThatNobodyFeelsSoonHasMuchOfTheThread() {
+    claimsWaitLongerBy(0);
+    keepBusy(Work.HANDOVER);
+
+    assertThat(shareAfter(15, Work.HANDOVER)).isGreaterThan(0.25);
+  }
+
+  /** Here each hundredth of the thread costs claims 2%, so they feel it at about 7%. */
+  @Test
+  void gentleWorkThatIsFeltKeepsTheWaitsWithinAFifthAndStillAdvances() {
+    List<Long> waits = claimsWaitLongerBy(2);
+    thread.run(10 * SECOND, 20 * MICRO);
+    long steady = p99(waits);
+    keepBusy(Work.HANDOVER);
+    thread.run(10 * SECOND, 20 * MICRO);
+    waits.clear();
+    usedNanos.clear();
+
+    thread.run(30 * SECOND, 20 * MICRO);
+
+    assertThat((double) p99(waits) / steady).isLessThan(1.2);
+    assertThat(share(Work.HANDOVER) / 30).isBetween(0.03, 0.1);
+  }
+
+  @Test
+  void aShareThatTidyingLeftUnusedIsNotHandedToAHandoverAtOnce() {
+    claimsWaitLongerBy(0);
+    keepBusy(Work.TIDY);
+    assertThat(shareAfter(30, Work.TIDY)).isBetween(0.015, 0.03);
+
+    keepBusy(Work.HANDOVER);
+
+    assertThat(shareAfter(0, Work.HANDOVER)).isLessThan(0.07);
+  }
+
+  @Test
+  void aGentleClassThatIsHeldBackHoldsNoOtherBack() {
+    List.of(Work.HANDOVER, Work.BULK).forEach(this::keepBusy);
+    work.noteClaim();
+    assertThat(shareAfter(0, Work.BULK)).isGreaterThan(0.25);
   }
 
   @Test
@@ -114,27 +152,6 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void aGentleClassTakesMoreAsItsWorkDragsOn() {
-    keepBusy(Work.HANDOVER);
-    thread.every(SECOND, work::noteClaim);
-    assertThat(shareAfter(9, Work.HANDOVER)).isBetween(0.05, 0.08);
-    thread.run(60 * SECOND, 5 * MILLI);
-    usedNanos.clear();
-    thread.run(SECOND, 5 * MILLI);
-    assertThat(share(Work.HANDOVER)).as("on a busy thread too").isBetween(0.15, 0.25);
-
-    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
-    assertThat(shareAfter(1, Work.HANDOVER)).as("half of it in overload").isBetween(0.08, 0.12);
-  }
-
-  @Test
-  void aGentleClassThatIsHeldBackHoldsNoOtherBack() {
-    List.of(Work.HANDOVER, Work.BULK).forEach(this::keepBusy);
-    work.noteClaim();
-    assertThat(shareAfter(0, Work.BULK)).isGreaterThan(0.25);
-  }
-
-  @Test
   void smallGentleStepsComeSeldomAndTogether() {
     var turns = new ArrayList<Long>();
     work.noteClaim();
@@ -142,8 +159,8 @@ class WorkSchedulerTest {
       work.run(Work.HANDOVER, () -> Async.of(turns.add(thread.now)));
     }
     thread.run(SECOND, 10 * MICRO);
-    assertThat(turns.stream().distinct().count()).isBetween(90L, 110L);
-    assertThat(turns).hasSizeGreaterThan(1_000);
+    assertThat(turns.stream().distinct().count()).isBetween(20L, 35L);
+    assertThat(turns).hasSizeGreaterThan(250);
   }
 
   @Test
@@ -257,7 +274,7 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void soTheyDoAfterASlowMachineHas() {
+  void refusalsEndSoonAfterASlowMachineHasRecovered() {
     offer(10, 8, this::claim);
     slowness = 3;
     List<Integer> slow = offer(40, 8, this::claim);
@@ -270,33 +287,29 @@ class WorkSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repair-refuses-claims: a long repair keeps its share, whatever is refused",
-      withExceptions = AssertionError.class)
   void aLoadThatFitsIsNotRefusedForARepair() {
     assertNothingIsRefusedFor(Work.REFILL);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "retirement-is-slow-and-felt: a long handover keeps a share, whatever is refused",
-      withExceptions = AssertionError.class)
-  void norForAHandover() {
+  void aLoadThatFitsIsNotRefusedForAHandover() {
     assertNothingIsRefusedFor(Work.HANDOVER);
   }
 
   @Test
-  void norForTidying() {
+  void aLoadThatFitsIsNotRefusedForTidying() {
     assertNothingIsRefusedFor(Work.TIDY);
   }
 
   private void assertNothingIsRefusedFor(Work kind) {
+    thread.every(SECOND, work::noteClaim);
     offer(5, 9, this::claim);
     keepBusy(kind);
 
     offer(60, 9, () -> claim().whenDone(_ -> {}, _ -> refusals++));
 
     assertThat(refusals).isZero();
+    assertThat(share(kind) / 60).isGreaterThan(0.015);
   }
 
   /** Its machine runs it for two thirds of the time, which is enough for 6,600 claims a second. */
@@ -312,6 +325,31 @@ class WorkSchedulerTest {
     offer(10, 5, this::claimUntilGranted);
 
     assertThat(refusals).isPositive().isEqualTo(untilCaughtUp);
+  }
+
+  /**
+   * A thousand claims a second wait 1 to 3 ms, and longer by so many times the share of the thread
+   * that background work had in the last 50 ms. Gives their waits.
+   */
+  private List<Long> claimsWaitLongerBy(double factor) {
+    var waits = new ArrayList<Long>();
+    var random = new Random(1);
+    var used = new ArrayDeque<Long>();
+    thread.every(
+        MILLI,
+        () -> {
+          used.add(allUsedNanos);
+          long before = used.size() > 50 ? used.remove() : allUsedNanos;
+          double share = (allUsedNanos - before) / (50.0 * MILLI);
+          waits.add((long) (random.nextLong(MILLI, 3 * MILLI) * (1 + factor * share)));
+          work.noteClaim();
+          work.noteWait(waits.getLast());
+        });
+    return waits;
+  }
+
+  private static long p99(List<Long> waits) {
+    return waits.stream().sorted().toList().get(waits.size() * 99 / 100);
   }
 
   /** Gives the grants of each second. */
@@ -387,6 +425,7 @@ unsaved++;
 
   private long use(Work kind) {
     thread.now += Background.SLICE_NANOS;
+    allUsedNanos += Background.SLICE_NANOS;
     return usedNanos.merge(kind, Background.SLICE_NANOS, Long::sum);
   }
 

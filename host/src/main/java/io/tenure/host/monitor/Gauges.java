@@ -21,11 +21,13 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.work.Memory;
+import io.tenure.core.work.Work;
 import io.tenure.host.net.Guard;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,7 @@ final class Gauges {
 
   /** The loops' readings of these do not add up, and the greatest counts. */
   private static final Pattern OF_THE_HOST =
-      Pattern.compile("disk_(free|capacity|full)|memory_(kept|keepable)|_seconds$");
+      Pattern.compile("disk_(free|capacity|full)|memory_(kept|keepable)|held_back|_seconds$");
 
   private final List<Gauge> gauges = new ArrayList<>();
 
@@ -173,6 +175,14 @@ final class Gauges {
         "lag_seconds",
         "How long work lately waited for the thread",
         loop.work().lag().nanos() / 1e9);
+    for (Work kind : List.of(Work.REFILL, Work.REPAIR, Work.HANDOVER)) {
+      add(
+          "background_held_back",
+          "1 while this work is many times slower than it could be, for game servers' sake",
+          loop.work().isHeldBack(kind) ? 1 : 0,
+          "work",
+          kind.name().toLowerCase(Locale.ROOT));
+    }
   }
 
   private void objects(ShardLoop loop, ClassCount counted) {

@@ -7,12 +7,15 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import java.util.function.LongConsumer;
 
 /**
  * Counts and times game servers' calls. One that is passed on to another host does not go through
  * that host's meter, so each is counted once, where it came in.
+ *
+ * @param localWaits told how long each grant took that needed no other cluster
  */
-record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally) implements Gateway {
+record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally, LongConsumer localWaits) implements Gateway {
   @Override
   public void handle(Caller caller, Request request, Reply reply) {
     gateway.handle(
@@ -46,7 +49,12 @@ record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally) implements 
 
     @Override
     public void granted(long id, Grant grant) {
-      meter.tally.addSuccess(call, className, Wait.of(call, grant), waitedNanos());
+      Wait wait = Wait.of(call, grant);
+      long waitedNanos = waitedNanos();
+      meter.tally.addSuccess(call, className, wait, waitedNanos);
+      if (wait == Wait.LOCAL) {
+        meter.localWaits.accept(waitedNanos);
+      }
       reply.granted(id, grant);
     }
 

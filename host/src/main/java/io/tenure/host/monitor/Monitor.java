@@ -42,7 +42,7 @@ public final class Monitor {
       var own = new Meters.OfLoop(loop, spotlights.get(ofLoops.size()));
       meters.ofLoops().add(own);
       ofLoops.add(
-          new MeteredGateway(loop.objects().gateway(), loop.ports().scheduler(), own.calls()));
+          new MeteredGateway(loop.objects().gateway(), loop.ports().scheduler(), own.calls(), loop.work()::noteWait));
     }
     new ClusterMeter(node, meters);
     new ChangeLog(node).follow();
@@ -57,7 +57,7 @@ public final class Monitor {
         .describe("load", GroupMeter.Report.class, "Shows the last seconds' load");
     return new Gateways(
         new MeteredGateway(
-            node.gateway(Side.CONTROL), node.ports().scheduler(), meters.ofControl()),
+            node.gateway(Side.CONTROL), node.ports().scheduler(), meters.ofControl(), _ -> {}),
         ofLoops);
   }
 }
