@@ -14,23 +14,26 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.Drained;
+import io.tenure.core.work.Agenda;
 import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bulk of a handover: for each {@link Cohort} of duties, sweeps the shards that this host
  * serves, and reports those that are through. Progress is kept in memory only; a new primary sweeps
- * again.
+ * again. A sweep that has yet to begin takes on the cohorts of later changes too, so that many
+ * changes cost a shard few scans.
  */
 public final class BulkHandover {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -63,12 +66,14 @@ public final class BulkHandover {
 
   private record Task(PrimaryHandle primary, Cohort cohort) {}
 
-  /** Those of the sweeps that are running, queued, or resting until the next tick. */
+  /** The cohorts whose sweeps need the same clusters, of which some may be dark. */
+  private record Line(PrimaryHandle primary, List<Integer> readFrom) {}
+
+  /** Those of the sweeps that have yet to end. */
   private final Set<Task> taken = new HashSet<>();
 
-  private final ArrayDeque<Sweep> queue = new ArrayDeque<>(0);
-  private final List<Sweep> resting = new ArrayList<>();
-  private int running;
+  private final Map<Line, Sweep> unbegun = new HashMap<>();
+  private final Agenda<Sweep> sweeps;
   private int takingUp;
   private int ticksToReport;
   private long advancesReported;
@@ -94,6 +99,8 @@ public final class BulkHandover {
     this.chores = chores;
     this.notices = notices;
     this.tally = tally;
+    var terms = new Agenda.Terms(Work.URGENT, SHARDS_AT_ONCE, TICK_NANOS);
+    sweeps = new Agenda<>(ports.scheduler(), work, terms, Sweep::run);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     configView.views().onListsChange(review::request);
     shards.onServe(arrived::add);
@@ -103,15 +110,12 @@ public final class BulkHandover {
     ports.scheduler().every(TICK_NANOS, this::tick);
   }
 
-  /** Some duties begin by the clock, and what failed is tried again. */
+  /** Some duties begin by the clock. */
   private void tick() {
     review();
     takeUp(List.copyOf(arrived), List.copyOf(cohorts));
     arrived.clear();
-    queue.addAll(resting);
-    resting.clear();
-    startMore();
-    if (--ticksToReport <= 0 || (progressed && running == 0)) {
+    if (--ticksToReport <= 0 || (progressed && sweeps.isResting())) {
       report();
     }
   }
@@ -145,49 +149,34 @@ public final class BulkHandover {
           .always(
               () -> {
                 takingUp--;
-                startMore();
+                reportIfThrough();
               });
     }
   }
 
-  /** New duties get a sweep of their own, since an older one may be stuck for long. */
+  /** They join no sweep that has begun, which has passed some of their records and may be stuck. */
   private Async<Done> takeUp(PrimaryHandle primary, List<Cohort> news) {
-    // So do lists that need different clusters, of which some may be dark.
-    var untaken = new LinkedHashMap<List<Integer>, List<Cohort>>();
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
         cohort
             .withOwners()
             .forEach(duty -> Async.attempt(() -> notices.give(served(primary), duty)));
         if (taken.add(new Task(primary, cohort))) {
-          untaken.computeIfAbsent(cohort.readFrom(), _ -> new ArrayList<>(1)).add(cohort);
+          Sweep sweep = unbegun.computeIfAbsent(new Line(primary, cohort.readFrom()), Sweep::new);
+          if (sweep.cohorts.isEmpty()) {
+            sweeps.add(sweep, 0);
+          }
+          sweep.cohorts.add(cohort);
         }
       }
     }
-    untaken.values().forEach(together -> queue.add(new Sweep(primary, together)));
     return Async.DONE;
   }
 
-  private void startMore() {
-    // Counted first, or sweeps that end at once would all be run in this turn.
-    for (int room = SHARDS_AT_ONCE - running; room > 0 && !queue.isEmpty(); room--) {
-      Sweep sweep = queue.remove();
-      running++;
-      Async.attempt(sweep::run).always(() -> ended(sweep));
-    }
+  private void reportIfThrough() {
     if (progressed && taken.isEmpty() && takingUp == 0) {
       report();
     }
-  }
-
-  private void ended(Sweep sweep) {
-    running--;
-    if (sweep.primary.serving() && !sweep.open().isEmpty()) {
-      resting.add(sweep);
-    } else {
-      sweep.cohorts.forEach(cohort -> taken.remove(new Task(sweep.primary, cohort)));
-    }
-    ports.scheduler().after(0, this::startMore);
   }
 
   private void report() {
@@ -214,52 +203,69 @@ public final class BulkHandover {
 
   /** One shard's progress with the cohorts that it took up together. */
   private final class Sweep {
+    final Line line;
     final PrimaryHandle primary;
-    final List<Cohort> cohorts;
+    final List<Cohort> cohorts = new ArrayList<>(1);
     @Nullable Pass pass;
-    List<Cohort> passCohorts = List.of();
 
-    Sweep(PrimaryHandle primary, List<Cohort> cohorts) {
-      this.primary = primary;
-      this.cohorts = cohorts;
+    Sweep(Line line) {
+      this.line = line;
+      primary = line.primary();
     }
 
-    List<Cohort> open() {
-      return cohorts.stream().filter(cohort -> cohort.awaits(configView, primary.shard())).toList();
-    }
-
+    /** Is refused while any cohort is left. */
     Async<Done> run() {
-      if (open().isEmpty()) {
-        return Async.DONE;
-      }
+      Async<Done> tried = open().isEmpty() ? Async.DONE : Async.attempt(this::goOn);
+      return tried
+          .recover(_ -> Async.DONE)
+          .map(
+              done -> {
+                if (!open().isEmpty()) {
+                  throw Refusals.unavailable("some records are left");
+                }
+                unbegun.remove(line, this);
+                cohorts.forEach(cohort -> taken.remove(new Task(primary, cohort)));
+                reportIfThrough();
+                return done;
+              });
+    }
+
+    private List<Cohort> open() {
+      return cohorts.stream()
+          .filter(cohort -> primary.serving() && cohort.awaits(configView, primary.shard()))
+          .toList();
+    }
+
+    /** A pass goes on while any of its duties stands, so that changes elsewhere do not restart it. */
+    private Async<Done> goOn() {
       ServedShard served = served(primary);
-      // A pass goes on while any of its duties stands, so that changes elsewhere do not restart it.
-      Pass begun = pass != null && anyStands(passCohorts) ? pass : null;
+      Async<Pass> ready = pass != null ? Async.of(pass) : pace.inTurn(() -> begin(served));
       pass = null;
-      Async<Pass> ready = begun != null ? Async.of(begun) : pace.inTurn(() -> begin(served));
       return ready.then(
           current ->
               current
                   .run()
                   .then(
-                      through -> {
+                      _ -> {
                         pass = current;
-                        return through ? end(served) : Async.DONE;
+                        return end(served, current);
                       }));
     }
 
-    private Async<Done> end(ServedShard served) {
+    /** One cohort's stuck records hold up no other. */
+    private Async<Done> end(ServedShard served, Pass ended) {
+      List<Cohort> through =
+          open().stream().filter(cohort -> ended.isThroughWith(cohort::covers)).toList();
       List<Async<Done>> given =
-          passCohorts.stream()
+          through.stream()
               .flatMap(cohort -> cohort.duties().stream())
               .map(duty -> Lending.giveForGood(configView, served, duty))
               .toList();
       return Async.all(given)
           .map(
               done -> {
-                pass = null;
-                progressed = true;
-                passCohorts.forEach(cohort -> cohort.noteSwept(served));
+                progressed |= !through.isEmpty();
+                through.forEach(cohort -> cohort.noteSwept(served));
                 return Done.DONE;
               });
     }
@@ -267,7 +273,8 @@ public final class BulkHandover {
     /** Closes the lists to new records first, so that the scan meets all that there will be. */
     private Async<Pass> begin(ServedShard served) {
       List<Cohort> open = open();
-      passCohorts = open;
+      unbegun.remove(line, this);
+      ports.probe().count("handover_sweep_begun");
       List<Cohort> passing =
           open.stream().filter(c -> c.passesOn(configView, primary.shard())).toList();
       open.stream()

@@ -57,6 +57,10 @@ final class Cohort {
     return newest;
   }
 
+  boolean covers(Key key) {
+    return covering(List.of(this), key) != null;
+  }
+
   void add(Duty duty) {
     bySubject.computeIfAbsent(duty.subject(), _ -> new ArrayList<>(1)).add(duty);
     // Only a seat's first holder grants.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -90,6 +91,14 @@ final class Pass {
     var result = new Async<Boolean>();
     next(result);
     return result;
+  }
+
+  /** After a run: whether all records have been tried, and none of those that failed is of a kind. */
+  boolean isThroughWith(Predicate<Key> kind) {
+    return scanned
+        && lots.isEmpty()
+        && alone.isEmpty()
+        && failed.stream().map(Scanned::key).noneMatch(kind);
   }
 
   private void next(Async<Boolean> result) {

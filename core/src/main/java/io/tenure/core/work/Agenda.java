@@ -84,6 +84,11 @@ public final class Agenda<K> {
     return Stream.concat(running.stream(), byDue.stream()).map(Entry::key);
   }
 
+  /** Whether no task runs or is about to. */
+  public boolean isResting() {
+    return running.isEmpty() && !starting;
+  }
+
   /** How many keys wait. */
   public int size() {
     return byKey.size();
@@ -157,8 +162,7 @@ public final class Agenda<K> {
           if (!outcome.succeeded()) {
             long failingNanos = now() - entry.firstDueNanos();
             long pauseNanos =
-                Math.clamp(
-                    failingNanos / PAUSE_PARTS, FIRST_PAUSE_NANOS, terms.longestPauseNanos());
+                Math.min(Math.max(failingNanos / PAUSE_PARTS, FIRST_PAUSE_NANOS), terms.longestPauseNanos());
             put(entry.key(), now() + pauseNanos, entry.firstDueNanos());
           }
           setTimer();

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A large cluster is retired, and small ones inherit its objects and keep the directory. */
@@ -212,6 +213,31 @@ class QuietHandoverTest {
     assertThat(world.pollWithin(Duration.ofMinutes(5), () -> view.finished(own, own.getLists(0))))
         .isTrue();
     assertThat(handedOver()).isFalse();
+  }
+
+  @Test
+  void changesThatComeWhileHostsHaveNoTimeShareTheirSweepsOfEachShard() {
+    int shards = 16;
+    populate(3, shards, 4);
+    var busy = new AtomicBoolean(true);
+    for (Machine<Node> host : group.hosts("big")) {
+      var work = host.get().work();
+      Runnable useAllTime = () -> work.charge(Work.HANDOVER, busy.get() ? 1_000_000_000 : 0);
+      host.submit(() -> host.get().ports().scheduler().every(500_000_000, useAllTime));
+    }
+    for (int change = 0; change < 8; change++) {
+      var standbys = Map.of("big", List.of(SMALL.get(change % 4), SMALL.get((change + 1) % 4)));
+      var next = new ClassSpec("escrow", 3, true, escrow.rules(), standbys);
+      group.change("a", new ConfigChange.ApplyClasses(List.of(next)));
+      world.runFor(Duration.ofSeconds(2));
+    }
+    assertThat(handedOver()).isFalse();
+    long before = world.probe("handover_sweep_begun");
+
+    busy.set(false);
+
+    assertThat(world.pollWithin(Duration.ofSeconds(20), this::handedOver)).isTrue();
+    assertThat(world.probe("handover_sweep_begun") - before).isEqualTo(shards);
   }
 
   /** Gives the clusters that ship names from then on. */
