@@ -146,6 +146,11 @@ class Owned:
             raise
 
 
+def needs_new_session(error: TenureError) -> bool:
+    """Whether a claim had no effect, and only needs a session that is opened from now on."""
+    return error.code == wire.NOT_JOINED and error.last.needs_new_session
+
+
 class Tenure:
     """Use it with `async with`. Name a few hosts of one cluster, by their listen addresses.
 
@@ -165,6 +170,7 @@ class Tenure:
         self._opening: asyncio.Task[TenureError | None] | None = None
         self._session: Session | None = None
         self._renewals: asyncio.Task[None] | None = None
+        self._superseded: dict[Session, asyncio.Task[None]] = {}
         self._tidying: set[asyncio.Task[object]] = set()
         self._closing = self._closed = False
 
@@ -189,6 +195,10 @@ class Tenure:
                 if task:
                     task.cancel()
             await self._end_session()
+            for session, renewals in self._superseded.items():
+                renewals.cancel()
+                await session.close()
+            self._superseded.clear()
             self._hosts.close()
 
     async def activate(
@@ -206,6 +216,8 @@ class Tenure:
         try:
             return await self._activate(*claim)
         except TenureError as unsure:
+            if needs_new_session(unsure):
+                return await self._activate(*claim)
             if unsure.code != wire.UNKNOWN or unsure.last.code not in gone:
                 raise
             # No repeat can succeed if the object is gone. Ask afresh, after the withdrawal.
@@ -253,6 +265,14 @@ class Tenure:
 
     async def mint(self, class_name: str, state: bytes | None = None) -> Owned:
         """A state is saved as version 1."""
+        try:
+            return await self._mint(class_name, state)
+        except TenureError as error:
+            if not needs_new_session(error):
+                raise
+            return await self._mint(class_name, state)
+
+    async def _mint(self, class_name: str, state: bytes | None) -> Owned:
         began = time.monotonic()
         session = await self._live_session()
         number = next(session.requests)
@@ -287,6 +307,10 @@ class Tenure:
             undo = wire.Activate(class_name=name[0], id=name[1], session=session.id, request=number)
             undo.withdraw = True
             session.let_go(name, slot, None if refused else undo)
+            if isinstance(error, TenureError) and error.last.needs_new_session:
+                self._supersede(session)
+            if isinstance(error, TenureError) and needs_new_session(error):
+                raise
             if (
                 isinstance(error, TenureError)
                 and error.last.code == wire.NOT_JOINED
@@ -302,6 +326,12 @@ class Tenure:
         if slot.wanted_epoch == grant.epoch:
             slot.wanted.set()
         return Owned(session, name, slot, grant)
+
+    def _supersede(self, old: Session) -> None:
+        """The next claim opens a new session. The old one lasts, to save what it holds."""
+        if old is self._session and self._renewals:
+            self._superseded[old] = self._renewals
+            self._session = self._renewals = None
 
     def _before_closing(
         self, work: Callable[[], Coroutine[None, None, object]], restarts: int = RESTARTS
@@ -387,5 +417,6 @@ class Tenure:
             self._session = None
 
     def _notice(self, tenancy: wire.Tenancy) -> None:
-        if self._session and self._session.id == tenancy.session:
-            self._session.note_wanted(tenancy)
+        for session in self._session, *self._superseded:
+            if session and session.id == tenancy.session:
+                session.note_wanted(tenancy)

@@ -130,6 +130,8 @@ void Activation::finish(Response verdict) {
 
 void Activation::finish_without_grant(const Failure& why) {
   const bool unknown = why.code() == UNKNOWN;
+  const bool superseded = last_failure().needs_new_session();
+  if (superseded) claimant_->keeper().supersede(session());
   if (unknown && last_failure().code() == NOT_JOINED && revoked_epoch_ == 0 && session().valid()) {
     claimant_->fail_once_withdrawn(last_failure());
     withdraw();
@@ -155,7 +157,7 @@ void Activation::finish_without_grant(const Failure& why) {
   // asks afresh.
   const bool needs_new_number =
       claimant_->mints() ? last_failure().code() == INVALID : unknown && is_gone(last_failure());
-  if (needs_new_number && claimant_->renumber()) {
+  if ((needs_new_number || (superseded && !unknown)) && claimant_->renumber()) {
     claimant_->submit();
   } else {
     claimant_->fail(why);

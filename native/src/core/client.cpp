@@ -22,9 +22,10 @@ Reply to_poster(const Reply& reply) {
 Client::Client(Ports& ports, Options options)
     : context_(ports, std::move(options),
                [this](const Response& notice) {
-                 const auto session = keeper_.current();
-                 if (session && notice.has_wanted()) session->wanted(notice.wanted());
-                 if (session && notice.has_mail()) session->mail(notice.mail());
+                 for (const auto& session : keeper_.sessions()) {
+                   if (notice.has_wanted()) session->wanted(notice.wanted());
+                   if (notice.has_mail()) session->mail(notice.mail());
+                 }
                }),
       keeper_(context_),
       updating_(ports) {}

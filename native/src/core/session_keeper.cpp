@@ -59,6 +59,34 @@ void SessionKeeper::with_session(Waiter waiter) {
   }
 }
 
+void SessionKeeper::supersede(const Session& old) {
+  if (session_.get() != &old) return;
+  auto& keeper = superseded_.emplace_back(new SessionKeeper(context_, std::move(session_)));
+  keeper->renew_now();
+  open();
+}
+
+std::vector<std::shared_ptr<Session>> SessionKeeper::sessions() const {
+  std::vector<std::shared_ptr<Session>> all;
+  for (const auto& keeper : superseded_) {
+    if (keeper->session_) all.push_back(keeper->session_);
+  }
+  if (session_) all.push_back(session_);
+  return all;
+}
+
+void SessionKeeper::ended(uint64_t session) {
+  for (const auto& keeper : superseded_) {
+    if (keeper->session_ && keeper->session_->id() == session) {
+      keeper->session_.reset();
+      if (!stopped_) keeper->say_goodbye(session, kGoodbyeAttempts, [] {});
+      return;
+    }
+  }
+  session_.reset();
+  if (!stopped_) retire(session);
+}
+
 void SessionKeeper::renew_now() {
   if (session_ && !asking_) renew(current());
 }
@@ -68,17 +96,19 @@ void SessionKeeper::stop() {
   step_++;
   errand_++;
   disappoint(client_closed());
+  for (const auto& keeper : superseded_) keeper->stop();
   if (session_) session_->end(Loss::kClientClosed);
 }
 
 void SessionKeeper::close(Task done) {
-  const auto last = session_;
+  const auto all = sessions();
   stop();
-  if (last) {
-    say_goodbye(last->id(), kGoodbyeAttempts, std::move(done));
-  } else {
-    done();
+  for (const auto& session : all) {
+    done = [this, id = session->id(), next = std::move(done)] {
+      say_goodbye(id, kGoodbyeAttempts, next);
+    };
   }
+  done();
 }
 
 void SessionKeeper::open() {
@@ -96,10 +126,8 @@ void SessionKeeper::open() {
 }
 
 void SessionKeeper::opened(const Lease& lease, LeaseTime sent_at) {
-  session_ = std::make_shared<Session>(context_, lease, sent_at, [this, id = lease.session()] {
-    session_.reset();
-    if (!stopped_) retire(id);
-  });
+  session_ = std::make_shared<Session>(context_, lease, sent_at,
+                                       [this, id = lease.session()] { ended(id); });
   session_->watch_for_lapse();
   renew_later(lease, sent_at);
   context_.router.refresh();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "core/session.h"
@@ -23,6 +24,10 @@ class SessionKeeper {
 
   /// Null between sessions.
   std::shared_ptr<Session> current() const { return session_; }
+  /// Opens a new session for claims. The old one lasts, so that its objects can still be saved.
+  void supersede(const Session& old);
+  /// The current session, and any that it has superseded.
+  std::vector<std::shared_ptr<Session>> sessions() const;
   void with_session(Waiter waiter);
   /// Renews ahead of time, to learn of standing that the cluster has regained.
   void renew_now();
@@ -34,7 +39,11 @@ class SessionKeeper {
  private:
   class Errand;
 
+  SessionKeeper(Context& context, std::shared_ptr<Session> superseded)
+      : context_(context), session_(std::move(superseded)) {}
+
   void open();
+  void ended(uint64_t session);
   void opened(const Lease& lease, LeaseTime sent_at);
   void renew(const std::shared_ptr<Session>& session);
   void renew_later(const Lease& lease, LeaseTime sent_at);
@@ -51,6 +60,8 @@ class SessionKeeper {
   Context& context_;
   std::shared_ptr<Session> session_;
   std::vector<Waiter> waiters_;
+  /// Each renews a session that can no longer claim, until that ends. Timers may outlast that.
+  std::vector<std::unique_ptr<SessionKeeper>> superseded_;
   /// Rises with each step, so that the answers and timers of earlier ones are ignored.
   uint64_t step_ = 0;
   /// Rises whenever an opening or a closing is over. Until then any of its attempts may succeed.

@@ -155,6 +155,9 @@ final class Activation extends Call {
       return;
     }
     boolean unknown = Failures.is(verdict, ErrorCode.UNKNOWN);
+    if (lastFailure().getNeedsNewSession()) {
+      session.keeper().supersede(session);
+    }
     if (unknown
         && lastFailure().getCode() == ErrorCode.NOT_JOINED
         && revokedEpoch == 0
@@ -192,6 +195,9 @@ final class Activation extends Call {
    */
   private boolean needsNewNumber(boolean unknown) {
     Failure last = lastFailure();
+    if (!unknown && last.getNeedsNewSession()) {
+      return true;
+    }
     return claimant.mints() ? last.getCode() == ErrorCode.INVALID : unknown && Failures.gone(last);
   }
 

@@ -245,11 +245,10 @@ public final class ClientCore {
   }
 
   private void notice(Response notice) {
-    Session session = keeper.current();
-    if (session != null && notice.hasWanted()) {
-      session.wanted(notice.getWanted());
-    } else if (session != null && notice.hasMail()) {
-      session.mail(notice.getMail());
+    if (notice.hasWanted()) {
+      keeper.forEachSession(session -> session.wanted(notice.getWanted()));
+    } else if (notice.hasMail()) {
+      keeper.forEachSession(session -> session.mail(notice.getMail()));
     }
   }
 }

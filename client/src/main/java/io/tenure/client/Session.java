@@ -25,11 +25,11 @@ final class Session {
   private static final long FIRST_REQUEST_BOUND = 1L << 52;
 
   private final Context context;
-  private final SessionKeeper keeper;
   private final long id;
   private final String mintPrefix;
   private final Map<ObjectName, Slot> slots = new LinkedHashMap<>();
 
+  private SessionKeeper keeper;
   private long lastRequest;
   private long position;
   private int apiLevel;
@@ -56,6 +56,10 @@ final class Session {
 
   SessionKeeper keeper() {
     return keeper;
+  }
+
+  void keepWith(SessionKeeper other) {
+    keeper = other;
   }
 
   long id() {

@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,12 @@ final class SessionKeeper {
 
   private final Context context;
   private final Map<Callback<Session>, Waiter> waiters = new LinkedHashMap<>();
-  private final Set<ObjectName> unwantedMints = new HashSet<>();
+  private final Set<ObjectName> unwantedMints;
+
+  /** Each renews a session that can no longer claim, until that ends, and opens no other. */
+  private final List<SessionKeeper> superseded = new ArrayList<>(0);
+
+  private final boolean reopens;
   private @Nullable Session session;
 
   /** Rises with each step, so that the answers and timers of earlier ones are ignored. */
@@ -47,7 +53,35 @@ final class SessionKeeper {
   private boolean closed;
 
   SessionKeeper(Context context) {
+    this(context, new HashSet<>(), true);
+  }
+
+  private SessionKeeper(Context context, Set<ObjectName> unwantedMints, boolean reopens) {
     this.context = context;
+    this.unwantedMints = unwantedMints;
+    this.reopens = reopens;
+  }
+
+  /** Opens a new session for claims. The old one lasts, so that its objects can still be saved. */
+  void supersede(Session old) {
+    if (reopens && old.equals(session)) {
+      var keeper = new SessionKeeper(context, unwantedMints, false);
+      keeper.session = old;
+      old.keepWith(keeper);
+      keeper.renew(old);
+      superseded.removeIf(each -> each.session == null);
+      superseded.add(keeper);
+      session = null;
+      open();
+    }
+  }
+
+  /** The current session, and any that it has superseded. */
+  void forEachSession(Consumer<Session> action) {
+    List.copyOf(superseded).forEach(keeper -> keeper.forEachSession(action));
+    if (session != null) {
+      action.accept(session);
+    }
   }
 
   @Nullable Session current() {
@@ -108,8 +142,10 @@ final class SessionKeeper {
 
   void ended(Session old) {
     session = null;
-    if (!closed) {
+    if (!closed && reopens) {
       retire(old);
+    } else if (!closed) {
+      sayGoodbye(old, CLOSE_ATTEMPTS, () -> {});
     }
   }
 
@@ -121,10 +157,18 @@ final class SessionKeeper {
     errand++;
     disappoint(Failures.CLOSED);
     if (last == null) {
-      done.run();
+      closeSuperseded(done);
     } else {
       last.end();
-      sayGoodbye(last, CLOSE_ATTEMPTS, done);
+      sayGoodbye(last, CLOSE_ATTEMPTS, () -> closeSuperseded(done));
+    }
+  }
+
+  private void closeSuperseded(Runnable done) {
+    if (superseded.isEmpty()) {
+      done.run();
+    } else {
+      superseded.remove(0).close(() -> closeSuperseded(done));
     }
   }
 

@@ -37,6 +37,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -574,6 +576,32 @@ abstract class Conformance {
     create();
     assertThat(client.quit()).isZero();
     assertThat(rival.activate("inventory", id).created()).isFalse();
+  }
+
+  @Test
+  void claimsInANewSessionWhenToldToAndKeepsTheOldOneUntilItQuits() throws InterruptedException {
+    create();
+    var old = new AtomicLong();
+    var renewals = new Semaphore(0);
+    tap.filter(
+        call -> {
+          long session = call.request().getActivate().getSession();
+          old.compareAndSet(0, session);
+          if (old.get() != 0 && call.request().getRenew().getSession() == old.get()) {
+            renewals.release();
+          }
+          var failure = Failure.newBuilder().setCode(ErrorCode.NOT_JOINED).setNeedsNewSession(true);
+          return session != 0 && session == old.get()
+              ? call.response().toBuilder().setFailure(failure).build()
+              : call.response();
+        });
+
+    assertThat(client.ask("activate", "inventory", id + "2", "fail")).isEqualTo("error NOT_FOUND");
+
+    assertThat(renewals.tryAcquire(2, 2 * TTL.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    assertThat(client.ask("write", id, "sword")).isEqualTo("ok 1");
+    assertThat(client.quit()).isZero();
+    assertThat(rival.activate("inventory", id).state()).asString(UTF_8).isEqualTo("sword");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 
 /**
  * Refuses the claims of a live session whose cluster has taken a new seat. A client drops all that
@@ -34,10 +35,13 @@ record OlderSessions(ConfigView configView) {
     Seat seat = configView.seat(Ids.seatOf(session));
     boolean retired = isRetired(seat);
     if (retired && mayStillOwn(seat)) {
+      String why = "cluster %s was retired after this session was opened; save, and open a new session";
       throw new Refusal(
-          ErrorCode.NOT_JOINED,
-          "cluster %s was retired after this session was opened; save, and open a new session"
-              .formatted(seat.getCluster()));
+          Failure.newBuilder()
+              .setCode(ErrorCode.NOT_JOINED)
+              .setMessage(why.formatted(seat.getCluster()))
+              .setNeedsNewSession(true)
+              .build());
     }
     return Refusals.harmless(configView.control().sessions().dismiss(session))
         .map(

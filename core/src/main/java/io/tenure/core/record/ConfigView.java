@@ -319,7 +319,7 @@ public final class ConfigView {
   private Refusal notJoined() {
     return new Refusal(
             ErrorCode.NOT_JOINED,
-            "cluster " + group().cluster() + " is not joined; use a cluster that is")
+            Seats.whyNotJoined(group().configuration(), group().cluster()))
         .restingOn(version());
   }
 

@@ -3,6 +3,7 @@ package io.tenure.core.session;
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
 import io.tenure.core.config.Group;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
@@ -164,9 +165,7 @@ public final class ClusterSessions implements Sessions {
       return Async.refused(
           new Refusal(
                   ErrorCode.NOT_JOINED,
-                  "cluster "
-                      + ports.self().cluster()
-                      + " is not joined; use one that is, or add it")
+                  Seats.whyNotJoined(group.configuration(), ports.self().cluster()))
               .restingOn(group.configuration().getVersion()));
     }
     if (!group.maySave()) {

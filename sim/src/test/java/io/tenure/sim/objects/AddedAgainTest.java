@@ -2,8 +2,11 @@ package io.tenure.sim.objects;
 
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static io.tenure.sim.objects.Forgetting.idIn;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.Holding;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -11,6 +14,7 @@ import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,26 @@ class AddedAgainTest {
     stage.run(15);
     assertThat(renew().hasLease()).isTrue();
     assertThat(stage.raw("a", Stage.write(held, 1, "sword")).hasWritten()).isTrue();
+  }
+
+  @Test
+  void aClientClaimsAtOnceInANewSessionAndStillSavesWhatTheOldOneHolds() {
+    Holding before = stage.hold("a", "inventory", "cy");
+    stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
+    stage.run(5);
+    assertThatThrownBy(() -> stage.hold("a", "inventory", "di")).hasMessageContaining("its heir b");
+
+    stage.group.change("b", new ConfigChange.Add(List.of("a")));
+    long addedNanos = stage.world.nowNanos();
+    Holding after = stage.hold("a", "inventory", "di");
+
+    assertThat(Duration.ofNanos(stage.world.nowNanos() - addedNanos)).isLessThan(ofSeconds(2));
+    stage.run(15);
+    stage.await(stage.client("a").write(before, "sword"));
+    stage.await(stage.client("a").release(before));
+    assertThat(stage.get("a", "inventory", "cy")).isEqualTo("sword");
+    stage.run(120);
+    stage.await(stage.client("a").write(after, "shield"));
   }
 
   @Test

@@ -99,6 +99,17 @@ public final class Seats {
     return holders;
   }
 
+  /** Tells a client of a cluster that is not joined where to go instead. */
+  public static String whyNotJoined(ConfigurationOrBuilder configuration, String cluster) {
+    return joinings(configuration).reversed().stream()
+        .filter(seat -> seat.getCluster().equals(cluster))
+        .findFirst()
+        .map(last -> holders(configuration).get(last.getId() - 1).getCluster())
+        .filter(heir -> !heir.equals(cluster))
+        .map(heir -> "cluster %s is not joined any more; use its heir %s, or another that is".formatted(cluster, heir))
+        .orElse("cluster %s is not joined; use one that is, or add it".formatted(cluster));
+  }
+
   /** The one that holds a seat's records of one class, as of the chain's last list. */
   public static Seat holder(ConfigurationOrBuilder configuration, ListChain chain) {
     return byId(configuration, chain.getListsList().getLast().getMembers(0));
