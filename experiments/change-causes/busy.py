@@ -12,6 +12,7 @@ from pathlib import Path
 from statistics import median
 
 from causes import restrain_compilers
+
 from suite.api import ask
 from suite.bench import ROOT, Bench, Json, run
 from suite.lab import Lab, group, pin

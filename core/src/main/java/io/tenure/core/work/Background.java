@@ -48,7 +48,7 @@ final class Background {
   private static final double MOST_REST = 25;
 
   /** A thread that is so late is about to queue its calls. */
-  private static final long STRAINED_LAG_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long STRAINED_LAG_NANOS = Timings.CLAIM_PATIENCE_NANOS / 10;
 
   /** A host stays gentle for so long after the last sign of clients. */
   private static final long AFTER_CLAIMS_NANOS = Duration.ofSeconds(5).toNanos();
