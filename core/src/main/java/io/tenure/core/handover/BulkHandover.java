@@ -236,7 +236,9 @@ public final class BulkHandover {
           .toList();
     }
 
-    /** A pass goes on while any of its duties stands, so that changes elsewhere do not restart it. */
+    /**
+     * A pass goes on while any of its duties stands, so that changes elsewhere do not restart it.
+     */
     private Async<Done> goOn() {
       ServedShard served = served(primary);
       Async<Pass> ready = pass != null ? Async.of(pass) : pace.inTurn(() -> begin(served));

@@ -6,7 +6,6 @@ import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import java.util.ArrayDeque;
@@ -93,7 +92,9 @@ final class Pass {
     return result;
   }
 
-  /** After a run: whether all records have been tried, and none of those that failed is of a kind. */
+  /**
+   * After a run: whether all records have been tried, and none of those that failed is of a kind.
+   */
   boolean isThroughWith(Predicate<Key> kind) {
     return scanned
         && lots.isEmpty()

@@ -35,7 +35,9 @@ final class Bundles {
   /** A bundle or its answer is closed once it is this large. */
   private static final int FULL_BYTES = 256 << 10;
 
-  /** Bundles that wait longer pile up in the heap and lengthen collections, so senders slow down. */
+  /**
+   * Bundles that wait longer pile up in the heap and lengthen collections, so senders slow down.
+   */
   private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** What the commit of a parcel's item costs later, as so many bytes of state. */

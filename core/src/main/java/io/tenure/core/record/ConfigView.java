@@ -318,8 +318,7 @@ public final class ConfigView {
 
   private Refusal notJoined() {
     return new Refusal(
-            ErrorCode.NOT_JOINED,
-            Seats.whyNotJoined(group().configuration(), group().cluster()))
+            ErrorCode.NOT_JOINED, Seats.whyNotJoined(group().configuration(), group().cluster()))
         .restingOn(version());
   }
 

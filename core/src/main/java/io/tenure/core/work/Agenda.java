@@ -162,7 +162,9 @@ public final class Agenda<K> {
           if (!outcome.succeeded()) {
             long failingNanos = now() - entry.firstDueNanos();
             long pauseNanos =
-                Math.min(Math.max(failingNanos / PAUSE_PARTS, FIRST_PAUSE_NANOS), terms.longestPauseNanos());
+                Math.min(
+                    Math.max(failingNanos / PAUSE_PARTS, FIRST_PAUSE_NANOS),
+                    terms.longestPauseNanos());
             put(entry.key(), now() + pauseNanos, entry.firstDueNanos());
           }
           setTimer();

@@ -39,7 +39,7 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void theGapsShrinkAsTurnsGrowButTheLeastShareIsLeft() {
+  void theGapsShrinkAsTurnsGrowButTheShareIsLeft() {
     keepBusy(Work.BULK);
     thread.every(SECOND, work::noteClaim);
     var shares = new ArrayList<Double>();
@@ -51,7 +51,7 @@ class WorkSchedulerTest {
     }
     assertThat(shares.get(0)).isGreaterThan(0.3);
     assertThat(shares.get(1)).isBetween(0.05, 0.15);
-    assertThat(shares.get(2)).isBetween(0.006, 0.012);
+    assertThat(shares.get(2)).isBetween(0.025, 0.045);
   }
 
   @Test
@@ -398,7 +398,7 @@ class WorkSchedulerTest {
           long holdNanos = (500 + granted * 37L % 1_500) * MILLI;
           for (int i = 1; i <= 3; i++) {
             thread.after(Math.min(i, 2) * holdNanos / 2, () -> write(thread.now));
-unsaved++;
+            unsaved++;
           }
           return Async.of(granted++);
         });

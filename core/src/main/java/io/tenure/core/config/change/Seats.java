@@ -106,7 +106,10 @@ public final class Seats {
         .findFirst()
         .map(last -> holders(configuration).get(last.getId() - 1).getCluster())
         .filter(heir -> !heir.equals(cluster))
-        .map(heir -> "cluster %s is not joined any more; use its heir %s, or another that is".formatted(cluster, heir))
+        .map(
+            heir ->
+                "cluster %s is not joined any more; use its heir %s, or another that is"
+                    .formatted(cluster, heir))
         .orElse("cluster %s is not joined; use one that is, or add it".formatted(cluster));
   }
 
