@@ -35,12 +35,12 @@ record OlderSessions(ConfigView configView) {
     Seat seat = configView.seat(Ids.seatOf(session));
     boolean retired = isRetired(seat);
     if (retired && mayStillOwn(seat)) {
-      String why =
-          "cluster %s was retired after this session was opened; save, and open a new session";
       throw new Refusal(
           Failure.newBuilder()
               .setCode(ErrorCode.NOT_JOINED)
-              .setMessage(why.formatted(seat.getCluster()))
+              .setMessage(
+                  "cluster %s was retired after this session was opened; save, and open a new session"
+                      .formatted(seat.getCluster()))
               .setNeedsNewSession(true)
               .build());
     }
