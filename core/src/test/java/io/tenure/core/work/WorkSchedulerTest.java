@@ -381,7 +381,7 @@ class WorkSchedulerTest {
         .whenDone(
             _ -> {},
             _ -> {
-              long afterMs = Timings.RETRY_AFTER_MS + ++refusals % 200;
+              int afterMs = Timings.RETRY_AFTER_MS + ++refusals % 200;
               if (times > 0) {
                 thread.after(afterMs * MILLI, () -> claimAgainUpTo(times - 1));
               }

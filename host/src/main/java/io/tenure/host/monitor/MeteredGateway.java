@@ -15,7 +15,8 @@ import java.util.function.LongConsumer;
  *
  * @param localWaits told how long each grant took that needed no other cluster
  */
-record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally, LongConsumer localWaits) implements Gateway {
+record MeteredGateway(Gateway gateway, Scheduler clock, Tally tally, LongConsumer localWaits)
+    implements Gateway {
   @Override
   public void handle(Caller caller, Request request, Reply reply) {
     gateway.handle(

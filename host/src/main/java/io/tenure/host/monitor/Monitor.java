@@ -42,7 +42,11 @@ public final class Monitor {
       var own = new Meters.OfLoop(loop, spotlights.get(ofLoops.size()));
       meters.ofLoops().add(own);
       ofLoops.add(
-          new MeteredGateway(loop.objects().gateway(), loop.ports().scheduler(), own.calls(), loop.work()::noteWait));
+          new MeteredGateway(
+              loop.objects().gateway(),
+              loop.ports().scheduler(),
+              own.calls(),
+              loop.work()::noteWait));
     }
     new ClusterMeter(node, meters);
     new ChangeLog(node).follow();
