@@ -33,7 +33,7 @@ def play(lab: Lab, data: Json, phases: list[Phase]) -> None:
     starts = [sum(seconds for seconds, _, _ in phases[:at]) for at in range(len(phases) + 1)]
     steps = [{"from": f"{at}s", "rate": each[1]} for at, each in zip(starts, phases, strict=False)]
     workload = data | {"rate": phases[0][1], "steps": steps[1:]}
-    repair = []
+    repair: list[int] = []
     with offering(lab, workload, 14, starts[-1], "--skip-preload") as load:
         # Until now they have had all the cores to compile with.
         load.wait_until(-3)
