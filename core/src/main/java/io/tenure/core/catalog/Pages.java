@@ -1,5 +1,9 @@
 package io.tenure.core.catalog;
 
+import io.tenure.core.store.Store;
+import io.tenure.core.record.Scanned;
+import io.tenure.core.directory.EntryScan;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
@@ -50,6 +54,10 @@ public final class Pages {
 
   private static final int KEYS_PER_PAGE = 256;
   private static final int KEYS_PER_STEP = 8;
+
+  /** So many names of the directory's pages take about as long to list as one record. */
+  private static final int PACKED_PER_KEY = 4;
+
   private static final int BYTES_PER_PAGE = 1 << 20;
   private static final int MAX_CURSORS = 256;
 
@@ -64,9 +72,9 @@ public final class Pages {
   private final LinkedHashMap<Long, Cursor> cursors = new LinkedHashMap<>();
 
   /** A scan under way, with the keys that it has met but not yet listed. */
-  private record Cursor(ServedShard served, PrimaryHandle.Scan scan, List<ByteString> met) {
+  private record Cursor(ServedShard served, Store.Keys scan, List<Store.Front> met) {
     Async<?> fetchStates() {
-      return Async.all(met.stream().map(served.primary()::fetch).toList());
+      return Async.all(met.stream().map(front -> served.primary().fetch(front.key())).toList());
     }
   }
 
@@ -333,7 +341,7 @@ public final class Pages {
       if (request.getCursor() != 0 && request.getLostOfTable() == 0) {
         throw Refusals.unavailable("the listing of this shard was interrupted; begin it again");
       }
-      cursor = new Cursor(served, served.primary().scan(), new ArrayList<>());
+      cursor = new Cursor(served, EntryScan.of(configView, served), new ArrayList<>());
     }
     var page = PageAnswer.newBuilder().setNextHash(servedShards.firstHash(served.index() + 1));
     if (request.getTravellers() && request.getCursor() == 0) {
@@ -378,7 +386,7 @@ public final class Pages {
       if (cursor.met().isEmpty()) {
         Async<?> fetched = cursor.scan().fetch();
         if (fetched.isDone()) {
-          if (!cursor.met().addAll(cursor.scan().next(KEYS_PER_STEP))) {
+          if (!cursor.met().addAll(cursor.scan().fronts(KEYS_PER_STEP))) {
             return Async.of(false);
           }
           fetched = request.getStates() ? cursor.fetchStates() : fetched;
@@ -389,12 +397,16 @@ public final class Pages {
           return fetched.then(_ -> fill(page, cursor, request, permit, keysLeft, bytesLeft));
         }
       }
-      Key key = Key.parse(cursor.met().removeLast());
-      long hash = Ids.hash(key.id());
+      Scanned record = Scanned.of(cursor.met().removeLast());
+      Key key = record.key();
+      if (key.kind() == Key.Kind.DIRECTORY) {
+        Map<String, DirectoryEntry> entries = EntryScan.entriesIn(record);
+        entries.forEach((name, entry) -> listEntry(page, name, entry, request));
+        keys -= entries.size() / PACKED_PER_KEY;
+        continue;
+      }
       var listed = PageAnswer.Listed.newBuilder().setTable(cursor.served().table()).setId(key.id());
-      if (hash >= request.getHash()
-          && hash < request.getEndHash()
-          && list(listed, cursor.served(), key, request, permit)) {
+      if (isInRange(key.id(), request) && list(listed, cursor.served(), key, request, permit)) {
         page.addListed(listed);
         bytes -= listed.getState().size();
       }
@@ -408,9 +420,6 @@ public final class Pages {
       Key key,
       PageRequest request,
       Permit permit) {
-    if (request.getLostOfTable() != 0) {
-      return listIfMaybeLost(listed, served, key, request.getLostOfTable());
-    }
     if (request.getErasures() && configView.group().configuration().hasRestore()) {
       return listIfMarked(listed, served, key);
     }
@@ -419,14 +428,30 @@ public final class Pages {
         : list(listed, served, key, request.getStates() ? permit : null);
   }
 
-  private boolean listIfMaybeLost(
-      PageAnswer.Listed.Builder listed, ServedShard served, Key key, int table) {
-    if (key.kind() != Key.Kind.DIRECTORY || Directory.tableOf(key.id()) != table) {
-      return false;
+  private static boolean isInRange(String id, PageRequest request) {
+    long hash = Ids.hash(id);
+    return hash >= request.getHash() && hash < request.getEndHash();
+  }
+
+  /** Lists a name that leads to a retired seat, or if so asked, to one that may have lost it. */
+  private void listEntry(
+      PageAnswer.Builder page, String name, DirectoryEntry entry, PageRequest request) {
+    if (!isInRange(name, request)) {
+      return;
     }
-    int first = served.read(key.bytes(), DirectoryEntry.getDefaultInstance()).getFirstHome();
-    listed.setTable(table).setId(Directory.idOf(key.id())).setHead(Head.getDefaultInstance());
-    return first != 0 && configView.losses().mayHaveTaken(table, first, listed.getId());
+    int table = Directory.tableOf(name);
+    var listed = PageAnswer.Listed.newBuilder().setTable(table).setId(Directory.idOf(name));
+    int first = entry.getFirstHome();
+    int last = entry.getHintSeat() != 0 ? entry.getHintSeat() : first;
+    if (request.getLostOfTable() == 0) {
+      if (last != 0 && configView.seat(last).getRemovedVersion() != 0) {
+        page.addListed(listed);
+      }
+    } else if (table == request.getLostOfTable()
+        && first != 0
+        && configView.losses().mayHaveTaken(table, first, listed.getId())) {
+      page.addListed(listed.setHead(Head.getDefaultInstance()));
+    }
   }
 
   /** Nothing moves during a restore, so no pointer needs to be followed. */
@@ -462,12 +487,6 @@ public final class Pages {
         || key.kind() == Key.Kind.BEFORE_IMAGE
         || key.kind() == Key.Kind.KEPT) {
       return false;
-    }
-    if (key.kind() == Key.Kind.DIRECTORY) {
-      DirectoryEntry entry = served.read(key.bytes(), DirectoryEntry.getDefaultInstance());
-      int seat = entry.getHintSeat() != 0 ? entry.getHintSeat() : entry.getFirstHome();
-      listed.setTable(Directory.tableOf(key.id())).setId(Directory.idOf(key.id()));
-      return seat != 0 && configView.seat(seat).getRemovedVersion() != 0;
     }
     ListChain chain = configView.chain(served.table(), key.subject());
     if (key.kind() == Key.Kind.COPY) {

@@ -1,5 +1,7 @@
 package io.tenure.core.directory;
 
+import java.util.List;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
@@ -33,11 +35,6 @@ public final class Acceptor {
   /** Open to every proposer without preparing, and below all other ballots. */
   static final long FAST_BALLOT = 1;
 
-  /** Marks rise only within an era, as a loss can make an id forget its last. */
-  private static final Comparator<DirectoryEntryOrBuilder> ERASURES =
-      Comparator.comparingInt(DirectoryEntryOrBuilder::getErasedEra)
-          .thenComparingLong(DirectoryEntryOrBuilder::getErasedMs);
-
   private final ConfigView configView;
 
   public Acceptor(ConfigView configView) {
@@ -53,73 +50,79 @@ public final class Acceptor {
     return new Refusal(ErrorCode.CONFLICT, "another cluster is deciding the same name");
   }
 
-  /** Copies the other's hint, and its mark of erasure, where they are the later. */
-  static DirectoryEntry.Builder raiseHint(DirectoryEntry.Builder entry, DirectoryEntry other) {
-    if (ERASURES.compare(other, entry) > 0) {
-      entry.setErasedEra(other.getErasedEra()).setErasedMs(other.getErasedMs());
-    }
-    return other.getHintGeneration() > entry.getHintGeneration()
-        ? entry.setHintSeat(other.getHintSeat()).setHintGeneration(other.getHintGeneration())
-        : entry;
-  }
-
-  /** The entry as it counts under this configuration: only its hint outlives a write-off. */
-  public static DirectoryEntry inForce(ConfigView configView, String name, DirectoryEntry entry) {
-    return countedSince(configView.losses().entrySince(name), entry);
-  }
-
-  private static DirectoryEntry countedSince(long since, DirectoryEntry entry) {
-    return entry.getSince() >= since
-        ? entry
-        : raiseHint(DirectoryEntry.newBuilder().setSince(since), entry).build();
-  }
-
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
     DirectoryCall call = request.getDirectory();
     ListChain chain = configView.chain(served.table(), request.getSubject());
     KeeperList current = ConfigView.current(chain);
-    ByteString key;
+    int list;
     Async<Done> pinned;
     if (call.getStep() == DirectoryCall.Step.READ_EARLIER) {
       KeeperList asked = ConfigView.list(chain, call.getEarlier());
       if (asked != null) {
         configView.losses().requireMemory(request.getToSeat(), asked, served);
       }
-      key = key(request, call.getEarlier());
+      list = call.getEarlier();
       // Members vote only in the current list, so pinning the configuration seals the earlier ones.
       pinned = served.pin(configView.version());
     } else {
-      key = key(request, Places.keyIndex(current));
+      list = Places.keyIndex(current);
       // No later primary may change or remove the entry under a configuration without this list.
       pinned =
           call.getStep() == DirectoryCall.Step.LOOK
               ? Async.DONE
               : served.pin(current.getInPlaceSince());
     }
-    return pinned.then(done -> served.withKeyLock(key, () -> vote(served, key, request)));
+    var entries = new Entries(configView, served, request.getSubject(), list);
+    String name = request.getId();
+    return pinned.then(
+        _ ->
+            served.withKeyLock(
+                entries.rowOf(name),
+                () -> entries.fetch(List.of(name)).then(_ -> vote(served, entries, request))));
   }
 
   /** Takes a parcel of decisions, or of fast ballots. Gives the names that it did not agree to. */
   private Async<Set<String>> answerAll(ServedShard served, ClusterRequest request) {
     KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
-    return served
-        .pin(current.getInPlaceSince())
+    var entries = new Entries(configView, served, request.getSubject(), Places.keyIndex(current));
+    List<Parcel.Item> items = request.getParcel().getItemsList();
+    // The request names one of the items, and all are of one shard.
+    Runnable check = () -> requireUpToDate(served, request);
+    Async<Done> pinned = served.pin(current.getInPlaceSince());
+    if (request.getPriority() == ClusterRequest.Priority.SWEEP && Keeping.hasPages(configView)) {
+      return pinned.then(_ -> takeShipped(entries, items, check));
+    }
+    return pinned
+        .then(_ -> entries.fetch(items.stream().map(Parcel.Item::getId).toList()))
         .then(
-            pinned ->
+            _ ->
                 served.withFreeKeys(
                     batch -> {
-                      // The request names one of the items, and all are of one shard.
-                      requireUpToDate(served, request);
-                      return voteAll(batch, request, Places.keyIndex(current));
+                      check.run();
+                      return voteAll(batch, entries, request);
                     }));
   }
 
-  private Async<Set<String>> voteAll(KeyBatch batch, ClusterRequest request, int list) {
+  /** Shipped decisions come by the page, and so need no rows. */
+  private Async<Set<String>> takeShipped(Entries entries, List<Parcel.Item> items, Runnable check) {
+    var decisions = new HashMap<String, DirectoryEntry>();
+    var left = new HashSet<String>();
+    for (Parcel.Item item : items) {
+      if (item.getEntry().getDecided()
+          && item.getEntry().getSince() == configView.losses().entrySince(item.getId())) {
+        decisions.put(item.getId(), Entries.decision(item.getEntry()));
+      } else {
+        left.add(item.getId());
+      }
+    }
+    return entries.learn(decisions, check).map(_ -> left);
+  }
+
+  private Async<Set<String>> voteAll(KeyBatch batch, Entries entries, ClusterRequest request) {
     var left = new HashSet<String>();
     for (Parcel.Item item : request.getParcel().getItemsList()) {
-      ByteString key = key(request, list, item.getId());
-      DirectoryEntry stored = batch.takeAndRead(key, DirectoryEntry.getDefaultInstance());
-      DirectoryEntry before = stored == null ? null : inForce(configView, item.getId(), stored);
+      ByteString key = entries.rowOf(item.getId());
+      DirectoryEntry before = batch.take(key) ? entries.read(item.getId()) : null;
       if (before == null || item.getEntry().getSince() != before.getSince()) {
         left.add(item.getId());
         continue;
@@ -154,11 +157,11 @@ public final class Acceptor {
     }
   }
 
-  private Async<ClusterAnswer> vote(ServedShard served, ByteString key, ClusterRequest request) {
+  private Async<ClusterAnswer> vote(ServedShard served, Entries entries, ClusterRequest request) {
     requireUpToDate(served, request);
     DirectoryCall call = request.getDirectory();
-    DirectoryEntry before = read(served, key, request);
-    DirectoryEntry offered = countedSince(before.getSince(), call.getEntry());
+    DirectoryEntry before = entries.read(request.getId());
+    DirectoryEntry offered = Entries.countedSince(before.getSince(), call.getEntry());
     if (call.getStep() != DirectoryCall.Step.LEARN
         && call.getEntry().getSince() != before.getSince()) {
       throw Refusals.superseded();
@@ -177,20 +180,10 @@ public final class Acceptor {
     if (!after.equals(before)) {
       return served
           .primary()
-          .commit(new Change.Note(key, after.toByteString()))
+          .commit(new Change.Note(entries.rowOf(request.getId()), after.toByteString()))
           .map(done -> answer);
     }
-    if (Carrier.isChosen(before)) {
-      return Async.of(answer);
-    }
-    DirectoryEntry chosen =
-        call.getStep() == DirectoryCall.Step.LOOK ? chosenEarlier(served, request) : null;
-    return chosen == null
-        ? served.confirm().map(done -> answer)
-        : Async.of(
-            ClusterAnswer.newBuilder()
-                .setEntry(raiseHint(Carrier.carried(chosen), before))
-                .build());
+    return Entries.isChosen(before) ? Async.of(answer) : served.confirm().map(_ -> answer);
   }
 
   /**
@@ -204,34 +197,9 @@ public final class Acceptor {
             && call.getOldestList() >= entry.getOldestList());
   }
 
-  /** Most members stay when a list changes, and can answer for a name that is not carried yet. */
-  private @Nullable DirectoryEntry chosenEarlier(ServedShard served, ClusterRequest request) {
-    for (KeeperList list :
-        configView.unfinished(configView.chain(served.table(), request.getSubject()))) {
-      DirectoryEntry entry = read(served, key(request, Places.keyIndex(list)), request);
-      if (Carrier.isChosen(entry)) {
-        return entry;
-      }
-    }
-    return null;
-  }
-
-  private DirectoryEntry read(ServedShard served, ByteString key, ClusterRequest request) {
-    return inForce(
-        configView, request.getId(), served.read(key, DirectoryEntry.getDefaultInstance()));
-  }
-
-  private static ByteString key(ClusterRequest request, int list) {
-    return key(request, list, request.getId());
-  }
-
-  private static ByteString key(ClusterRequest request, int list, String name) {
-    return new Key(Key.Kind.DIRECTORY, request.getSubject(), list, name).bytes();
-  }
-
   private static DirectoryEntry next(
       DirectoryEntry entry, DirectoryCall call, DirectoryEntry offered) {
-    DirectoryEntry.Builder next = raiseHint(entry.toBuilder(), offered);
+    DirectoryEntry.Builder next = Entries.raiseHint(entry.toBuilder(), offered);
     if (entry.getDecided()) {
       return next.build();
     }

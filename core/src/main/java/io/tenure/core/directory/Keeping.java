@@ -1,5 +1,6 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.port.Release;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -19,6 +20,11 @@ import java.util.List;
 /** Which entries this cluster still has to keep, and how it lets go of the others. */
 public final class Keeping {
   private Keeping() {}
+
+  /** Whether entries may be packed. A release before 0.5 would take a packed name for a new one. */
+  static boolean hasPages(ConfigView configView) {
+    return configView.groupRuns(Release.V0_5);
+  }
 
   /** The lists whose quorums a ballot needs, oldest first. They share one entry in each cluster. */
   static List<KeeperList> voting(ConfigView configView, ListChain chain) {

@@ -123,7 +123,7 @@ final class Proposer {
     return Async.first(slot.quorum(list), slot.readEarlier(list))
         .then(
             entries -> {
-              entries.forEach(entry -> Acceptor.raiseHint(heard, entry));
+              entries.forEach(entry -> Entries.raiseHint(heard, entry));
               return orFromEarlier(new Votes(List.of(entries)).mustPropose(), next + 1);
             });
   }
@@ -144,10 +144,10 @@ final class Proposer {
   }
 
   private void hear(DirectoryEntry entry) {
-    Acceptor.raiseHint(heard, entry)
+    Entries.raiseHint(heard, entry)
         .setPromised(Math.max(heard.getPromised(), entry.getPromised()));
     if (entry.getDecided()) {
-      result.complete(Acceptor.raiseHint(entry.toBuilder(), heard.build()).build());
+      result.complete(Entries.raiseHint(entry.toBuilder(), heard.build()).build());
     }
   }
 
@@ -158,7 +158,7 @@ final class Proposer {
   }
 
   private DirectoryEntry.Builder offer(long ballot, int home) {
-    return Acceptor.raiseHint(slot.blank(), heard.build()).setBallot(ballot).setFirstHome(home);
+    return Entries.raiseHint(slot.blank(), heard.build()).setBallot(ballot).setFirstHome(home);
   }
 
   /** The least size at which any two fast quorums and a majority share a member: 4 of 5. */

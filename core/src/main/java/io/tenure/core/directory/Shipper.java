@@ -1,5 +1,11 @@
 package io.tenure.core.directory;
 
+import io.tenure.core.record.ServedShard;
+import io.tenure.core.wire.ListChain;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Places;
@@ -24,7 +30,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Passes the entries of a superseded list on to the keepers that take its {@link Places}. */
+/**
+ * Passes the entries of a superseded list on to the keepers that take its {@link Places}. After a
+ * change that release 0.2 began, which was not made in place, those are a majority of the new list.
+ */
 public final class Shipper {
   private final Probe probe;
   private final ConfigView configView;
@@ -38,71 +47,91 @@ public final class Shipper {
     this.directory = directory;
   }
 
+  /** For a row that {@link #shipAll} has left. It may have been folded since. */
+  public Async<Done> ship(ServedShard served, Key row, int list) {
+    var entries = new Entries(configView, served, row.subject(), row.list());
+    return ship(row.id(), entries.read(row.id()), places(row, list));
+  }
+
   /**
    * Completes once the later list needs this keeper no more for the name. A vote or a promise is
    * not copied, but overtaken by a ballot in both lists, after which it cannot count.
    */
-  public Async<Done> ship(Key key, DirectoryEntry entry, int list) {
-    String name = key.id();
-    Places places = places(key, list);
-    if (Carrier.isChosen(entry)) {
-      return deliver(name, decision(entry), places);
+  private Async<Done> ship(String name, DirectoryEntry entry, @Nullable Places places) {
+    if (Entries.isChosen(entry)) {
+      return deliver(name, Entries.decision(entry), places);
     }
     if (entry.getPromised() == 0) {
-      return entry.getErasedMs() == 0 ? Async.DONE : deliver(name, entry.toBuilder(), places);
+      return entry.getErasedMs() == 0 ? Async.DONE : deliver(name, entry, places);
     }
-    return directory
-        .settle(name, entry.getPromised())
+    // A list with entries of its own is sealed by any ballot that reads it.
+    return (places == null ? directory.resolve(name, 0) : directory.settle(name, entry.getPromised()))
         .then(
             chosen ->
-                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, decision(chosen), places));
+                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, Entries.decision(chosen), places));
   }
 
   /**
-   * Ships those of a slot's entries that were chosen when they were scanned, since a choice never
-   * changes. Gives the names that are left.
+   * Ships the entries of rows and pages that were chosen when an {@link EntryScan} met them, since
+   * a choice never changes. Gives the rows that are left. No page is left, as it may have split.
    */
-  public Async<Set<String>> shipAll(List<Scanned> entries, int list) {
-    Key first = entries.getFirst().key();
-    Places places = places(first, list);
-    var undecided = new HashSet<String>();
+  public Async<Set<String>> shipAll(List<Scanned> lot, int list) {
+    Places places = places(lot.getFirst().key(), list);
+    var leftRows = new HashSet<String>();
+    var packed = new HashMap<String, DirectoryEntry>();
     var decisions = Parcel.newBuilder();
-    for (Scanned scanned : entries) {
-      DirectoryEntry entry = scanned.head(DirectoryEntry.getDefaultInstance());
-      if (Carrier.isChosen(entry)) {
-        probe.count("directory_entry_shipped");
-        decisions.addItems(
-            Parcel.Item.newBuilder().setId(scanned.key().id()).setEntry(decision(entry)));
-      } else {
-        undecided.add(scanned.key().id());
+    for (Scanned record : lot) {
+      Map<String, DirectoryEntry> entries = EntryScan.entriesIn(record);
+      if (PageTree.owns(record.key())) {
+        packed.putAll(entries);
       }
+      entries.forEach(
+          (name, entry) -> {
+            if (Entries.isChosen(entry)) {
+              probe.count("directory_entry_shipped");
+              decisions.addItems(Parcel.Item.newBuilder().setId(name).setEntry(Entries.decision(entry)));
+            } else {
+              leftRows.add(name);
+            }
+          });
     }
     if (decisions.getItemsCount() == 0) {
-      return Async.of(undecided);
+      return Async.of(leftRows);
     }
-    var slot = new Slot(configView, rpc, first.id());
+    var slot = new Slot(configView, rpc, decisions.getItems(0).getId());
     Parcel parcel = decisions.build();
     return tellEnough(
             slot, places, members -> slot.sendAll(members, Step.LEARN, parcel, Priority.SWEEP))
-        .map(receipts -> Parcels.union(List.of(undecided, Parcels.union(receipts))));
+        .then(
+            receipts -> {
+              Set<String> left = Parcels.union(receipts);
+              leftRows.addAll(left);
+              packed.keySet().retainAll(left);
+              return shipEach(packed, places).map(_ -> leftRows);
+            });
   }
 
-  private Places places(Key key, int list) {
-    Places places = Places.after(configView.chain(ShardId.DIRECTORY, key.subject()), list);
-    if (places == null) {
+  private Async<?> shipEach(Map<String, DirectoryEntry> entries, @Nullable Places places) {
+    var shipped = new ArrayList<Async<Done>>();
+    entries.forEach(
+        (name, entry) -> shipped.add(ship(name, Entries.inForce(configView, name, entry), places)));
+    return Async.all(shipped);
+  }
+
+  /** Null if the change is not made in place. */
+  private @Nullable Places places(Key key, int list) {
+    ListChain chain = configView.chain(ShardId.DIRECTORY, key.subject());
+    Places places = Places.after(chain, list);
+    if (places == null && Places.isInPlace(ConfigView.current(chain))) {
       throw Refusals.superseded();
     }
     return places;
   }
 
-  private static DirectoryEntry.Builder decision(DirectoryEntry chosen) {
-    return chosen.toBuilder().clearPromised().clearBallot().setDecided(true);
-  }
-
-  private Async<Done> deliver(String name, DirectoryEntry.Builder news, Places places) {
+  private Async<Done> deliver(String name, DirectoryEntry news, @Nullable Places places) {
     probe.count("directory_entry_shipped");
     var slot = new Slot(configView, rpc, name);
-    return tellEnough(slot, places, members -> slot.tellInBackground(members, news))
+    return tellEnough(slot, places, members -> slot.tellInBackground(members, news.toBuilder()))
         .map(told -> Done.DONE);
   }
 
@@ -111,13 +140,15 @@ public final class Shipper {
    * every ballot, and unlike a list in between it has no member that is gone.
    */
   private <T> Async<List<T>> tellEnough(
-      Slot slot, Places places, Function<List<Integer>, List<Async<T>>> tell) {
+      Slot slot, @Nullable Places places, Function<List<Integer>, List<Async<T>>> tell) {
     Supplier<Async<List<T>>> majority =
         () -> Async.first(Places.majority(slot.current), tell.apply(slot.current.getMembersList()));
+    if (places == null || !places.newcomersSuffice()) {
+      return majority.get();
+    }
     List<Integer> newcomers = places.newcomers();
     Gone gone = configView.losses().gone();
-    if (!places.newcomersSuffice()
-        || newcomers.stream()
+    if (newcomers.stream()
             .anyMatch(
                 each ->
                     rpc.seemsDark(each)

@@ -108,30 +108,12 @@ final class Slot {
     return DirectoryEntry.newBuilder().setSince(since);
   }
 
-  /**
-   * This cluster's place in the list and those after it, round to a majority. One that has left the
-   * list takes the last place, which is its successor's. So any majority of an earlier list's
-   * members reach every member between them.
-   */
-  List<Integer> ownMajority() {
-    List<Integer> members = current.getMembersList();
-    int own = 0;
-    while (own < members.size() - 1 && !configView.isOurs(members.get(own))) {
-      own++;
-    }
-    return IntStream.rangeClosed(own, own + members.size() / 2)
-        .mapToObj(place -> members.get(place % members.size()))
-        .toList();
-  }
-
-  /** The votes come as they are stored. */
-  List<Async<DirectoryEntry>> offerInBackground(
-      List<Integer> members, DirectoryEntry.Builder entry) {
-    return inBackground(members, DirectoryCall.newBuilder().setStep(Step.ACCEPT).setEntry(entry));
-  }
-
   List<Async<DirectoryEntry>> tellInBackground(List<Integer> members, DirectoryEntry.Builder news) {
-    return inBackground(members, DirectoryCall.newBuilder().setStep(Step.LEARN).setEntry(news));
+    var call = DirectoryCall.newBuilder().setStep(Step.LEARN).setEntry(news);
+    ClusterRequest.Builder request = request(call).setPriority(ClusterRequest.Priority.SWEEP);
+    return members.stream()
+        .map(member -> rpc.ask(member, request).map(ClusterAnswer::getEntry))
+        .toList();
   }
 
   /** One step for many names of this slot. Each member gives those that it did not agree to. */
@@ -140,14 +122,6 @@ final class Slot {
     ClusterRequest.Builder request =
         request(DirectoryCall.newBuilder().setStep(step)).setPriority(priority).setParcel(entries);
     return members.stream().map(member -> rpc.sendParcel(member, request)).toList();
-  }
-
-  private List<Async<DirectoryEntry>> inBackground(
-      List<Integer> members, DirectoryCall.Builder call) {
-    ClusterRequest.Builder request = request(call).setPriority(ClusterRequest.Priority.SWEEP);
-    return members.stream()
-        .map(member -> rpc.ask(member, request).map(ClusterAnswer::getEntry))
-        .toList();
   }
 
   boolean hasChanged() {
@@ -215,8 +189,7 @@ final class Slot {
         .setDirectory(call);
   }
 
-  /** To all but its carrier, a carried entry is as good as a decided one. */
   private static DirectoryEntry asDecided(DirectoryEntry entry) {
-    return Carrier.isChosen(entry) ? entry.toBuilder().setDecided(true).build() : entry;
+    return Entries.isChosen(entry) ? entry.toBuilder().setDecided(true).build() : entry;
   }
 }

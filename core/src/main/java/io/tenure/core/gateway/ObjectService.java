@@ -9,8 +9,8 @@ import io.tenure.core.catalog.Placements;
 import io.tenure.core.catalog.Restorer;
 import io.tenure.core.controller.Countersigns;
 import io.tenure.core.directory.Acceptor;
-import io.tenure.core.directory.Carrier;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.directory.Packer;
 import io.tenure.core.directory.Shipper;
 import io.tenure.core.handover.Bequests;
 import io.tenure.core.handover.BulkHandover;
@@ -76,6 +76,7 @@ public final class ObjectService {
   private final HandoverTally tally;
   private final BulkHandover bulkHandover;
   private final Housekeeper housekeeper;
+  private final Packer packer;
 
   public ObjectService(
       Ports ports,
@@ -109,6 +110,7 @@ public final class ObjectService {
 
     directory = new Directory(ports, configView, rpc);
     new Acceptor(configView).serve(rpc);
+    packer = new Packer(ports, work, configView, shards, servedShards);
 
     var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
     var survey = new Survey(configView, rpc, records, owners, placements);
@@ -153,10 +155,9 @@ public final class ObjectService {
             owed);
     new LooseEnds(ports.probe(), configView, rpc, records, arrivals, directory).serve(owed);
     new Recopier(ports, configView, rpc, records, owed).serve();
-    var carrier = new Carrier(configView, rpc, directory);
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
-    var chores = new Chores(configView, bequests, records, carrier, shipper);
+    var chores = new Chores(configView, bequests, records, shipper);
     var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, configView);
     bulkHandover =
@@ -207,6 +208,7 @@ public final class ObjectService {
   public void start() {
     bulkHandover.start();
     housekeeper.start();
+    packer.start();
   }
 
   public Gateway gateway() {

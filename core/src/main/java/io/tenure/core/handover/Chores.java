@@ -1,8 +1,7 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.config.change.Loss;
-import io.tenure.core.directory.Acceptor;
-import io.tenure.core.directory.Carrier;
+import io.tenure.core.directory.EntryScan;
 import io.tenure.core.directory.Keeping;
 import io.tenure.core.directory.Shipper;
 import io.tenure.core.record.Access;
@@ -15,7 +14,7 @@ import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
@@ -31,19 +30,16 @@ public final class Chores {
   private final ConfigView configView;
   private final Bequests bequests;
   private final SeatRecords records;
-  private final Carrier carrier;
   private final Shipper shipper;
 
   public Chores(
       ConfigView configView,
       Bequests bequests,
       SeatRecords records,
-      Carrier carrier,
       Shipper shipper) {
     this.configView = configView;
     this.bequests = bequests;
     this.records = records;
-    this.carrier = carrier;
     this.shipper = shipper;
   }
 
@@ -63,6 +59,11 @@ public final class Chores {
   Pass.Chore passOn(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {
       @Override
+      public Store.Keys scan(ServedShard shard) {
+        return EntryScan.of(configView, shard);
+      }
+
+      @Override
       public boolean concerns(Scanned record) {
         return Cohort.covering(cohorts, record.key()) != null;
       }
@@ -81,8 +82,8 @@ public final class Chores {
         return switch (duty.role()) {
           case RECOMMIT -> recommitAll(served, lot, duty);
           case BEQUEATH -> bequests.bequeathAll(served, lot, duty);
-          case SHIP -> shipper.shipAll(lot, duty.index());
-          case STAND_IN, CARRY -> Pass.Chore.super.runAll(lot);
+          case SHIP, CARRY -> shipper.shipAll(lot, duty.index());
+          case STAND_IN -> Pass.Chore.super.runAll(lot);
         };
       }
 
@@ -96,8 +97,7 @@ public final class Chores {
           case RECOMMIT -> recommit(served, key, duty);
           case BEQUEATH, STAND_IN ->
               isWrittenOff(key, duty) ? Async.DONE : bequests.invite(served, key, duty, bytes);
-          case SHIP -> shipper.ship(key, entry(served, key), duty.index());
-          case CARRY -> carrier.carry(key.id(), entry(served, key));
+          case SHIP, CARRY -> shipper.ship(served, key, duty.index());
         };
       }
     };
@@ -166,11 +166,6 @@ public final class Chores {
       }
     }
     return batch.commit().map(removed -> left);
-  }
-
-  private DirectoryEntry entry(ServedShard served, Key key) {
-    return Acceptor.inForce(
-        configView, key.id(), served.read(key.bytes(), DirectoryEntry.getDefaultInstance()));
   }
 
   /** A directory slot may have come back to this cluster meanwhile. */

@@ -1,5 +1,10 @@
 package io.tenure.sim.directory;
 
+import io.tenure.core.record.Scanned;
+import io.tenure.core.directory.EntryScan;
+import io.tenure.core.work.Permit;
+import io.tenure.core.store.Store;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -169,16 +174,34 @@ final class Rig {
         .orElseThrow();
   }
 
+  /** How many names the cluster has in its rows and pages. */
   int entries(String cluster) {
-    int entries = 0;
+    var names = new HashSet<String>();
     for (PrimaryHandle primary : host(cluster).get().loop().shards().primaries()) {
-      PrimaryHandle.Scan scan = primary.scan();
-      for (List<ByteString> keys = scan.next(64); !keys.isEmpty(); keys = scan.next(64)) {
-        entries +=
-            (int) keys.stream().filter(key -> Key.parse(key).kind() == Key.Kind.DIRECTORY).count();
+      for (Key key : records(primary)) {
+        if (!key.id().startsWith("#")) {
+          names.add(key.id());
+        } else if (!key.id().equals("#")) {
+          var page = new Store.Front(key.bytes(), primary.body(key.bytes(), Permit.WITHIN_STEP), 0);
+          names.addAll(EntryScan.entriesIn(Scanned.of(page)).keySet());
+        }
       }
     }
-    return entries;
+    return names.size();
+  }
+
+  /** The keys of its rows, pages and indexes of pages. */
+  List<Key> records(String cluster) {
+    return host(cluster).get().loop().shards().primaries().stream()
+        .flatMap(primary -> records(primary).stream())
+        .toList();
+  }
+
+  private static List<Key> records(PrimaryHandle primary) {
+    return primary.scan().next(Integer.MAX_VALUE).stream()
+        .map(Key::parse)
+        .filter(key -> key.kind() == Key.Kind.DIRECTORY)
+        .toList();
   }
 
   boolean isAtRest(String cluster) {

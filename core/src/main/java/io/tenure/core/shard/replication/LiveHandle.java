@@ -230,7 +230,9 @@ final class LiveHandle implements PrimaryHandle {
   private boolean addsRecord(Change change) {
     return switch (change) {
       case Change.Single single -> disk().position(single.key()) == 0;
-      case Change.Batch batch -> batch.changes().stream().anyMatch(this::addsRecord);
+      case Change.Batch batch ->
+          batch.changes().stream().filter(this::addsRecord).count()
+              > batch.changes().stream().filter(Change.Remove.class::isInstance).count();
     };
   }
 
