@@ -1,5 +1,7 @@
 # Saying STRANDED cheaply
 
+In 0.5.0 [vouched hints](vouching-for-hints.md) replaced these lists, which made every cluster scan its records.
+
 `STRANDED` is said only when true, which took a survey of every cluster for each name. Surveys are rationed, so that a dark
 cluster does not load the rest. On [240 hosts](trouble-on-real-machines.md#240-hosts), 174,000 claims of a dark retired cluster's objects ended as
 `UNAVAILABLE`, and 26,000 as `STRANDED`. Clients also ration their repeats, so most of these claims never came back for their survey's result.

@@ -1,27 +1,24 @@
 package io.tenure.core.catalog;
 
-import io.tenure.core.store.Store;
-import io.tenure.core.record.Scanned;
-import io.tenure.core.directory.EntryScan;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.directory.Directory;
+import io.tenure.core.directory.EntryScan;
 import io.tenure.core.directory.Keeping;
-import io.tenure.core.move.Arrivals;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
-import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryEntry;
@@ -38,6 +35,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +66,6 @@ public final class Pages {
   private final ConfigView configView;
   private final ServedShards servedShards;
   private final ClusterRpc rpc;
-  private final Arrivals arrivals;
   private final LinkedHashMap<Long, Cursor> cursors = new LinkedHashMap<>();
 
   /** A scan under way, with the keys that it has met but not yet listed. */
@@ -117,13 +114,7 @@ public final class Pages {
    */
   public record Page(List<ObjectInfo> objects, String cursor, long nextHash, long version) {}
 
-  public Pages(
-      Ports ports,
-      ConfigView configView,
-      ServedShards servedShards,
-      ClusterRpc rpc,
-      Arrivals arrivals) {
-    this.arrivals = arrivals;
+  public Pages(Ports ports, ConfigView configView, ServedShards servedShards, ClusterRpc rpc) {
     this.ports = ports;
     this.configView = configView;
     this.servedShards = servedShards;
@@ -332,6 +323,9 @@ public final class Pages {
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest remote, Permit permit) {
     PageRequest request = remote.getPage();
+    if (request.getTravellers()) {
+      throw Refusals.unavailable("since 0.5.0 no host lists travellers; survey each name");
+    }
     if (!request.getErasures()) {
       configView.requireNoRewriting();
     }
@@ -344,11 +338,6 @@ public final class Pages {
       cursor = new Cursor(served, EntryScan.of(configView, served), new ArrayList<>());
     }
     var page = PageAnswer.newBuilder().setNextHash(servedShards.firstHash(served.index() + 1));
-    if (request.getTravellers() && request.getCursor() == 0) {
-      arrivals
-          .expectedSinceBefore(served, remote.getVersion())
-          .forEach(id -> page.addListed(PageAnswer.Listed.newBuilder().setId(id)));
-    }
     Cursor reached = cursor;
     return fill(page, reached, request, permit, KEYS_PER_PAGE, BYTES_PER_PAGE)
         .then(hasMore -> answer(page, reached, request, hasMore));
@@ -423,9 +412,7 @@ public final class Pages {
     if (request.getErasures() && configView.group().configuration().hasRestore()) {
       return listIfMarked(listed, served, key);
     }
-    return request.getTravellers()
-        ? listTraveller(listed, served, key)
-        : list(listed, served, key, request.getStates() ? permit : null);
+    return list(listed, served, key, request.getStates() ? permit : null);
   }
 
   private static boolean isInRange(String id, PageRequest request) {
@@ -463,17 +450,6 @@ public final class Pages {
     Head head = served.read(key.bytes(), Head.getDefaultInstance());
     listed.setHead(head);
     return head.getKind() != Head.Kind.MOVED && Stamps.of(head).getErasedMs() > 0;
-  }
-
-  /** An object that is still at its first generation was created where it is. */
-  private static boolean listTraveller(
-      PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
-    if (key.kind() != Key.Kind.HOME) {
-      return false;
-    }
-    Head head = served.read(key.bytes(), Head.getDefaultInstance());
-    listed.setHead(Head.newBuilder().setGeneration(head.getGeneration()));
-    return head.getKind() != Head.Kind.HELD || head.getGeneration() > 1;
   }
 
   /**

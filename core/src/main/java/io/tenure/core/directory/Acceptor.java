@@ -1,12 +1,9 @@
 package io.tenure.core.directory;
 
-import java.util.List;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
-import io.tenure.core.record.Key;
 import io.tenure.core.record.KeyBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
@@ -18,15 +15,14 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
-import io.tenure.core.wire.DirectoryEntryOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This cluster as a member of directory slots. Every answer is the entry as it stands afterwards.
@@ -183,7 +179,10 @@ public final class Acceptor {
           .commit(new Change.Note(entries.rowOf(request.getId()), after.toByteString()))
           .map(done -> answer);
     }
-    return Entries.isChosen(before) ? Async.of(answer) : served.confirm().map(_ -> answer);
+    // A decision never changes, but a primary that has been replaced may lack a later hint.
+    return Entries.isChosen(before) && !call.getCertain()
+        ? Async.of(answer)
+        : served.confirm().map(_ -> answer);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterRequest.Priority;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.Head;
@@ -19,8 +20,10 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
@@ -144,9 +147,34 @@ public final class Directory {
         .toList();
   }
 
-  /** Tells the copies where the object lives now. They may miss it; a hint only saves hops. */
-  public void raiseHint(String name, int seat, long generation) {
-    slot(name).tell(DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation));
+  /** Tells the copies where the object lives now. Completes once a quorum has stored that. */
+  public Async<?> raiseHint(String name, int seat, long generation, Priority priority) {
+    Slot slot = slot(name);
+    var hint = DirectoryEntry.newBuilder().setHintSeat(seat).setHintGeneration(generation);
+    return Async.first(
+        slot.quorum(slot.current),
+        priority == Priority.FOREGROUND
+            ? slot.askAll(DirectoryCall.Step.LEARN, hint).getLast()
+            : slot.tellInBackground(slot.current.getMembersList(), hint));
+  }
+
+  /** A hint that is as late as any that a quorum has stored. Refused if those may be lost. */
+  public Async<DirectoryEntry> latestHint(String name) {
+    Slot slot = slot(name);
+    if (configView.losses().entryLostIn(name) != 0 || !slot.earlier.isEmpty()) {
+      throw Refusals.unavailable("the name's keepers may lack some of its hints");
+    }
+    var look = DirectoryCall.newBuilder().setEntry(slot.blank()).setCertain(true);
+    List<List<Async<DirectoryEntry>>> answers = slot.askAll(look);
+    return Async.all(
+            IntStream.range(0, answers.size())
+                .mapToObj(at -> Async.first(slot.quorum(slot.voting.get(at)), answers.get(at)))
+                .toList())
+        .map(
+            quorums ->
+                Collections.max(
+                    quorums.stream().flatMap(List::stream).toList(),
+                    Comparator.comparingLong(DirectoryEntry::getHintGeneration)));
   }
 
   /**

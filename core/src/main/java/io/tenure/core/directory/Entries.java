@@ -40,7 +40,12 @@ record Entries(ConfigView configView, PageTree pages) {
   }
 
   static DirectoryEntry decision(DirectoryEntry chosen) {
-    return chosen.toBuilder().clearPromised().clearBallot().clearOldestList().setDecided(true).build();
+    return chosen.toBuilder()
+        .clearPromised()
+        .clearBallot()
+        .clearOldestList()
+        .setDecided(true)
+        .build();
   }
 
   /** Copies the other's hint, and its mark of erasure, where they are the later. */
@@ -105,10 +110,12 @@ record Entries(ConfigView configView, PageTree pages) {
   Async<Done> learn(Map<String, DirectoryEntry> decisions, Runnable check) {
     NavigableMap<ByteString, ByteString> packed = PackedNames.newMap();
     decisions.forEach((name, entry) -> packed.put(ByteString.copyFromUtf8(name), pack(entry)));
-    return pages.change(packed.keySet(), locks -> {
-check.run();
-return add(locks, packed, List.of());
-});
+    return pages.change(
+        packed.keySet(),
+        locks -> {
+          check.run();
+          return add(locks, packed, List.of());
+        });
   }
 
   /** Moves those of the rows into their pages that are decided and not in use, and counts them. */

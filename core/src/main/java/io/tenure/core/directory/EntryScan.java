@@ -1,6 +1,5 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.wire.KeeperList;
 import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.record.ConfigView;
@@ -12,6 +11,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.port.Release;
 import io.tenure.core.config.change.Places;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;

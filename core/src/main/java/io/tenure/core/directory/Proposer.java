@@ -144,8 +144,7 @@ final class Proposer {
   }
 
   private void hear(DirectoryEntry entry) {
-    Entries.raiseHint(heard, entry)
-        .setPromised(Math.max(heard.getPromised(), entry.getPromised()));
+    Entries.raiseHint(heard, entry).setPromised(Math.max(heard.getPromised(), entry.getPromised()));
     if (entry.getDecided()) {
       result.complete(Entries.raiseHint(entry.toBuilder(), heard.build()).build());
     }

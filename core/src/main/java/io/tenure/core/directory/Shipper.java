@@ -1,11 +1,5 @@
 package io.tenure.core.directory;
 
-import io.tenure.core.record.ServedShard;
-import io.tenure.core.wire.ListChain;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
 import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Places;
@@ -16,19 +10,25 @@ import io.tenure.core.record.Key;
 import io.tenure.core.record.Parcels;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Scanned;
+import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest.Priority;
 import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Parcel;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the entries of a superseded list on to the keepers that take its {@link Places}. After a
@@ -62,13 +62,19 @@ public final class Shipper {
       return deliver(name, Entries.decision(entry), places);
     }
     if (entry.getPromised() == 0) {
-      return entry.getErasedMs() == 0 ? Async.DONE : deliver(name, entry, places);
+      return entry.getErasedMs() + entry.getHintGeneration() == 0
+          ? Async.DONE
+          : deliver(name, entry, places);
     }
     // A list with entries of its own is sealed by any ballot that reads it.
-    return (places == null ? directory.resolve(name, 0) : directory.settle(name, entry.getPromised()))
+    return (places == null
+            ? directory.resolve(name, 0)
+            : directory.settle(name, entry.getPromised()))
         .then(
             chosen ->
-                chosen.getFirstHome() == 0 ? Async.DONE : deliver(name, Entries.decision(chosen), places));
+                chosen.getFirstHome() == 0
+                    ? Async.DONE
+                    : deliver(name, Entries.decision(chosen), places));
   }
 
   /**
@@ -89,7 +95,8 @@ public final class Shipper {
           (name, entry) -> {
             if (Entries.isChosen(entry)) {
               probe.count("directory_entry_shipped");
-              decisions.addItems(Parcel.Item.newBuilder().setId(name).setEntry(Entries.decision(entry)));
+              decisions.addItems(
+                  Parcel.Item.newBuilder().setId(name).setEntry(Entries.decision(entry)));
             } else {
               leftRows.add(name);
             }
@@ -149,10 +156,10 @@ public final class Shipper {
     List<Integer> newcomers = places.newcomers();
     Gone gone = configView.losses().gone();
     if (newcomers.stream()
-            .anyMatch(
-                each ->
-                    rpc.seemsDark(each)
-                        || gone.lost(each, ShardId.DIRECTORY, Part.ANY).isWrittenOff())) {
+        .anyMatch(
+            each ->
+                rpc.seemsDark(each)
+                    || gone.lost(each, ShardId.DIRECTORY, Part.ANY).isWrittenOff())) {
       return majority.get();
     }
     return Async.all(tell.apply(newcomers))

@@ -23,7 +23,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** The clusters that keep one name's entry under one configuration, and the calls to them. */
 final class Slot {
@@ -71,7 +70,10 @@ final class Slot {
 
   /** Asks each cluster once, and gives the answers that count for each of the voting lists. */
   List<List<Async<DirectoryEntry>>> askAll(Step step, DirectoryEntry.Builder entry) {
-    var call = DirectoryCall.newBuilder().setStep(step).setEntry(entry);
+    return askAll(DirectoryCall.newBuilder().setStep(step).setEntry(entry));
+  }
+
+  List<List<Async<DirectoryEntry>>> askAll(DirectoryCall.Builder call) {
     var byCluster = new HashMap<Long, Async<DirectoryEntry>>();
     var answers = new ArrayList<List<Async<DirectoryEntry>>>();
     for (KeeperList list : voting.reversed()) {

@@ -28,13 +28,14 @@ import io.tenure.core.move.Activations;
 import io.tenure.core.move.Arrivals;
 import io.tenure.core.move.Departures;
 import io.tenure.core.move.Detours;
+import io.tenure.core.move.Hints;
 import io.tenure.core.move.LostEntries;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.move.Salvage;
 import io.tenure.core.move.Scouts;
 import io.tenure.core.move.Survey;
-import io.tenure.core.move.Travellers;
 import io.tenure.core.move.Verification;
+import io.tenure.core.move.Vouching;
 import io.tenure.core.ownership.Announcements;
 import io.tenure.core.ownership.EndedActivations;
 import io.tenure.core.ownership.Grants;
@@ -112,7 +113,8 @@ public final class ObjectService {
     new Acceptor(configView).serve(rpc);
     packer = new Packer(ports, work, configView, shards, servedShards);
 
-    var arrivals = new Arrivals(ports.probe(), configView, rpc, records, directory);
+    var hints = new Hints(configView, records, directory, owed);
+    var arrivals = new Arrivals(ports.probe(), configView, rpc, records, hints);
     var survey = new Survey(configView, rpc, records, owners, placements);
     records.settleDoubtsWith(new Verification(ports.probe(), configView, survey, directory));
     directory.findLostEntriesWith(new LostEntries(configView, survey));
@@ -121,8 +123,8 @@ public final class ObjectService {
             configView, rpc, records, grants, owners, waiters, arrivals, salvage, announcements)
         .serve();
     var scouts = new Scouts(ports.probe(), configView, rpc, records);
-    var detours =
-        new Detours(ports, survey, new Travellers(ports, configView, rpc, servedShards, arrivals));
+    var vouching = new Vouching(ports, configView, rpc, servedShards, arrivals, hints, directory);
+    var detours = new Detours(ports, survey, vouching);
     var activations =
         new Activations(
             ports,
@@ -166,7 +168,7 @@ public final class ObjectService {
     housekeeper =
         new Housekeeper(ports.scheduler(), work, configView, shards, servedShards, chores, owed);
 
-    pages = new Pages(ports, configView, servedShards, rpc, arrivals);
+    pages = new Pages(ports, configView, servedShards, rpc);
     restorer = new Restorer(configView, rpc, records, directory, survey, inspector);
     importer = new Importer(work, configView, rpc, records, restorer);
 

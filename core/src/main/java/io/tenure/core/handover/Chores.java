@@ -32,11 +32,7 @@ public final class Chores {
   private final SeatRecords records;
   private final Shipper shipper;
 
-  public Chores(
-      ConfigView configView,
-      Bequests bequests,
-      SeatRecords records,
-      Shipper shipper) {
+  public Chores(ConfigView configView, Bequests bequests, SeatRecords records, Shipper shipper) {
     this.configView = configView;
     this.bequests = bequests;
     this.records = records;

@@ -1,7 +1,6 @@
 package io.tenure.core.move;
 
 import io.tenure.core.config.change.Rebuilds;
-import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Probe;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
@@ -33,7 +32,7 @@ public final class Arrivals {
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final SeatRecords records;
-  private final Directory directory;
+  private final Hints hints;
   private final Map<Name, Calls> expected = new HashMap<>();
 
   private record Name(int table, String id) {}
@@ -46,16 +45,12 @@ public final class Arrivals {
   }
 
   public Arrivals(
-      Probe probe,
-      ConfigView configView,
-      ClusterRpc rpc,
-      SeatRecords records,
-      Directory directory) {
+      Probe probe, ConfigView configView, ClusterRpc rpc, SeatRecords records, Hints hints) {
     this.probe = probe;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
-    this.directory = directory;
+    this.hints = hints;
     rpc.serve(
         ClusterRequest.KindCase.COLLECT_FROM,
         (served, request) ->
@@ -157,9 +152,9 @@ public final class Arrivals {
     Head head = record.head();
     rpc.askHolder(
         ClusterRpc.request(table, carrier, record.id()).setReceived(head.getGeneration()));
-    // A hint at another seat of this cluster already leads here.
-    if (configView.minted(record.id()).isEmpty() && !holds(table, carrier)) {
-      directory.raiseHint(Directory.name(table, record.id()), record.seat(), head.getGeneration());
+    // A hint at another seat of this cluster already leads here, so this one can wait.
+    if (!holds(table, carrier)) {
+      hints.tellNow(record);
     }
   }
 

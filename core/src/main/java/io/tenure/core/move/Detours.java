@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A dark cluster blocks thousands of claims a second, so surveys are rationed. One that has to
  * wait stands in line, and its claim is refused as {@code UNAVAILABLE}, which clients repeat. The
  * survey runs in its turn whether or not the claim is back, and the repeat finds its result. Once
- * the dark cluster is retired, {@link Travellers} spares most claims a survey.
+ * the dark cluster is retired, {@link Vouching} spares most claims a survey.
  */
 public final class Detours {
   /** For how long a survey that found no way round is believed. */
@@ -38,7 +38,7 @@ public final class Detours {
 
   private final Ports ports;
   private final Survey survey;
-  private final Travellers travellers;
+  private final Vouching vouching;
   private final Allowance allowance = new Allowance();
 
   /** The surveys that were put off, the earliest first. */
@@ -62,8 +62,8 @@ public final class Detours {
    */
   private record Finding(Block block, Lead best, @Nullable Refusal doubt, long atNanos) {}
 
-  public Detours(Ports ports, Survey survey, Travellers travellers) {
-    this.travellers = travellers;
+  public Detours(Ports ports, Survey survey, Vouching vouching) {
+    this.vouching = vouching;
     this.ports = ports;
     this.survey = survey;
   }
@@ -71,16 +71,9 @@ public final class Detours {
   /** Called for each activation that this host serves. */
   void earn() {
     allowance.earn();
-    for (int turns = 0; turns < TURNS_AT_ONCE && !line.isEmpty(); turns++) {
-      Map.Entry<Name, Block> first = line.firstEntry();
-      boolean needless = isRuledOut(first.getKey(), first.getValue());
-      if (!needless && !mayAsk()) {
-        return;
-      }
-      line.pollFirstEntry();
-      if (!needless) {
-        ask(first.getKey(), first.getValue());
-      }
+    for (int turns = 0; turns < TURNS_AT_ONCE && !line.isEmpty() && mayAsk(); turns++) {
+      Map.Entry<Name, Block> first = line.pollFirstEntry();
+      ask(first.getKey(), first.getValue());
     }
   }
 
@@ -103,15 +96,25 @@ public final class Detours {
     if (finding != null && settles(finding, block)) {
       return conclude(finding, block, refusal);
     }
-    if (isRuledOut(name, block)) {
-      return Async.refused(refusal);
+    if (!block.stranded()) {
+      return bySurvey(name, fence, block, refusal);
     }
-    if (block.stranded()) {
-      travellers.request(table, id);
-    }
+    return vouching
+        .latestLead(table, id)
+        .handle(
+            latest -> {
+              line.remove(name);
+              return latest.generation() > blocked.generation()
+                  ? Async.of(latest)
+                  : Async.refused(refusal);
+            },
+            _ -> bySurvey(name, fence, block, refusal));
+  }
+
+  private Async<Lead> bySurvey(Name name, EraFence fence, Block block, Refusal refusal) {
     Async<Finding> asked = underWay.get(name);
     if (asked != null) {
-      return asked.then(found -> around(table, id, fence, blocked, refusal));
+      return asked.then(found -> around(name.table(), name.id(), fence, block.lead(), refusal));
     }
     if (line.isEmpty() && mayAsk()) {
       return ask(name, block).then(found -> conclude(found, block, refusal));
@@ -127,10 +130,6 @@ public final class Detours {
                 "the object's last known home was retired while dark, and the other clusters have"
                     + " yet to be asked whether it had left in time")
             : refusal);
-  }
-
-  private boolean isRuledOut(Name name, Block block) {
-    return block.stranded() && travellers.rulesOut(name.table(), name.id(), block.lead());
   }
 
   /** A way round lasts for its era. Only a survey made for the purpose proves a stranding. */

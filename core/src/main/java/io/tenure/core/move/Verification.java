@@ -236,9 +236,9 @@ public final class Verification implements Doubt.Judge {
           candidate.getKind() == Head.Kind.HELD ? 2 * Math.max(0, doubt.rebuilds().size() - 1) : 0;
       return kept.setGeneration(candidate.getGeneration() + forgotten).build();
     }
-    // An older copy may have missed whole moves.
+    // An older copy may have missed whole moves, whose hints lead elsewhere.
     int era = configView.group().configuration().getEra();
-    return kept.setGeneration(Epochs.generationOfEra(era)).build();
+    return kept.setGeneration(Epochs.generationOfEra(era)).clearHinted().build();
   }
 
   /**

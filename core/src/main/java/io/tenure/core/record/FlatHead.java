@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * message built. An object is plain if its head has no other field than these. So any field that is
  * added to a head sends its record the full way.
  */
-record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp) {
+record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp, boolean hinted) {
   private static final int TAG_BITS = 3;
   private static final int STAMP_TAG =
       Head.STAMP_FIELD_NUMBER << TAG_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-  /** Ten numbers with their tags, and the stamp's tag and length. */
-  private static final int MOST_BYTES_BESIDE_STAMP = 80;
+  /** Eleven numbers with their tags, and the stamp's tag and length. */
+  private static final int MOST_BYTES_BESIDE_STAMP = 83;
 
   /** Null unless the head is that of a plain object. */
   static @Nullable FlatHead parse(ByteString stored) {
@@ -43,6 +43,7 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp) 
     int list = 0;
     long sequence = 0;
     ByteString stamp = ByteString.EMPTY;
+    boolean hinted = false;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       switch (tag) {
         case Head.KIND_FIELD_NUMBER << TAG_BITS -> kind = in.readEnum();
@@ -56,13 +57,16 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp) 
         case Head.LIST_FIELD_NUMBER << TAG_BITS -> list = in.readUInt32();
         case Head.SEQUENCE_FIELD_NUMBER << TAG_BITS -> sequence = in.readUInt64();
         case STAMP_TAG -> stamp = in.readBytes();
+        case Head.HINTED_FIELD_NUMBER << TAG_BITS -> hinted = in.readBool();
         default -> {
           return null;
         }
       }
     }
     var ownership = new Ownership(generation, grant, version, session, request, owned, created);
-    return kind == Head.Kind.HELD_VALUE ? new FlatHead(ownership, list, sequence, stamp) : null;
+    return kind == Head.Kind.HELD_VALUE
+        ? new FlatHead(ownership, list, sequence, stamp, hinted)
+        : null;
   }
 
   ByteString toByteString() {
@@ -82,6 +86,7 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp) 
       if (!stamp.isEmpty()) {
         out.writeBytes(Head.STAMP_FIELD_NUMBER, stamp);
       }
+      write(out, Head.HINTED_FIELD_NUMBER, hinted ? 1 : 0);
     } catch (IOException e) {
       throw new IllegalStateException("a head is larger than its fields allow", e);
     }

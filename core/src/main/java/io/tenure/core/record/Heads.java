@@ -42,7 +42,19 @@ public final class Heads {
         .setMovedTo(seat)
         .setCarrying(head.getKind() == Head.Kind.HELD ? Head.Kind.HELD : Head.Kind.DELETED)
         .setVersion(head.getVersion())
-        .setWrapping(head.getWrapping());
+        .setWrapping(head.getWrapping())
+        .setHinted(!needsHint(head));
+  }
+
+  /**
+   * False if the directory leads to the record: by a hint, or as it was created where it is. Nor
+   * must it hear of an inferred pointer, whose hint could outrank that of the object's own seat.
+   */
+  public static boolean needsHint(Head head) {
+    boolean isPassedOnBlank = head.getKind() == Head.Kind.DELETED && head.getGrant() == 0;
+    return !head.getHinted()
+        && head.getInferredAt() != head.getGeneration()
+        && head.getGeneration() > (isPassedOnBlank ? 0 : 1);
   }
 
   /** What such a pointer brings to the seat that it names. */
@@ -66,7 +78,10 @@ public final class Heads {
             .clearLentTo()
             .clearBorrowedFrom();
     return found.getKind() == Head.Kind.HELD
-        ? next.setGeneration(found.getGeneration() + 1).clearGrant().clearCreated()
+        ? next.setGeneration(found.getGeneration() + 1)
+            .clearGrant()
+            .clearCreated()
+            .setHinted(!needsHint(found))
         : next;
   }
 

@@ -138,7 +138,7 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
     if (!next.mayFollow(ownership())) {
       throw new IllegalStateException(next + " follows " + ownership());
     }
-    return new FlatHead(next, inList, sequence, stamp).toByteString();
+    return new FlatHead(next, inList, sequence, stamp, head.hinted()).toByteString();
   }
 
   private void commit(Change.Single change, boolean mayWait, T told) {

@@ -57,7 +57,8 @@ final class HeadsTest {
               ownership,
               random.nextInt(1 << 30) >>> shift,
               random.nextLong() >>> shift,
-              ByteString.copyFrom(new byte[round % 300]));
+              ByteString.copyFrom(new byte[round % 300]),
+              random.nextBoolean());
       Head head =
           ownership
               .applyTo(Head.newBuilder())
@@ -65,6 +66,7 @@ final class HeadsTest {
               .setList(flat.list())
               .setSequence(flat.sequence())
               .setStamp(flat.stamp())
+              .setHinted(flat.hinted())
               .build();
 
       assertThat(flat.toByteString()).isEqualTo(head.toByteString());

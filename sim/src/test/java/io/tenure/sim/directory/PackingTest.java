@@ -7,8 +7,9 @@ import io.tenure.core.config.change.DirectorySlots;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.work.Permit;
+import io.tenure.core.wire.ClusterRequest.Priority;
 import io.tenure.core.wire.DirectoryEntry;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Ids;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,13 +59,15 @@ class PackingTest {
     var rig = new Rig("a", "");
     var decided = new ArrayList<String>();
     for (int cut = 0; cut < 30; cut++) {
-      List<String> more = inOneSlot(cut + "/", 60);
+      List<String> more = inOneSlot(cut + "/", 60, "x".repeat(150));
       decide(rig, more);
       decided.addAll(more);
       rig.host("a").restart();
       // The first round of folding is now the next thing that the host writes.
       rig.world.runFor(Duration.ofMillis(19_990));
-      rig.host("a").disk().onNextWrite(() -> rig.world.after(Duration.ofNanos(1), rig.host("a")::powerOff));
+      rig.host("a")
+          .disk()
+          .onNextWrite(() -> rig.world.after(Duration.ofNanos(1), rig.host("a")::powerOff));
       rig.run(1);
       rig.host("a").powerOff();
       rig.host("a").start();
@@ -80,7 +83,14 @@ class PackingTest {
     decide(rig, NAMES);
     String id = NAMES.getFirst().substring(2);
     call(rig, "a", () -> rig.host("a").get().objects().directory().noteErasure(1, id, 0, 77));
-    rig.host("a").submit(() -> rig.host("a").get().objects().directory().raiseHint(NAMES.getLast(), 5, 9));
+    rig.host("a")
+        .submit(
+            () ->
+                rig.host("a")
+                    .get()
+                    .objects()
+                    .directory()
+                    .raiseHint(NAMES.getLast(), 5, 9, Priority.FOREGROUND));
     rig.run(ROUND_SECONDS);
     var stalled = rig.drop(Rig.Call::isShipped);
     rig.add("a", "b");
@@ -123,7 +133,8 @@ class PackingTest {
     var rig = new Rig("a", "");
     decide(rig, NAMES);
     rig.run(ROUND_SECONDS);
-    Key page = rig.records("a").stream().filter(key -> key.id().equals("#1")).findAny().orElseThrow();
+    Key page =
+        rig.records("a").stream().filter(key -> key.id().equals("#1")).findAny().orElseThrow();
 
     rig.host("a").disk().corrupt(page.bytes());
 
@@ -135,7 +146,8 @@ class PackingTest {
     var rig = new Rig("a", "");
     decide(rig, NAMES);
     rig.run(ROUND_SECONDS);
-    Key index = rig.records("a").stream().filter(key -> key.id().equals("#")).findAny().orElseThrow();
+    Key index =
+        rig.records("a").stream().filter(key -> key.id().equals("#")).findAny().orElseThrow();
     var primary = rig.host("a").get().loop().shards().primaries().iterator().next();
     ByteString body = primary.body(index.bytes(), Permit.WITHIN_STEP);
 
@@ -145,8 +157,14 @@ class PackingTest {
   }
 
   private static List<String> inOneSlot(String salt, int count) {
+    return inOneSlot(salt, count, "");
+  }
+
+  private static List<String> inOneSlot(String salt, int count, String padding) {
     return IntStream.iterate(0, n -> n + 1)
-        .mapToObj(n -> "1/" + UUID.nameUUIDFromBytes(ByteString.copyFromUtf8(salt + n).toByteArray()))
+        .mapToObj(
+            n -> "1/" + UUID.nameUUIDFromBytes(ByteString.copyFromUtf8(salt + n).toByteArray()))
+        .map(name -> name + padding)
         .filter(name -> Ids.hash(name) % DirectorySlots.COUNT == 3)
         .limit(count)
         .toList();

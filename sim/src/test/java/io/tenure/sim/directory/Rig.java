@@ -1,13 +1,7 @@
 package io.tenure.sim.directory;
 
-import io.tenure.core.record.Scanned;
-import io.tenure.core.directory.EntryScan;
-import io.tenure.core.work.Permit;
-import io.tenure.core.store.Store;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
@@ -15,23 +9,28 @@ import io.tenure.core.config.Group;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.DirectorySlots;
+import io.tenure.core.directory.EntryScan;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.DirectoryCall;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.GossipNews;
 import io.tenure.core.wire.GossipReply;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.gateway.ObjectService;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
@@ -13,12 +14,15 @@ import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What claims on a dark cluster's objects cost the clusters that are well. */
 class DeadEndTest {
@@ -75,22 +79,22 @@ class DeadEndTest {
   }
 
   @Test
-  void onceAShardsTravellersAreListedStrandedIsSaidWithoutASurvey() {
+  void onceHintsAreVouchedForStrandedIsSaidWithNoSurveyOrListing() {
+    awaitFirstScans();
     List<String> ids = createAtA(700);
     List<String> left = ids.subList(600, 700);
     strandAOnceTheyHaveLeftForC(left);
-    claimAtB(ids.subList(0, 20)).forEach(stage::refusal);
-    stage.run(1);
     List<ClusterRequest> requests = watchRequestsBetweenClusters();
 
-    claimAtB(ids.subList(20, 600))
+    claimAtB(ids.subList(0, 600))
         .forEach(claim -> assertThat(stage.refusal(claim)).isEqualTo(ErrorCode.STRANDED));
-    assertThat(requests).noneMatch(ClusterRequest::hasPeek);
+    assertThat(requests).noneMatch(request -> request.hasPeek() || request.hasPage());
     claimAtB(left).forEach(stage::await);
   }
 
   @Test
-  void anObjectThatArrivesElsewhereAfterItsShardWasListedIsNotCalledStranded() {
+  void anObjectThatArrivesElsewhereAfterItsShardWasVouchedForIsNotCalledStranded() {
+    awaitFirstScans();
     List<String> ids = createAtA(20);
     stage.run(1);
     loseHints();
@@ -110,11 +114,72 @@ class DeadEndTest {
     stage.retire("b", "a", "b");
     claimAtB(ids.subList(1, 20)).forEach(stage::refusal);
     stage.run(1);
-    assertThat(stage.world.probe("travellers_listed")).isEqualTo(2);
+    assertThat(stage.world.probe("hints_vouched_for")).isEqualTo(2);
 
     late.heal();
     stage.await(roamer);
     assertThat(stage.refusal(claimAtB(List.of("p0")).getFirst())).isEqualTo(ErrorCode.OWNED);
+  }
+
+  /** Only the record says that its hint is still owed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void anObjectWhoseNewHomeRestartedBeforeItsHintIsNotCalledStranded(int secondsAfter) {
+    List<String> ids = createAtA(20);
+    stage.run(1);
+    var lostHints = loseHints();
+    touch("c", ids.subList(0, 10));
+    stage.darken("a");
+    stage.group.hosts("c").forEach(host -> host.restart());
+    stage.run(secondsAfter);
+    stage.retire("b", "a", "b");
+    lostHints.heal();
+
+    assertThat(ids.subList(0, 10)).map(id -> stage.shown("b", "inventory", id)).containsOnly("");
+    assertThat(stage.shown("b", "inventory", ids.getLast())).isEqualTo("STRANDED");
+    assertThat(stage.world.probe("hints_vouched_for") > 0).isEqualTo(secondsAfter > 0);
+  }
+
+  @Test
+  void aKeeperThatMissedAHintIsOutvoted() {
+    awaitFirstScans();
+    List<String> ids = createAtA(10);
+    stage.run(1);
+    stage.world.network().drop(flight -> isAHint(flight) && flight.to().cluster().equals("b"));
+    touch("c", ids);
+    stage.darken("a");
+    stage.retire("b", "a", "b");
+
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("");
+    assertThat(stage.world.probe("search_surveyed_seats")).isZero();
+  }
+
+  @Test
+  void anObjectThatMovedBeforeTheUpgradeIsGivenItsHint() {
+    var older =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_4_1)),
+            List.of("a", "b", "c"));
+    older.put("a", "inventory", "p", "sword");
+    older.put("a", "inventory", "q", "stick");
+    older.run(1);
+    var lostHints = older.world.network().drop(DeadEndTest::isAHint);
+    older.get("c", "inventory", "p");
+    older.group.hosts().forEach(host -> host.install(Release.CURRENT));
+    for (var host : older.group.hosts()) {
+      host.restart();
+      older.run(10);
+    }
+    lostHints.heal();
+    older.run(30);
+    older.darken("a");
+    older.retire("b", "a", "b");
+
+    assertThat(older.shown("b", "inventory", "p")).isEqualTo("sword");
+    assertThat(older.shown("b", "inventory", "q")).isEqualTo("STRANDED");
+    assertThat(older.world.probe("search_surveyed_seats")).isZero();
   }
 
   @Test
@@ -173,14 +238,18 @@ class DeadEndTest {
     lostHints.heal();
   }
 
+  /** No shard vouches for its hints before its primary has scanned it. */
+  private void awaitFirstScans() {
+    stage.run(30);
+  }
+
   private SimNetwork.Fault loseHints() {
-    return stage
-        .world
-        .network()
-        .drop(
-            flight ->
-                flight.body() instanceof ClusterRequest request
-                    && request.getDirectory().getEntry().getHintSeat() != 0);
+    return stage.world.network().drop(DeadEndTest::isAHint);
+  }
+
+  private static boolean isAHint(SimNetwork.Flight flight) {
+    return flight.body() instanceof ClusterRequest request
+        && request.getDirectory().getEntry().getHintSeat() != 0;
   }
 
   private List<Async<Holding>> claimAtB(List<String> ids) {
