@@ -62,16 +62,11 @@ def keep(bench: Bench, options: argparse.Namespace) -> None:
         time.sleep(FOLDING_SECONDS)
         for name in ("memory_kept_bytes", "disk_live_bytes"):
             print(f"{name} for each name: {gauge(lab, f'tenure_{name}') / options.names:.0f}")
-        for what in ("retire", "add", "retire"):
-            cpu, sent, began = serving_micros(lab), lab.wide_area_bytes(), time.time()
-            ask(lab.hosts(HEIR)[0], f"/v1/config/{what}", {"clusters": [RETIRED]})
-            wait_for("the handover", lambda: is_handed_over(lab), 300, every=0.25)
-            print(
-                f"{what}: {time.time() - began:.1f} s; for each name,",
-                f"{(serving_micros(lab) - cpu) / options.names:.1f} us on serving threads",
-                f"and {(lab.wide_area_bytes() - sent) / options.names:.0f} B between clusters",
-            )
-            time.sleep(FOLDING_SECONDS)
+        cpu, began = serving_micros(lab), time.time()
+        ask(lab.hosts(HEIR)[0], "/v1/config/retire", {"clusters": [RETIRED]})
+        wait_for("the handover", lambda: is_handed_over(lab), 300, every=0.25)
+        each = (serving_micros(lab) - cpu) / options.names
+        print(f"retired in {time.time() - began:.1f} s; {each:.2f} us a name on serving threads")
 
 
 def drop_page_cache(lab: Lab) -> None:
