@@ -50,4 +50,4 @@ A count of the sessions opened during a run (76, 78 and 76) was meant to show cl
 **What is left.** From the leader's commit of a version until a host has stored it, that host's lease is not renewed, and 3.75 s can end it. All hosts store it at once, here on one saturated disk: in the last run, the last of them had it 4.5 s after the change was asked for.
 That may be what cost the 109 leases. It pauses a host's grants, and evicts nobody.
 The leader could renew such a host for one more lease, with no new standing, since a version is settled by the leases that were given. That was not built: a dead disk looks the same, and would then hold up every change for twice as long.
-`LeasesTest.orTwelve` shows it, and is expected to fail.
+`LeasesTest` shows it, and is expected to fail. A later cause of lost leases was [unbounded rounds of signatures](bounded-signatures.md).

@@ -21,6 +21,10 @@ final class Patience {
     return Math.min(leastNanos + 2 * usualNanos, MOST_NANOS);
   }
 
+  long usualNanos() {
+    return usualNanos;
+  }
+
   /** One late answer moves it little, so that a stalled host does not come to look usual. */
   void answeredIn(long nanos) {
     usualNanos += (Math.min(nanos, 2 * nanos()) - usualNanos) / SMOOTHING;

@@ -47,9 +47,9 @@ class LeasesTest {
 
   @Test
   @ExpectedToFail(
-      value = "large-clusters-lose-leases: no lease is renewed until the version is on disk",
+      value = "slow-store-pauses-grants: no lease is renewed until the version is on disk",
       withExceptions = AssertionError.class)
-  void orTwelve() {
+  void aHostThatTakesTwelveSecondsToStoreAVersionStaysActive() {
     assertNoInterruption(ofSeconds(12));
   }
 

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Healthy hosts, as uneven as rented machines were measured to be, keep their shards. {@code
@@ -45,18 +46,22 @@ class NoisyHostsTest {
     assertThat(terms()).isEqualTo(terms);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "busy-spell-sets-aside: half a second of late answers is taken for sickness",
+      withExceptions = AssertionError.class)
+  void noHostIsSetAsideForBeingBusyForHalfASecond() {
+    start(12);
+    makeEachBusyForHalfASecond();
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
   /** The first of them look just like a sickness, which must be left in less time. */
   @Test
   void busySpellsOfHalfASecondEarnOnlyTheVerdictsThatWereSavedUp() {
     start(12);
-    for (int round = 0; round < 2; round++) {
-      for (Machine<Node> host : group.hosts()) {
-        host.sendLate(ofMillis(40));
-        play(ofMillis(500));
-        host.sendLate(Duration.ZERO);
-        play(ofSeconds(1));
-      }
-    }
+    makeEachBusyForHalfASecond();
+    makeEachBusyForHalfASecond();
     assertThat(world.probe("shard_host_set_aside")).isLessThanOrEqualTo(6);
   }
 
@@ -127,6 +132,15 @@ class NoisyHostsTest {
       }
     }
     assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  private void makeEachBusyForHalfASecond() {
+    for (Machine<Node> host : group.hosts()) {
+      host.sendLate(ofMillis(40));
+      play(ofMillis(500));
+      host.sendLate(Duration.ZERO);
+      play(ofSeconds(1));
+    }
   }
 
   /**
