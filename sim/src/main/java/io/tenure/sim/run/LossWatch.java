@@ -20,7 +20,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -162,22 +164,56 @@ final class LossWatch {
    */
   boolean mayUndo(Call kept, Call undone, Call answer) {
     Configuration then = versionsByUs.floorEntry(answer.endUs()).getValue();
-    // No client learns at which seat an update was made, so any such word may have undone it.
-    if (kept.op() == Call.Op.UPDATE || undone.op() == Call.Op.UPDATE) {
-      return then.getRebuildsList().stream().anyMatch(rebuild -> rebuild.getTrustedIn() != 0);
-    }
-    int seat = Ids.seatOf(undone.session());
     ObjectClass type = classOf(undone.object());
+    Predicate<Configuration> losesIt =
+        word ->
+            seatsOf(undone)
+                .filter(seat -> seat <= word.getSeatsCount())
+                .anyMatch(
+                    seat ->
+                        mayBeLostAt(word, seat, undone.object())
+                            && (!alwaysHadStandbys(type)
+                                || lacksStandbys(word, type.getTable(), seat)));
     return group.configurations().decided().stream()
-        .filter(word -> word.getVersion() <= then.getVersion() && seat <= word.getSeatsCount())
+        .filter(word -> word.getVersion() <= then.getVersion())
         .filter(
             word ->
-                rebuildsThatMayHave(kept, word)
+                anchorsOf(kept)
+                    .flatMap(seen -> rebuildsThatMayHave(seen, word))
                     .anyMatch(met -> met.rebuild().getTrustedIn() == word.getVersion()))
-        .anyMatch(
-            word ->
-                mayBeLostAt(word, seat, undone.object())
-                    && (!alwaysHadStandbys(type) || lacksStandbys(word, type.getTable(), seat)));
+        .anyMatch(losesIt);
+  }
+
+  /** Where the call may have been served. An update names no seat. */
+  private Stream<Integer> seatsOf(Call call) {
+    if (call.op() != Call.Op.UPDATE) {
+      return Stream.of(Ids.seatOf(call.session()));
+    }
+    return anchorsOf(call)
+        .flatMap(
+            claim ->
+                Stream.concat(
+                    seatsOf(claim),
+                    requestsAfter(claim)
+                        .filter(request -> request.sentUs() <= call.endUs())
+                        .map(Request::forSeat)));
+  }
+
+  /** The call itself, or for an update the claims that may have been the last grant before it. */
+  private Stream<Call> anchorsOf(Call call) {
+    if (call.op() != Call.Op.UPDATE) {
+      return Stream.of(call);
+    }
+    List<Call> claims =
+        history.stream()
+            .filter(each -> each.op() == Call.Op.ACTIVATE && each.object().equals(call.object()))
+            .filter(each -> each.mayHaveHappened() && each.startUs() <= call.endUs())
+            .toList();
+    Optional<Call> granted =
+        claims.stream()
+            .filter(each -> each.ok() && each.epoch() < call.epoch())
+            .max(Comparator.comparingLong(Call::epoch));
+    return granted.map(Stream::of).orElseGet(() -> claims.stream().filter(each -> !each.ok()));
   }
 
   /** Those that the call's outcome may have been through, where it was or in a seat that asked. */

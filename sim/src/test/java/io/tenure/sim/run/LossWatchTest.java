@@ -3,6 +3,7 @@ package io.tenure.sim.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
 import io.tenure.client.Claim;
@@ -20,6 +21,8 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which deletes excuse a loss. */
 class LossWatchTest {
@@ -85,18 +88,20 @@ class LossWatchTest {
     assertThatThrownBy(watch::check).hasMessageContaining("though the object was last at");
   }
 
-  @Test
-  void keepingOlderCopiesMayUndoWhatWasSavedInAnAbandonedCluster() {
-    var kept = keepOlderAfterSavingIn("c");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepingOlderCopiesMayUndoWhatWasSavedInAnAbandonedCluster(boolean byUpdate) {
+    var kept = keepOlderAfterSavingIn("c", byUpdate);
 
     kept.group().check(kept.watch()::mayUndo);
     assertThatThrownBy(kept.group()::check).hasMessageContaining("OWNER_SEES_EVERYTHING");
   }
 
   /** One rack has every write, so a seed's disaster never does what these disks do. */
-  @Test
-  void keepingOlderCopiesExcusesNoLossInTheRebuiltCluster() {
-    var kept = keepOlderAfterSavingIn("b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepingOlderCopiesExcusesNoLossInTheRebuiltCluster(boolean byUpdate) {
+    var kept = keepOlderAfterSavingIn("b", byUpdate);
 
     assertThatThrownBy(() -> kept.group().check(kept.watch()::mayUndo))
         .hasMessageContaining("OWNER_SEES_EVERYTHING");
@@ -105,7 +110,7 @@ class LossWatchTest {
   private record Watched(SimGroup group, LossWatch watch) {}
 
   /** Cluster b forgets all since its save of "old", and c is abandoned. */
-  private static Watched keepOlderAfterSavingIn(String cluster) {
+  private static Watched keepOlderAfterSavingIn(String cluster, boolean byUpdate) {
     var world = new World(1);
     Settings usual = Settings.DEFAULTS;
     var group =
@@ -127,7 +132,15 @@ class LossWatchTest {
     save(group, "b", "old");
     Machine<Node> host = group.host("b/h1");
     SimDisk.Snapshot older = host.disk().snapshot();
-    save(group, cluster, "new");
+    if (byUpdate) {
+      SimClient game = group.client(cluster);
+      world.await(game.release(world.await(game.activate("inventory", "p", Claim.FAIL))));
+      String tag = world.await(game.look("inventory", "p")).getTag();
+      world.await(game.update("inventory", "p", tag, ByteString.copyFromUtf8("new")));
+      world.runFor(Duration.ofSeconds(10));
+    } else {
+      save(group, cluster, "new");
+    }
     host.powerOff();
     host.disk().restore(older);
     host.start();
