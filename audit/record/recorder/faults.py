@@ -337,6 +337,8 @@ class Faults:
             settings = json.loads(file.read_text())
             settings["join"] = sorted({survivor["address"], *settings["join"]})
             file.write_text(json.dumps(settings))
+        if named(survivor) in lab.upgraded:  # Its cluster now refuses older hosts.
+            lab.upgraded.update(map(named, lost))
         await lab.start(*lost)
         if stale:
             await self._give_up(cluster)

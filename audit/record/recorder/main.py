@@ -18,7 +18,11 @@ from .terms import parts, when
 
 # Each part's least seconds of faults, the faults, and the clusters' sizes.
 PARTS = {
-    "storm": (150, [*LOCAL, *WIDE, "erase", "restore", "unsynced"], {"use": 4, "usc": 3, "usw": 3}),
+    "storm": (
+        150,
+        [*LOCAL, *WIDE, "erase", "restore", "unsynced", "loops"],
+        {"use": 4, "usc": 3, "usw": 3},
+    ),
     "plain": (
         100,
         [
@@ -31,19 +35,20 @@ PARTS = {
             "darkretire",
             "restore",
             "unsynced",
+            "loops",
             "unarchived",
         ],
         {"use": 4, "usc": 3, "usw": 3},
     ),
-    "large": (120, [*LOCAL, *OF_SEVERAL, "unsynced", "unarchived"], {"use": 48, "usc": 3}),
+    "large": (120, [*LOCAL, *OF_SEVERAL, "unsynced", "loops", "unarchived"], {"use": 48, "usc": 3}),
     "losses": (
         35,
-        ["kill", "pause", "abandon", "putback"],
+        ["kill", "pause", "abandon", "putback", "loops"],
         {"use": 1, "usc": 1, "usw": 1, "can": 1, "uks": 1},
     ),
     "clocks": (
         35,
-        ["kill", "pause", "cut", "giveup", "retire", "skew", "archiver"],
+        ["kill", "pause", "cut", "giveup", "retire", "skew", "archiver", "loops"],
         {"use": 3, "usc": 3, "usw": 3},
     ),
 }
