@@ -176,7 +176,9 @@ class Machine:
         command = [TENURE, "load", str(workload), "--threads", str(self.plan["threads"])]
         command += self.plan["drivers"][self.name] + options
         urls = [url for racks in self.plan["http"].values() for url in racks.values()]
-        ids = (ask(f"{url}/v1/status").get("group") for url in random.sample(urls, len(urls)))
+        ids = (
+            ask(f"http://{url}/v1/status").get("group") for url in random.sample(urls, len(urls))
+        )
         os.environ["TENURE_GROUP"] = next(filter(None, ids), "")
         calls = self.out / f"{name}.jsonl"
         if history:
