@@ -1,5 +1,7 @@
 # A timetable for handover
 
+[One pacer](headroom.md) has replaced it.
+
 ## The problem
 
 A retirement's worst 5 s were [2 to 8 times steady at the heir](unfelt-changes.md), where 1.2 is the goal. A cluster of 6.4 million objects on 20 hosts must also be through in 90 s,

@@ -38,7 +38,7 @@ generator was short of CPU in those runs too. Grants swung between 2,000 and 39,
 
 An [earlier entry](speed-overload.md#following-the-slow-seconds) cleared the first second's admissions of blame. They do matter: a claim is
 cheap and its writes come later, so a host with empty queues takes twice what it can carry, and then grants nothing for two
-seconds. `WorkSchedulerTest` has this with no disk and no collector. `ClaimQuota` holds claims to an even rate instead.
+seconds. `WorkSchedulerTest` has this with no disk and no collector. `ClaimQuota` held claims to an even rate instead, [until it was deleted](no-claim-quota.md).
 
 Twelve such machines each ran one burst with it and one without, in either order, on the same hosts:
 

@@ -1,6 +1,6 @@
 # Changes that are hardly felt, and that end
 
-A retirement now keeps [a timetable](handover-timetable.md), and the growing floor here serves only where it has none.
+[One pacer](headroom.md) has replaced the growing floor here, and [the timetable](handover-timetable.md) that followed it.
 
 ## The problem
 
