@@ -45,7 +45,7 @@ The first row is both changes together: with the quota, thousands were refused i
 **Near capacity, repair is many times slower.** All replicas are copied side by side, so 24 s at the least share finish none. `TenureBackgroundSlow` says so after about five minutes.
 A lag of 10 ms is usual on one busy core, so the threshold became 25 ms, a tenth of a claim's patience.
 
-@@70@@
+**Whether a lost rack is whole as soon as before, at 70% of capacity, was not measured.** Only the model shows it: `WorkSchedulerTest` has the quarter at once there.
 
 ### A live retirement
 
@@ -78,8 +78,6 @@ A model's trace of 76f23d58 showed that a live retirement is felt mostly as comp
 
 Idle compilers won above too, by about a third. **Hosts do not use them yet.** These labs have six hosts on six shared cores, where one host's compiler takes another's core. A host that is saturated while cold would never warm up,
 a starved compiler can hold up a safepoint, and an unprivileged process cannot raise a thread again. One of the earlier runs stalled for 460 ms.
-
-@@IDLE@@
 
 ## Changes that pile up
 

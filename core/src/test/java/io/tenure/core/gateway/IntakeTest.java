@@ -10,6 +10,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.work.Job;
+import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
@@ -33,6 +34,9 @@ class IntakeTest {
       Request.newBuilder()
           .setWrite(Write.newBuilder().setState(ByteString.copyFrom(new byte[4 << 20])))
           .build();
+
+  /** One start in 25 is a claim's, in the 25 slices of 128 before they are out of patience. */
+  private static final int CLAIMS_TURNS = 128;
 
   private final Turns turns = new Turns();
   private final List<Request> started = new ArrayList<>();
@@ -67,12 +71,23 @@ class IntakeTest {
     offer(ACTIVATE, 500);
     turns.finish(10);
 
-    assertThat(started).hasSize(10_000).containsOnly(RELEASE);
-    assertThat(refusals).hasSize(500);
+    assertThat(started).filteredOn(RELEASE::equals).hasSize(10_000);
+    assertThat(started).filteredOn(ACTIVATE::equals).hasSize(CLAIMS_TURNS);
+    assertThat(refusals).hasSize(500 - CLAIMS_TURNS);
     assertThat(refusals.getFirst().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(refusals.getFirst().failure().getRetryAfterMs()).isPositive();
     offer(ACTIVATE, 1);
     assertThat(started.getLast()).isEqualTo(ACTIVATE);
+  }
+
+  @Test
+  void noActivationStartsWhileAnOwnerIsAboutToBeRefused() {
+    offer(RELEASE, 1_000);
+    turns.millis += 800;
+    work.run(Work.CLAIM, 0, Long.MAX_VALUE, () -> Async.of(started.add(ACTIVATE)));
+    turns.finish(1);
+
+    assertThat(started.indexOf(ACTIVATE)).isEqualTo(1_000);
   }
 
   @Test
@@ -131,17 +146,17 @@ class IntakeTest {
     offer(RELEASE, 2_000);
     offer(ACTIVATE, 1);
     turns.next(300);
-    offer(ACTIVATE, 1);
+    offer(ACTIVATE, 20);
     turns.next(30);
     assertThat(refusals).hasSize(1);
     offer(ACTIVATE, 100);
     assertThat(refusals).hasSize(101);
     turns.finish(1);
-    assertThat(started).hasSize(2_001);
+    assertThat(started).hasSize(2_020);
 
     offer(RELEASE, 2_000);
     turns.next(300);
-    offer(ACTIVATE, 1);
+    offer(ACTIVATE, 20);
     turns.next(30);
     offer(ACTIVATE, 100);
     turns.finish(1);
@@ -196,15 +211,17 @@ class IntakeTest {
     }
     assertThat(done).hasSize(128);
     turns.finish(10);
-    assertThat(done).hasSize(12_000).containsOnly(standby);
-    assertThat(refusals).hasSize(12_000);
+    assertThat(done).filteredOn(standby::equals).hasSize(12_000);
+    assertThat(refusals).hasSize(12_000 - CLAIMS_TURNS);
 
     for (int i = 0; i < 12_000; i++) {
       intake
           .admit(directory.toBuilder().setTable(1).build(), () -> Async.DONE)
           .whenDone(_ -> {}, refusals::add);
     }
-    assertThat(refusals).as("the room of those that were shed is free again").hasSize(12_000);
+    assertThat(refusals)
+        .as("the room of those that were shed is free again")
+        .hasSize(12_000 - CLAIMS_TURNS);
   }
 
   @Test
