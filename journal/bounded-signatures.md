@@ -62,6 +62,8 @@ So the bound now follows the queue: six, and two after a slow round. The fourth 
 The medians are means of three seconds' medians, on one seed, and differences of 3 ms are noise. On this seed the choice is no quicker than before any of it, and its p99 is a tenth worse; on the first two even two rounds were far better.
 Saturated voters make a signature wait 32 ms, where two rounds gave 10.
 
+Among 2,000 hosts at 90 µs a packet, 76f23d58 lost 1,410 leases with no fault. This lost none in the 6 s from a stall of 2 s, and refused nothing. But a session's renewal took up to 5.5 s of the 7.5 that it has.
+
 ## What is left
 
 - A host that takes over 3.75 s to store a configuration still stops granting until it has. A lease for the old version could carry no new standing, so it would only put that off, and hold up the next change.

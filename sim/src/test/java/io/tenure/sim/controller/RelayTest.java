@@ -81,6 +81,24 @@ class RelayTest {
   }
 
   @Test
+  void aSharedPollThatIsUnderWaySignsNothingThatMissedItsRelaysLater() {
+    form(64);
+    world.network().drop(flight -> flight.body() instanceof CountersignByRelay);
+    SimNetwork.Fault late = world.network().hold(flight -> flight.body() instanceof Countersign);
+    Async<Done> earlier = sign(asker);
+    world.runFor(ofMillis(50));
+    world.network().drop(flight -> flight.body() instanceof CountersignRequest);
+
+    Async<Done> later = sign(asker);
+    world.runFor(ofMillis(50));
+    late.heal();
+    world.runUntil(later::isDone);
+
+    assertThat(earlier.succeeded()).isTrue();
+    assertThat(later.succeeded()).isFalse();
+  }
+
+  @Test
   void aRelayGetsNoSignatureForAHostThatWasDeclaredLost() {
     form(9);
     SimNetwork.Fault cut = world.network().cut(List.of(asker), rig.without(List.of(asker)));
