@@ -64,6 +64,20 @@ The debt and the demotions are in the log, or each election would refill the bud
 
 That model is too short to spend the budget, and gives a third of the real run's verdicts.
 
+## On real hosts
+
+No quiet run was made. `bench/run --quick --only stolen-time` ran once for each side on five cores of a busy machine. That gives ten hosts on two cores, so it shows nothing of relays or of the budget.
+
+| Ms | Before bounded signatures | With them, the quiet controller and this |
+|---|---|---|
+| Median activation; write | 38; 86 | 31; 68 |
+| p99 in calm; with stolen time; of its worst 5 s | 54; 129; 979 | 75; 122; 823 |
+| A silent rack of two: p99 of the worst 5 s; longest write | 3,588; 4,260 | **6,062; 8,454** |
+| Verdicts; copies | 1; 720 | 1; 0 |
+
+Nothing was refused. The silent rack took longer, and the logs were not kept, so the cause is unknown. It may be noise, but two rules could do it.
+Hosts now say unasked that they are overloaded, so a crowded cluster counts as strained more often. And a host that is leaving gradually is not tried with its rack: if it falls silent, it is waited for until it is down or stuck.
+
 ## Not built
 
 Witnesses still keep their own timings, as do the callers of relays and voters. The table of paths reaches the leader with beats, up to 2 s apart, which is too late for a verdict in 350 ms. And a hedge needs the times of its own kind of call.
