@@ -44,10 +44,14 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [pacing-handover](pacing-handover.md) | Handover goes in bundles, at the pace of the host that receives them |
 | [unfelt-changes](unfelt-changes.md) | Beside clients, handover keeps to a floor that grows with time; keepers help a leaver only when it shows no headway |
 | [handover-timetable](handover-timetable.md) | A handover is spread evenly over the owners' minute |
+| [headroom](headroom.md) | Background work gets what clients can spare, or do not feel. It replaces the timetable |
+| [owed-work](owed-work.md) | One queue of owed work, derived from stored heads |
 | [waiting-for-the-silent](waiting-for-the-silent.md) | Time that a cluster has been dark counts toward the wait for its owners |
 | [sending-records-unasked](sending-records-unasked.md) | A retired holder answers the heir before it is asked, and an arrival costs one sync |
 | [parcels](parcels.md) | Hundreds of records or names go in one request and one commit; the hard cases still go alone |
 | [listing-travellers](listing-travellers.md) | One listing of a shard's moved names spares each stranded claim a survey |
+| [vouching-for-hints](vouching-for-hints.md) | Receivers vouch for their hints, so a dark retirement scans nothing. It replaces that listing |
+| [directory-pages](directory-pages.md) | Decided names are folded into sorted pages |
 | [forgetting-minted-ids](forgetting-minted-ids.md) | A deleted minted id leaves nothing behind, and that rests on no clock |
 | [minted-ids-name-the-group](minted-ids-name-the-group.md) | Minted ids name their group, so that a backup can be restored into another |
 | [backups](backups.md) | A backup pauses answers for one round trip, and a restore begins an era |
@@ -64,6 +68,11 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [following-the-controller](following-the-controller.md) | The leader pushes its log to every host |
 | [a-thousand-hosts](a-thousand-hosts.md) | A large cluster's hosts rest between beats, and its leader learns from false verdicts |
 | [relays](relays.md) | Countersignatures, renewals and the controller's log go through relays |
+| [bounded-signatures](bounded-signatures.md) | Signatures have few rounds open, and no grace in their rests |
+| [quiet-controller](quiet-controller.md) | Load does not reach every host, and snapshots leave the thread that renews leases |
+| [planning-off-the-leases-thread](planning-off-the-leases-thread.md) | A rescue is planned in one turn; substitutes that are chosen ahead are unfinished |
+| [cells](cells.md) | A shard stays among five hosts, which share packets and repair more slowly |
+| [seventy-crowded-hosts](seventy-crowded-hosts.md) | All of those together, beside 0.4.1 on five machines |
 | [crowds-of-game-servers](crowds-of-game-servers.md) | Routes go as changes, and a crowd of clients keeps to a few hosts each |
 | [one-view](one-view.md) | Code that serves shards reads one immutable view of its cluster |
 | [commit-machine](commit-machine.md) | The commit rule is one pure machine, and backups are sent the log's own frames |
@@ -81,6 +90,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [judging-paths](judging-paths.md) | A stalled connection is tried with large packets, and all judges read one table of broken paths |
 | [judging-hosts](judging-hosts.md) | Peers compare each other, and a sick host leaves only the shards that have a substitute |
 | [hiding-slow-hosts](hiding-slow-hosts.md) | Remedies for slow hosts, raced; shards are made whole at once |
+| [one-score](one-score.md) | One score for each host, and a budget of verdicts |
 | [lodged-grants](lodged-grants.md) | A grant whose member is late is lodged with the controller |
 | [blaming-a-host](blaming-a-host.md) | The leader tries an accused host itself before replacing it |
 | [forgetting-tombstones](forgetting-tombstones.md) | A shard forgets tombstones below a horizon |
@@ -102,7 +112,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back; a last write is mended from parity |
 | [shared-flush](shared-flush.md) | The log is written in rounds, and a commit mark shares its flush |
 | [flat-store](flat-store.md) | The store's bookkeeping is in flat arrays, and a sync's vouches share a frame |
-| [shard-loops](shard-loops.md) | Six shard loops gave 3.1 to 3.6 times one; they are not yet in the product |
+| [shard-loops](shard-loops.md) | A host's shards are dealt among several threads, each with its own log |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
 | [control-thread](control-thread.md) | Control has its own thread, so leases outlast a login storm |
@@ -110,6 +120,8 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [resting-a-loop](resting-a-loop.md) | Rests between turns save a tenth of the CPU but delay activations, so there are none; io_uring gains nothing |
 | [speed-cycles](speed-cycles.md) | Where a cycle's CPU time goes; prefetching, small slices and the collector's threshold |
 | [one-scheduler](one-scheduler.md) | Background work gets one short slice a turn, claims an even rate under overload, and the heap one account |
+| [no-claim-quota](no-claim-quota.md) | The quota of claims refused what hosts had room for |
+| [spaced-turns](spaced-turns.md) | Turns are spaced while the thread waits for a core |
 | [names](names.md) | A name is looked up afresh, whatever the JVM's cache keeps |
 | [speed-overload](speed-overload.md) | Calls queue in the core, activations are shed first, and a write is refused before it could go unanswered |
 | [standing-queues](standing-queues.md) | A stall begins no quota on claims, and only a standing queue lowers it |
@@ -149,6 +161,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [conformance](conformance.md) | One suite for every language, behind a proxy that edits answers |
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
 | [erasing-in-one-call](erasing-in-one-call.md) | An erasure is a claim, and ends once the directory knows |
+| [activating-together](activating-together.md) | Several objects, all or none, in client code alone |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 | [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
 
