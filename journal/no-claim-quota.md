@@ -22,6 +22,7 @@ A quota that remembers the greatest load, `ClaimRate`, won in the scheduler's mo
 **Without any quota the scheduler's model swings.** There a claim is a tenth of its cycle's cost, and its writes come a second later. At three times capacity it granted 19,000 in one second and none in the next, since owners go first in a rush.
 So one claim now starts after every 24 owners' calls, unless an owner has waited three quarters of its patience. The worst second then has 1,300 grants. With that guard at half of the patience, a second still had none.
 
+At a lasting 2.5 times, it still swings between 1,300 and 23,000 grants a second, and saves wait up to 540 ms, where the quota kept them under 150. The old bound stays as a test that is expected to fail.
 At ten times capacity with repeats, that model still has one second in four with no grants, and saves that take up to 2.1 s with their repeats. The quota did better there after its first swing.
 With claims as dear as writes, it does not swing at all, and neither did real hosts.
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who gets how much of a thread whose turns the test makes as long as it likes. */
 class WorkSchedulerTest {
@@ -226,6 +227,51 @@ class WorkSchedulerTest {
     offer(5, 5, this::claim);
     assertThat(offer(1, 5, this::claim).getFirst()).isBetween(4_950, 5_050);
     assertThat(unsaved).as("only those of the last two seconds' holds").isLessThan(2 * 3 * 5_000);
+  }
+
+  @Test
+  void underLastingOverloadTheThreadStaysFullAndSavesWaitUnderASecond() {
+    List<Second> lasting = lastingOverload();
+
+    assertThat(lasting.stream().mapToInt(Second::grants).average().orElseThrow())
+        .isGreaterThan(9_000);
+    assertThat(lasting).allMatch(each -> each.grants() > 1_000 && each.saveMillis() < 750);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "saves-wait-in-overload: claims come in waves, and their writes pile up",
+      withExceptions = AssertionError.class)
+  void underLastingOverloadClaimsComeEvenlySoThatTheirWritesDoNotPileUp() {
+    assertThat(lastingOverload())
+        .allMatch(each -> each.grants() > 5_000 && each.grants() < 11_000)
+        .allMatch(each -> each.saveMillis() < 150);
+  }
+
+  private record Second(int grants, long saveMillis) {}
+
+  /** The last nine of twelve seconds at 2.5 times the greatest load. */
+  private List<Second> lastingOverload() {
+    offer(3, 5, this::claim);
+    offer(3, 25, this::claim);
+    var seconds = new ArrayList<Second>();
+    while (seconds.size() < 9) {
+      seconds.add(new Second(offer(1, 25, this::claim).getFirst(), longestWriteWaitNanos / MILLI));
+    }
+    return seconds;
+  }
+
+  /** One of 20 hosts that inherit 6.4 million objects needs about 8 s of its thread for them. */
+  @Test
+  void aLargeHandoverBesideSevenTenthsOfTheGreatestLoadEndsWithinTheOwnersMinute() {
+    claimsWaitLongerBy(0.5);
+    offer(5, 7, this::claim);
+    keepBusy(Work.HANDOVER);
+
+    offer(60, 7, () -> claimAgainUpTo(0));
+
+    assertThat(usedNanos.get(Work.HANDOVER)).isGreaterThan(8 * SECOND);
+    assertThat(refusals).isZero();
   }
 
   @Test
