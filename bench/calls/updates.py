@@ -16,7 +16,7 @@ from calls.clients import ROOT, Client, create, hosts_of, must
 
 def home_of(lab: Path, kind: str, name: str) -> str:
     with urllib.request.urlopen(f"{hosts_of(lab)[0]['http']}/v1/objects/{kind}/{name}") as shown:
-        return str(json.load(shown)["cluster"])
+        return str(json.load(shown)["home"])
 
 
 def from_afar(lab: Path, owner: Client, stranger: Client, size: int, rounds: int) -> str:
