@@ -31,7 +31,7 @@ None asked the scheduler for the thread. Hints and due times would each have add
 
 ## What it gained and cost
 
-It was not built for speed, and was not timed. The review guessed 900 lines fewer. **The core grew instead**, by 257: the four queues were only some 300 lines, and the new one also has due times, eviction and `settle`, which hints and expiry need.
+It was not built for speed, and was not timed. The review guessed 900 lines fewer. **The core grew instead**, by 275: the four queues were only some 300 lines, and the new one also has due times, eviction and `settle`, which hints and expiry need.
 
 Work that fails is tried more often at first, and awaited work at least every 16 s.
 
