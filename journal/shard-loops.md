@@ -118,3 +118,36 @@ older host, it starts again inside its process, with one loop. To other clusters
 - By reading: the relayed envelope's sender is signed once for each process, so loops' numbers could not go there; and each loop would have kept a sixteenth of the free disk for its archivers.
 
 `RedealTest` cuts the power at each 150 µs of three redeals. A quarter of the seeds give each host one to four loops, and 100 seeds passed with all doing so. No seed changes a count.
+
+### Figures
+
+Commits a8f91f4e and 85347fb0 in turn, on 32 EPYC cores that ran nothing else, with 12,000 cycles in flight, 16 s of warm-up and 6 s measured. CPU includes the compilers. Each cell has the three runs in order.
+Other tenants disturbed the first pair, and the last run with loops. The newer commit also reads compaction's records from the mapping.
+
+| | Thousand cycles a second | Thousand for each core | Cores used | Activation p99, ms |
+|---|---|---|---|---|
+| One host on 12 cores, one replica: one loop | 32; 57; 59 | 17; 34; 34 | 1.8 | 60,000, with refusals; 137; 125 |
+| Eight loops | **102; 103; 146** | 20; 19; 22 | 5.0; 5.4; 6.7 | 64; 63; 64 |
+| Three hosts on 8 cores each: one loop | 45; 65; 81 | 8.3; 13; 18 | 5.0 | 1,589; 786; 97 |
+| Five loops | **145; 150; 113** | 8.8; 9.1; 7.6 | 16 | 53; 45; 53 |
+| The same, with 8 cycles in flight: one loop | 0.92; 0.95; 0.98 | 0.31; 0.34; 0.32 | 2.9 | 8.2; 7.8; 8.0 |
+| Five loops | 0.96; 0.94; 0.82 | 0.20; 0.19; 0.17 | 4.9 | 6.2; 5.3; 7.7 |
+
+Three servers do 2.2 times the cycles, and **each cycle costs about half as much again**, since every loop has its own batches and flushes. At a light load no wait is longer, and the CPU is 70% more.
+**The goal of seven times two cores is missed:** against the 36,000 to 42,000 above, this is 2.5 to 4. Eight loops used half of their cores. The generator ran on ZGC here, and the model's best row had it on the parallel
+collector, so it is the first suspect. That was not tried. TLS, HTTP and large states have not been timed with several loops, nor has a redeal of a large folder.
+
+### What is still weaker with several loops
+
+116 scripted tests of disks, repair, routes, reboots and memory ran with one to three loops on each host (`-Dsim.loops=3`), and three failed. They run with one loop otherwise.
+
+| Test | What it showed |
+|---|---|
+| `FullMemoryTest.newObjectsAreRefused…` | A tiny heap went 8% past its limit, where 2% is allowed. The other loops' sums are up to a second old. Publishing them at each sync should mend it |
+| `DiskBoundTest.writesUnderWay…` | Saves were refused for want of a loan before the bound was named. Each loop borrows for itself, so the loans are smaller. The test stopped before its check of the bound |
+| `DiskBurstTest.aStateThatIsLarger…` | The save was refused rightly, but `repair status` still showed the shards as conforming 3 s later. Not traced |
+
+Seven real hosts in two clusters, with TLS and protected objects, were killed and dealt from three loops to two, one and five under load, and backed up. All 87,640 calls kept every promise. But on those four cores over 1,200 calls
+were `UNKNOWN` and the slowest took 19 s, where a run with one loop each had 2 and 4.5 s. That is one run each, with more loops than cores, and was not traced. Unequal counts open a link for each pair of loops, and so need many handshakes.
+
+A new host of three loops joined real hosts of 0.4.1 under load, went back to one within a second, and took its share. Erasing history has not been run on several loops, and the five planted bugs for them have not been run.
