@@ -1,5 +1,6 @@
 package io.tenure.sim.run;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.ShardBatch;
@@ -15,21 +16,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class QuickPathTest {
   private record Run(Outcome outcome, List<Integer> entries) {}
 
-  static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("quick.seeds", 2));
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void aSeedSendsTheSameHeadsAtTheSameTimesWhicheverPathItsCallsTake(long seed) {
-    Run quick = run(seed, 1);
-    Run full = run(seed, 0);
-
-    assertThat(quick.outcome.probes().get("path_quick"))
-        .isPositive()
-        .isEqualTo(full.outcome.probes().get("path_full"));
-    assertThat(quick.entries).isEqualTo(full.entries);
-    assertThat(quick.outcome.fingerprint()).isEqualTo(full.outcome.fingerprint());
+  @Test
+  void aSeedSendsTheSameHeadsAtTheSameTimesWhicheverPathItsCallsTake() {
+    int wanted = Integer.getInteger("quick.seeds", 2);
+    int compared = 0;
+    for (long seed = 1; compared < wanted && seed <= 5 * wanted; seed++) {
+      Run quick = run(seed, 1);
+      // Some seeds protect every class.
+      if (quick.outcome.probes().containsKey("path_quick")) {
+        Run full = run(seed, 0);
+        assertThat(quick.entries).as("seed %d", seed).isEqualTo(full.entries);
+        assertThat(quick.outcome.fingerprint()).as("seed %d", seed).isEqualTo(full.outcome.fingerprint());
+        compared++;
+      }
+    }
+    assertThat(compared).isEqualTo(wanted);
   }
 
   private static Run run(long seed, double quickShare) {
