@@ -4,8 +4,9 @@
  *
  * <p>{@code ConfigView} says who keeps a record, and a {@code ServedShard} is its shard on the host
  * that serves it. {@code SeatRecords} gives work a {@code RecordTurn} on a {@code SeatRecord},
- * which commits the change; its {@code Access} picks the checks, and {@code Heads} has the rules. The usual call takes a {@code QuickTurn} instead. {@code ClusterRpc} carries cluster
- * requests to other clusters, where {@code Standby} keeps the copies.
+ * which commits the change; its {@code Access} picks the checks, and {@code Heads} has the rules.
+ * The usual call takes a {@code QuickTurn} instead. {@code ClusterRpc} carries cluster requests to
+ * other clusters, where {@code Standby} keeps the copies.
  *
  * <p>A <b>seat</b> is one joining of a cluster. Its record of a name is held, deleted, or moved to
  * another seat, and its <b>generation</b> rises with each move, handover or new creation. For each

@@ -2,12 +2,12 @@ package io.tenure.sim.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.SessionRef;
-import io.tenure.client.Claim;
 import io.tenure.sim.group.SimClient;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +23,15 @@ final class QuickGrantTest {
     Request.Builder claim =
         Request.newBuilder()
             .setPosition(stage.raw("a", renewal).getLease().getPosition())
-            .setActivate(Activate.newBuilder().setClassName("inventory").setId("p").setSession(session).setRequest(2_000));
+            .setActivate(
+                Activate.newBuilder()
+                    .setClassName("inventory")
+                    .setId("p")
+                    .setSession(session)
+                    .setRequest(2_000));
     long epoch = stage.raw("a", claim).getGrant().getEpoch();
-    var hold = Hold.newBuilder().setClassName("inventory").setId("p").setSession(session).setEpoch(epoch);
+    var hold =
+        Hold.newBuilder().setClassName("inventory").setId("p").setSession(session).setEpoch(epoch);
     assertThat(stage.raw("a", Request.newBuilder().setRelease(hold)).hasDone()).isTrue();
     long quick = stage.world.probe("path_quick");
     SimClient next = stage.group.client("a");

@@ -1,6 +1,5 @@
 package io.tenure.sim.run;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.wire.ShardBatch;
@@ -8,9 +7,7 @@ import io.tenure.sim.world.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.api.Test;
 
 /** The quick path is the full one with its idle steps left out, so nothing may tell them apart. */
 final class QuickPathTest {
@@ -20,13 +17,15 @@ final class QuickPathTest {
   void aSeedSendsTheSameHeadsAtTheSameTimesWhicheverPathItsCallsTake() {
     int wanted = Integer.getInteger("quick.seeds", 2);
     int compared = 0;
-    for (long seed = 1; compared < wanted && seed <= 5 * wanted; seed++) {
+    for (long seed = 1; compared < wanted && seed <= 5L * wanted; seed++) {
       Run quick = run(seed, 1);
       // Some seeds protect every class.
       if (quick.outcome.probes().containsKey("path_quick")) {
         Run full = run(seed, 0);
         assertThat(quick.entries).as("seed %d", seed).isEqualTo(full.entries);
-        assertThat(quick.outcome.fingerprint()).as("seed %d", seed).isEqualTo(full.outcome.fingerprint());
+        assertThat(quick.outcome.fingerprint())
+            .as("seed %d", seed)
+            .isEqualTo(full.outcome.fingerprint());
         compared++;
       }
     }
