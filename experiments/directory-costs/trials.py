@@ -83,7 +83,7 @@ def dark(bench: Bench, options: argparse.Namespace) -> None:
             load.wait_until(STEADY - 8)
             drop_page_cache(lab)
             load.wait_until(STEADY)
-            lab.control("freeze", RETIRED)
+            lab.control("cut", RETIRED, ",".join([*STAYING, SPARE]))
             load.wait_until(STEADY + 6)
             retired = time.time()
             change = {"clusters": [RETIRED], "heir": HEIR, "strand": True}
