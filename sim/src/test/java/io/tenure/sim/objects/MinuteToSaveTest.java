@@ -204,8 +204,11 @@ class MinuteToSaveTest {
     String id = Forgetting.idIn(Forgetting.ESCROW, 0, "x");
     Holding held = stage.hold("a", "escrow", id);
     stage.await(stage.client("a").write(held, "offered"));
+    // A lost shard answers nobody, but this one serves on between being emptied and given up.
+    SimNetwork.Fault stalled = new Forgetting(stage).stallSweeps();
     stage.group.change("b", new ConfigChange.Retire(List.of("a"), false, "b"));
     new Forgetting(stage).giveUp("a", Forgetting.ESCROW, 0);
+    stalled.heal();
 
     var claim = stage.group.client("b", ofSeconds(28)).activate("escrow", id, Claim.FAIL);
 
