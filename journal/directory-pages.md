@@ -50,6 +50,24 @@ A page is a record's body, since the log keeps a second copy of every head. It h
 
 **`Carrier` went.** It passed on the lists that release 0.2 began, and would have had to learn pages. The shipper now tells a majority of the new list. The first try settled their votes as it does the others', and four of `ChurnTest`'s twelve seeds never ended: such a row knows nothing of the new list's promises, so every ballot was too low. A look first finds them.
 
+## Measured
+
+`experiments/directory-costs/trials.py keep`, in an earlier form with three changes: six clusters of one host and one replica, 300,000 imported names, 16 shards. All hosts shared three cores of a busy machine. It is one run of each, of the commit before pages and the one with them, and all figures are the whole group's for one name.
+
+| | Rows | Pages |
+|---|---|---|
+| Heap that is kept, B | 386 | 175 |
+| Live bytes on disk | 540 | 284 |
+| Serving threads' CPU, µs: a retirement | 4.0 | 2.3 |
+| That cluster is added again | 9.3 | 7.2 |
+| It is retired again | 4.1 | 5.4 |
+
+Both sizes include the object's own record and the hosts' fixed share.
+
+**The gain in CPU is not shown.** The estimate was 0.3 to 0.8 µs a name. Each change took only a second or two of CPU here, much of it probably in code that was not yet compiled, and one replica makes a row a third as dear as in the model's run. But a packed name is also still parsed, hashed and rebuilt at both ends. It needs a profile, and alternating runs with millions of names on a quiet machine.
+
+Records were counted only in the simulator. 600 names of 38 bytes in one slot take at most 15 records in a keeper's replica, so a name among five keepers of three replicas takes under 0.4, and a named object under 3.4. Rows that await folding add up to 16 for each page. A small directory gains less, as each slot of each shard has a page.
+
 ## Tested
 
 `PackingTest` and `PackedDirectoryTest`, with five planted bugs. The power cuts missed the one that shrinks a page too early, until the names were long enough for each fold to split.

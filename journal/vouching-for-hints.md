@@ -50,4 +50,10 @@ While 0.4.1 is in the group its requests for lists are refused, and all hosts su
 
 The first version put the debt off at each change of the record. The quick path tells no listener, so `QuickPathTest` saw the two paths differ.
 
+## Measured
+
+**The gain is not measured.** `experiments/directory-costs/trials.py dark` ran once with both changes: 100,000 objects in each cluster that stays, the page cache dropped, on six cores of a busy machine. The steady p99 was 30 ms, and the worst 5 s after the retirement 52 ms. All clusters' claims together, the dark one's included, ended `STRANDED` 198 times and were otherwise refused 1,237 times. There is no run of the code before, nor of either change by itself, and the model's figures above are of another load and disk.
+
+In the simulator, 600 stranded claims cause no survey and no listing.
+
 **Tests.** `DeadEndTest`, with four planted bugs, and `StoreScanTest`. The two guards that were found by reading have no test.
