@@ -113,6 +113,9 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [shared-flush](shared-flush.md) | The log is written in rounds, and a commit mark shares its flush |
 | [flat-store](flat-store.md) | The store's bookkeeping is in flat arrays, and a sync's vouches share a frame |
 | [shard-loops](shard-loops.md) | A host's shards are dealt among several threads, each with its own log |
+| [head-rules](head-rules.md) | The rules by which a head changes have one home |
+| [quick-calls](quick-calls.md) | The usual call takes one quick turn |
+| [convoys](convoys.md) | Fewer messages for protected objects gained little |
 | [full-disk](full-disk.md) | A write that finds no room spends a reserve, and then waits |
 | [one-thread](one-thread.md) | One thread runs the core and its links; a second, game servers' connections |
 | [control-thread](control-thread.md) | Control has its own thread, so leases outlast a login storm |
@@ -162,6 +165,8 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [trades](trades.md) | Pledge in the inventory, decide in the escrow |
 | [erasing-in-one-call](erasing-in-one-call.md) | An erasure is a claim, and ends once the directory knows |
 | [activating-together](activating-together.md) | Several objects, all or none, in client code alone |
+| [updates](updates.md) | Writing without owning, and settling a lost answer |
+| [patches](patches.md) | Small changes to large states; unfinished |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 | [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
 
