@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import history
 from .backups import world
-from .objects import Erasures, World
+from .objects import Erasures, World, Write
 from .owners import Owners
 from .terms import INF, Json, Tally, err, key_of, perhaps, tag
 
@@ -72,9 +72,11 @@ def judge(record: Record) -> Tally:
             opened[op["r"]["session"]] = op
     erasures = _erasures(record, calls, rule)
     _placement(record, rule)
-    writes = {}
+    writes: dict[str, Write] = {}
     for each in _worlds(record, calls, opened, erasures):
-        writes.update(each.judge(rule, record.slack))
+        # An update may be repeated after a restore, where it is refused.
+        saved = {state: write for state, write in writes.items() if write.saved}
+        writes |= each.judge(rule, record.slack) | saved
     Owners(record.ops, calls, opened, rule).judge()
     history.judge(record.feed, writes, {k for op in erasures.by_operator for k in op["ks"]}, rule)
     _configuration(record, calls, rule)
