@@ -68,7 +68,7 @@ async def _set_up(operators: Operators) -> bool:
         "joined": list(lab.sizes),
         "rtt": "azure",
         "classes": lab.classes,
-        "shards": max(8, *lab.sizes.values()),
+        "shards": 160 if max(lab.sizes.values()) >= 30 else 8,  # A cell needs 16.
         "quota": "512MiB",
         "heap": "320MiB",
         "settings": settings | ({"isolation-limit": "6s"} if "abandon" in lab.faults else {}),

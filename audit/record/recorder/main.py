@@ -40,7 +40,11 @@ PARTS = {
         ],
         {"use": 4, "usc": 3, "usw": 3},
     ),
-    "large": (120, [*LOCAL, *OF_SEVERAL, "unsynced", "loops", "unarchived"], {"use": 48, "usc": 3}),
+    "large": (
+        120,
+        [*LOCAL, *OF_SEVERAL, "unsynced", "loops", "unarchived"],
+        {"use": 48, "usc": 3, "usw": 3},
+    ),
     "losses": (
         35,
         ["kill", "pause", "abandon", "putback", "loops"],
