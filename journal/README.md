@@ -188,3 +188,5 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [cost-of-0-5-0s-fixes](cost-of-0-5-0s-fixes.md) | The fixes cost 15% of the cycles, perhaps all in one change |
 | [trying-the-loss-fixes](trying-the-loss-fixes.md) | Each fix for lost data was tried on real hosts, by a part of the audit that fails on 0.4.1 |
 | [faults-that-others-met](faults-that-others-met.md) | Other systems' bugs, and the test for each |
+| [judges-of-the-seeds](judges-of-the-seeds.md) | What `--keep-older` may undo, an attendant that goes by packets, and three false alarms |
+| [trying-pages-loops-and-updates](trying-pages-loops-and-updates.md) | A tester's trials of 0.5.0's new mechanisms on real hosts |

@@ -45,6 +45,8 @@ Seen once each. The first two and the fourth are mended.
 
 ## What a second reader found weaker
 
+All but the two limits [have been mended](judges-of-the-seeds.md) since.
+
 A model read every changed test beside 76f23d58. The former expected failures are as strict, but for these:
 
 - `LossWatch.leftAnOlderTombstone` was loosened after two seeds, and counts any seat that asked after the delete. It should count only those that asked before the rebuild, since now it can excuse a wrong `LOST`.
