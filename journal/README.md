@@ -185,7 +185,7 @@ Each file named `bug-*.md` tells of one bug: who found it, how it showed, its ca
 | [final-check-0-4-0](final-check-0-4-0.md) | Clients' records held to each promise, and the four bugs that showed |
 | [audit-runs](audit-runs.md) | What each run of the audit showed |
 | [trying-callers-and-networks](trying-callers-and-networks.md) | Testers tried certificates, erasures, deployment and network faults, and a reader the changed tests |
-| [cost-of-0-5-0s-fixes](cost-of-0-5-0s-fixes.md) | The fixes cost 15% of the cycles, perhaps all in one change |
+| [cost-of-0-5-0s-fixes](cost-of-0-5-0s-fixes.md) | The fixes seemed to cost 15% of the cycles, which did not repeat |
 | [trying-the-loss-fixes](trying-the-loss-fixes.md) | Each fix for lost data was tried on real hosts, by a part of the audit that fails on 0.4.1 |
 | [faults-that-others-met](faults-that-others-met.md) | Other systems' bugs, and the test for each |
 | [judges-of-the-seeds](judges-of-the-seeds.md) | What `--keep-older` may undo, an attendant that goes by packets, and three false alarms |
