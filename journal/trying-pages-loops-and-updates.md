@@ -16,6 +16,8 @@ The parts for the loss fixes were not run on a build from before those fixes, so
 | `stranded-untold`, also `--older` | The same | 80 objects leave for a cluster that can tell no other keeper, and then restarts. None is called `STRANDED` |
 | `together` | 57f3ed35 | Four Java servers in three clusters vie for overlapping sets, with kills and pauses. None deadlocks, and nothing is left held |
 | `overload` | 6b2d286b | 30,000 claims a second are offered to four hosts, with no quota of claims. 9,234 are granted, and a Java owner keeps its 100 objects. That is three times the greatest load, not ten |
+| `redealing` | 6b2d286b | All three hosts change their number of loops at once, and lose power 12 times, 7 of them in mid-deal. All 1,600 objects are kept. After each round `history erase` leaves none of 24 states in any file |
+| Record, `losses` | 6b2d286b | 33,792 calls and 307 updates, with a put-back, a give-up and an abandonment |
 | Record, `storm --older` | 6209e47a | 58,541 calls while ten hosts of 0.4.1 are upgraded amid the faults, with a rebuild and a restore |
 | Record, `plain --older` | a8f91f4e | 55,099 calls on the quick path, with an upgrade, a class that becomes protected, and 135 updates |
 | Record, `storm` | 07f5a1e1 | 57,069 calls and 1,046 updates. Each start gives a host one to three loops, and logs were dealt anew 16 times |

@@ -44,6 +44,7 @@ from .drills.parity import Parity
 from .drills.power_cut import PowerCut
 from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
+from .drills.redealing import Redealing
 from .drills.refounded import Refounded
 from .drills.repair import Repair
 from .drills.repeated_erasures import RepeatedErasures
@@ -78,6 +79,7 @@ PARTS: dict[str, type[Stage]] = {
     "power-cut": PowerCut,
     "network": Network,
     "directory": Directory,
+    "redealing": Redealing,
     "retirement": Retirement,
     "java": Java,
     "native": Native,
