@@ -22,7 +22,7 @@ Other tenants took a third of one machine's time in both runs, and about 3% of t
 | At 9,300, for a minute | 106; 351 | **56; 159** | 30; 100 |
 | Then: p99 of the worst 5 s; a write's median, ms | 440; 225 | 182; 123 | |
 | Refused, of 560,000 | 68 | None | |
-| The median machine: busy; packets a second | 83%; 122,000 | 83%; 91,000 | |
+| The median machine: busy; packets sent a second | 83%; 122,000 | 83%; 91,000 | |
 | The machines' CPU for an activation, ms | 3.60 | 3.52 | 4 |
 | A host's shard thread; its disk threads; its optimizing compiler, in cores | 0.184; 0.063; 0.036 | 0.163; 0.066; 0.039 | |
 | Hosts set aside with no fault: in the warm-up; afterwards | 8; 6 | 3; 4 | |
@@ -32,7 +32,7 @@ Other tenants took a third of one machine's time in both runs, and about 3% of t
 
 No hold was lost, and a sample of over 50,000 calls kept every promise in each run.
 
-- **The CPU for an activation says little here.** The machines were about 80% busy at a third of the load too, in both builds, since turns shrink until they fill the cores. So 0.4.1 also meets the 4 ms when it is crowded. What the changes bought is the wait at that cost.
+- **The CPU for an activation says little here.** The machines were about 80% busy at a third of the load too, in both builds, presumably since turns shrink until they fill the cores. So 0.4.1 also meets the 4 ms when it is crowded. What the changes bought is the wait at that cost.
 - **Packets fell by a quarter, where the design expected 60%,** and the disk threads did not gain. Whether turns were in fact spaced by 4 to 6 ms was not recorded. That is the first thing to look at.
 - **The silent rack gives way first.** At worst 873 shards were unavailable, against 362. One machine had [hinted at that](one-score.md). The survivors' compilers went from 0.03 to 0.11 of a core for each host, which is a fifth of the machines, so the failover's code is cold. That is in both builds. The stall has not been traced, and [substitutes](planning-off-the-leases-thread.md) were not in this build.
 
