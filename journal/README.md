@@ -11,7 +11,7 @@ models are not in this repository.
 
 ## Bugs
 
-Each file named `bug-*.md` tells of one bug: who found it, how it showed, its cause, the fix or the attempts that failed, the cost, and its test.
+[The index of bugs](bugs/README.md) has an entry for each, by area.
 [Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.3.1 together, as [cost-of-closing-the-losses](cost-of-closing-the-losses.md) does the first of 0.4.0, and [cost-of-0-4-1](cost-of-0-4-1.md) those of 0.4.1.
 [restored-checks](restored-checks.md) tells of the tests that had been weakened, and [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) of those that depended on timing.
 

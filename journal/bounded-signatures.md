@@ -1,6 +1,6 @@
 # Signatures in a large cluster on noisy machines
 
-**Problem.** In a run of 450 hosts on 225 rented machines the median grant took 77 ms, where a release, which needs no signature, took 49. An earlier run of 3,003 hosts [lost its leases](bug-large-clusters-lose-leases.md).
+**Problem.** In a run of 450 hosts on 225 rented machines the median grant took 77 ms, where a release, which needs no signature, took 49. An earlier run of 3,003 hosts [lost its leases](bugs/hosts/large-clusters-lose-leases.md).
 Two models of 76f23d58 traced both to signatures. They are now `bench/model RentedMachines` and `LargeCluster`. All figures here are a model's, of one seed each, unless they say otherwise.
 
 - **Grace.** The leader gives all hosts six times its own lag, and each relay rested an eighth of that. So one lag of 200 ms added about 65 ms to every grant and write for 5 s.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Binding certificates](bug-K36-host-poses-as-another.md) left two holes, each with a test that was expected to fail.
+[Binding certificates](bugs/security/K36-host-poses-as-another.md) left two holes, each with a test that was expected to fail.
 
 1. A certificate that is bound to no name could speak as any host, and `certs host` still made them.
 2. A certificate names a machine, and no port. Every file from `certs host` has `127.0.0.1`, and a wildcard covers a whole

@@ -1,7 +1,7 @@
 # No disk vouches for itself
 
 **The problem.** Three open bugs gave wrong answers under the defaults, and all three showed on real hosts or in the simulator:
-[disks that are put back](bug-rolled-back-disks.md), [a copy of a one-host cluster](bug-cloned-sole-voter.md), and [copies that vote](bug-unmarked-copy-votes.md).
+[disks that are put back](bugs/rollbacks/rolled-back-disks.md), [a copy of a one-host cluster](bugs/rollbacks/cloned-sole-voter.md), and [copies that vote](bugs/rollbacks/unmarked-copy-votes.md).
 Release 0.4.1 had patched them case by case: a rule for groups of two, a logged lock for sole voters, marked votes, and a larger quorum for those. Each patch left the next hole, and two of them caused outages of their own.
 
 They have one cause. A cluster had promised to reopen by itself after a power cut, and a power cut leaves the same disks as a put-back or a copy. So that promise had to go, wherever nothing outside the disks can tell them apart.
@@ -80,7 +80,7 @@ From reading, a put-back with no reboot is also missed if all the work since the
 | A power cut in a group of three or four while another cluster is dark, or in two of its clusters at once | One command. Until then a cluster that ran on can lose its standing |
 | Moving most voters at once, or one host of two | One command |
 
-What went with the old patches: [a one-host cluster no longer waits 22 s](bug-power-cut-holds-sole-voters.md) after a reboot, and one of two clusters restarts its processes beside a dark one with no operator.
+What went with the old patches: [a one-host cluster no longer waits 22 s](bugs/rollbacks/power-cut-holds-sole-voters.md) after a reboot, and one of two clusters restarts its processes beside a dark one with no operator.
 
 ## Runs
 

@@ -3,7 +3,7 @@
 `bench/run --quick --json --only cycles,light-load`, on 0.4.0 (old) and the change (new) in turn, old first, with no warm-up run.
 The machine had 32 AMD EPYC cores and ran nothing else, on shared hardware. No call was refused. Each cell has the three runs in order.
 
-## [A sync for each file](bug-shared-flush-unpromised.md), alone
+## [A sync for each file](bugs/storage/shared-flush-unpromised.md), alone
 
 The new commit is 58f5eeb7.
 
@@ -53,7 +53,7 @@ Flat out, the new runs were 2, 19 and 9% below the old ones before them. So what
 
 ## All fixes up to ce84a723
 
-A standby now [countersigns each protected grant](bug-frozen-cluster-grants.md), so these runs had `survive` in place of `light-load`.
+A standby now [countersigns each protected grant](bugs/ownership/frozen-cluster-grants.md), so these runs had `survive` in place of `light-load`.
 
 | Flat out | Old | New |
 |---|---|---|

@@ -5,7 +5,7 @@
 | Change | Old | New | Medians |
 |---|---|---|---|
 | All fixes: 76f23d58 to 19133ac7 | 13,040; 14,530; 13,920 | 10,920; 11,810; 12,030 | **−15%**, and below the old range |
-| [Random request numbers](bug-put-back-reuses-sessions.md) alone: 0b0a83df | 11,230; 14,070; 14,700 | 12,050; 12,730; 10,330 | −14%, but inside the old range |
+| [Random request numbers](bugs/rollbacks/put-back-reuses-sessions.md) alone: 0b0a83df | 11,230; 14,070; 14,700 | 12,050; 12,730; 10,330 | −14%, but inside the old range |
 | [Explaining a slow call](explaining-a-slow-call.md) alone | See there | | None shows |
 
 Most of the loss is on the shard thread, which went from 48 to 55 µs a cycle.
@@ -30,7 +30,7 @@ Protected objects, TLS and a light load have not been timed.
 machine agree: 94 and 93 µs on the old shard thread, and 87 and 101 on the new.
 
 - **The request numbers are cleared.** No method that handles them grew.
-- **One cost is real.** Since [a fix](bug-unmapping-closes-a-file.md), compaction's threads read each record with a system call. They use the mapping again now. That change has not been timed by itself.
+- **One cost is real.** Since [a fix](bugs/storage/unmapping-closes-a-file.md), compaction's threads read each record with a system call. They use the mapping again now. That change has not been timed by itself.
 - `whyOneObjects` has not changed. Its time is its own and not its callees', so it is probably the first to miss the cache for a shard's members.
 
 **A false lead.** Both profiles put 5 to 9 µs in `BootClock.nanos`, under calls that should find the clock standing still. Those samples end in the native call's stub, some with the checksum's stub beneath it, so

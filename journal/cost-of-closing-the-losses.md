@@ -1,7 +1,7 @@
 # What closing the last losses cost
 
 The fixes of 0.3.1 [halved the cycles for each core](cost-of-the-fixes.md), so the next ones were timed before any work on speed. Three touch every call:
-[echoes](bug-ruined-frame-loses-shard.md) double a grant's bytes in the log, claims are [dated](bug-stray-grant.md), and hosts read [another clock](bug-uptime-follows-wall-clock.md).
+[echoes](bugs/storage/ruined-frame-loses-shard.md) double a grant's bytes in the log, claims are [dated](bugs/ownership/stray-grant.md), and hosts read [another clock](bugs/ownership/uptime-follows-wall-clock.md).
 
 `bench/run --quick --json --only cycles`, on 91c5c197 (old) and 5bead63f (new) in turn, old first, with no warm-up run. The machine had 32 AMD EPYC cores and ran nothing else, on shared hardware.
 No call was refused.

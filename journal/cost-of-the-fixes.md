@@ -2,11 +2,11 @@
 
 Against 0.3.0, the main job does 54% fewer cycles per core-second. When a rack is killed, the longest write takes 0.76 s where it took 0.47 s,
 and the repair takes 33 s where it took 1.6 s. Before that loss, the local p99 is 77 ms where it was 11. These are medians of three runs.
-For each, every new run was worse than every old one. None is traced to its cause, and [a fix for the repair](bug-slow-repair.md) did not shorten it.
+For each, every new run was worse than every old one. None is traced to its cause, and [a fix for the repair](bugs/overload/slow-repair.md) did not shorten it.
 On six clusters, the steady p99 is 17 ms where it was 8, and a live retirement takes 0.78 s until a grant where it took 0.51.
 
 Since [acf7ada8](#the-main-job-at-acf7ada8), a write takes two syncs and three round trips in a row inside its cluster
-([why](bug-rebuild-revives-dropped-write.md)).
+([why](bugs/recovery/rebuild-revives-dropped-write.md)).
 
 ## Method
 
@@ -80,12 +80,12 @@ The pairs lost 45%, 49% and 54% for each core. The new runs overlap those of aff
 | From then until the repair ends, s | 1.6, 1.6, 1.0 | 33.3, 33.1, 42.2 | 1.6 | 33.3 |
 | Worst p99 during the repair, over that before the loss | 0.62, 1.30, 1.12 | 1.35, 2.27, 1.48 | 1.12 | 1.48 |
 
-This build has [the fix for the slow repair](bug-slow-repair.md), and its repair is as long as that of df9459af.
+This build has [the fix for the slow repair](bugs/overload/slow-repair.md), and its repair is as long as that of df9459af.
 The last row is lower than it was there, but is no gain: it divides by a p99 that was 22 ms there and is 77 here. That rise is not traced either.
 
 ## The main job at aff5d4bc
 
-To df9459af, this build adds the store's ledger and the voters' [countersignature](bug-give-up-relies-on-clocks.md) of every save. No call was refused.
+To df9459af, this build adds the store's ledger and the voters' [countersignature](bugs/recovery/give-up-relies-on-clocks.md) of every save. No call was refused.
 
 | Run | Cycles per core-second, old | aff5d4bc | Cycles a second, old | aff5d4bc | p99 in ms, old | aff5d4bc |
 |---|---|---|---|---|---|---|

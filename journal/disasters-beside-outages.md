@@ -1,6 +1,6 @@
 # Seeds that combine a disaster with an outage
 
-**Problem.** No seed found [the two owners](bug-uncopied-arrival-is-lost.md), since `Plan` never let a disaster meet an outage or a slow handover. And two copies of an object were noticed only if clients happened to reach both.
+**Problem.** No seed found [the two owners](bugs/recovery/uncopied-arrival-is-lost.md), since `Plan` never let a disaster meet an outage or a slow handover. And two copies of an object were noticed only if clients happened to reach both.
 
 | Option | Outcome |
 |---|---|
@@ -34,12 +34,12 @@ The first 292 hardly reached `--keep-older`. So half of the operators now never 
 |---|---|---|
 | 921690, 939095 | A deleted name was `LOST` | The check was wrong. The tombstone had gone to an heir, or been prefetched, and was kept as an older copy there. Mended |
 | 937449 | A grant in a later era counted as a loss | The check was wrong: it had the whole state. Mended |
-| 960203 | An object waited out its retired holder's standing | [A bug of the fix](bug-uncopied-arrival-is-lost.md). Mended |
+| 960203 | An object waited out its retired holder's standing | [A bug of the fix](bugs/recovery/uncopied-arrival-is-lost.md). Mended |
 | 993117 | An older state was granted | **The checker's error.** The object left while the survivors were away, its receiver was abandoned, and the operator said `--keep-older`. The checker does not know of that word, so such seeds still fail |
 | 999596 | A minted object was `LOST` | **A loss**, open. See below |
 | 978143 | A protected shard stayed lost after `--keep-older` | **A shard's loss**, open. See below |
 | 991569 | A lone joined cluster never opened | **An outage.** See below |
-| 1023650 | One call of the final audit went unanswered | **An outage of one deleted id**, [since fixed](bug-seats-point-at-each-other.md). See below |
+| 1023650 | One call of the final audit went unanswered | **An outage of one deleted id**, [since fixed](bugs/recovery/seats-point-at-each-other.md). See below |
 
 ## Four seeds, from their traces
 

@@ -6,11 +6,11 @@
 
 | Bug | Cause |
 |---|---|
-| [A stopped erasure left an empty object](bug-erase-makes-empty-object.md) | An absent name needs a tombstone, and only a created object could get one |
-| [A restore revived an erased object](bug-erased-returns-after-abandon.md) | The erasure was acknowledged while only its own cluster knew of it |
-| [A restore left namesakes out unnamed](bug-unread-marks-misjudge.md) | Marks could not be read while the group was closed |
+| [A stopped erasure left an empty object](bugs/erasure/erase-makes-empty-object.md) | An absent name needs a tombstone, and only a created object could get one |
+| [A restore revived an erased object](bugs/erasure/erased-returns-after-abandon.md) | The erasure was acknowledged while only its own cluster knew of it |
+| [A restore left namesakes out unnamed](bugs/recovery/unread-marks-misjudge.md) | Marks could not be read while the group was closed |
 
-A model's design, from reading 76f23d58, proposed one new call for these and for [a cancelled mint that stays](bug-late-cancel-leaves-mint.md): `remove(id, erase, if_epoch)`, with no hold and one commit.
+A model's design, from reading 76f23d58, proposed one new call for these and for [a cancelled mint that stays](bugs/clients/late-cancel-leaves-mint.md): `remove(id, erase, if_epoch)`, with no hold and one commit.
 
 ## Options
 
@@ -40,7 +40,7 @@ A minted id's tombstone could never be claimed, so nobody but its last owner cou
 
 ## What is left
 
-A repeat under a new position [erased the next object](bug-erase-repeat-erases-twice.md), and no longer does. A caller that repeats an `UNKNOWN` erasure from a new session may still erase an object that was made under that name meanwhile. It has asked for that, and has yet to be told that the first try worked.
+A repeat under a new position [erased the next object](bugs/erasure/erase-repeat-erases-twice.md), and no longer does. A caller that repeats an `UNKNOWN` erasure from a new session may still erase an object that was made under that name meanwhile. It has asked for that, and has yet to be told that the first try worked.
 
 ## Cost
 

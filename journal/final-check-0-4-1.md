@@ -9,12 +9,12 @@ The core is the same at all commits below. After 51a2d930 came only the intermed
 | The 49 testers' scripts of 0.4.0's bugs | 3ca8877a | 47 kept, none broken. `trade-blamed-on-next-owner` made no trade, and was kept in a second run. `large-erasure-never-ends` **outlasted its 300 s**, twice. It had been kept at 159b4001 |
 | Their controls | 3ca8877a | 47 kept, none broken. That erasure's outlasted its time too, and that of `import-splits-atomic-writes` restores without the `--archive` that is now needed |
 | The 166 older scripts | 3ca8877a | 151 kept. `K25-give-up-evicts` is **broken**, and an open bug. 14 could not set themselves up, most as they need what is now refused |
-| New seeds | 51a2d930 | 2,250 of the 5,000 ran. One **failed**, with [a loss that is open](bug-uncopied-arrival-is-lost.md) |
+| New seeds | 51a2d930 | 2,250 of the 5,000 ran. One **failed**, with [a loss that is open](bugs/recovery/uncopied-arrival-is-lost.md) |
 | The upgrade from 0.4.0, on six cores | c684bcc3, 3bd8195d | Passed twice |
 | The same beside the audit and CI | 8f189699 | **Failed**: 105 contended claims were `OWNED`, with writes of up to 8 s. No answer was wrong. It had [failed like that before](upgrade-on-a-starved-machine.md) |
 | The audit, with TLS | 8f189699 | 18 of 50 parts ended, `main` among them. Three **failed**. The set-up of `seal` took too long. In `data`, saves paused for up to 6.2 s. In `parcels`, a retired cluster's handover did not end in time. The drill switched it off all the same, so its export failed too. Neither delay is traced |
 | Its part `repair`, with the machine to itself | 2d10000b | **Failed**: it refused 173,000 local activations, where 0.4.0 had refused 181,000 |
-| Planted bugs | 6065dbc2 | 15 of 424 were missed. [Each is caught now](bug-planted-bugs-are-missed.md), but the whole list has not run again |
+| Planted bugs | 6065dbc2 | 15 of 424 were missed. [Each is caught now](bugs/tests/planted-bugs-are-missed.md), but the whole list has not run again |
 
 ## An earlier try
 

@@ -14,7 +14,7 @@ a link in the tail, a line of the ledger, a copy for its echo and several rows. 
 | Heads in the index | 64 more bytes a row; the cache as it is | The cache. It would double the memory for a record, and a grant reads the log for its state anyway. Reading heads from the log is about 3% of the store's time |
 | Vouches | 16 bytes a shard; a link in each replica's chain | A link, in about 15 bytes and a line of the ledger. Without it a lost frame of vouches would go unnoticed, and a rebuild would drop an acknowledged save |
 | When a commit reaches the index | At once, after a hint to prefetch; in groups | In groups of 64 replicas, by the end of the turn or at the first read. Callers need no hint, and a backup never reads |
-| Keeping 0.3.1 off such a log | A version in each segment; in the host's identity | The identity. The first was built, and it blinded every script that damages a log, as they look for that version. The second also stops 0.3.1 before it can [compact a loss away](bug-substitute-loses-its-copy.md) |
+| Keeping 0.3.1 off such a log | A version in each segment; in the host's identity | The identity. The first was built, and it blinded every script that damages a log, as they look for that version. The second also stops 0.3.1 before it can [compact a loss away](bugs/placement/substitute-loses-its-copy.md) |
 
 ## What each change gains
 

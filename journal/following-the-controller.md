@@ -22,7 +22,7 @@ down. The simulator had never shown it, since a connection costs nothing there. 
 connection, so 360 hosts open 2,700 a second, just when the voters need the processors.
 
 The search is not needed at first, because a new leader pushes to every host that is up. It now begins after 8 s.
-A listener also accepts 256 connections in a turn, where Netty's default is 16. The two were not measured apart, and on epoll [that had no effect until 0.4.1](bug-large-looks-delay-connections.md).
+A listener also accepts 256 connections in a turn, where Netty's default is 16. The two were not measured apart, and on epoll [that had no effect until 0.4.1](bugs/overload/large-looks-delay-connections.md).
 
 160 real hosts were confined to two cores, and the leader's rack of 20 was killed. The runs alternated:
 

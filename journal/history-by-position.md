@@ -3,7 +3,7 @@
 ## The problem
 
 `history tail` held a moved object's change back until the former cluster had been read past the *time* of the change before it. Each way for clocks to be wrong then had a bug and a patch:
-[a step back](bug-clock-step-misorders-feed.md), [a jump ahead](bug-clock-jump-stalls-feed.md), [a change of parts](bug-tail-after-more-parts.md). The same times said which cluster was behind, and [what a moment holds](bug-wall-clocks-decide.md).
+[a step back](bugs/history/clock-step-misorders-feed.md), [a jump ahead](bugs/history/clock-jump-stalls-feed.md), [a change of parts](bugs/history/tail-after-more-parts.md). The same times said which cluster was behind, and [what a moment holds](bugs/ownership/wall-clocks-decide.md).
 
 ## The feed
 

@@ -33,7 +33,7 @@ These were settled by reasoning, unless a figure is given.
 
 | Question | Chosen | Against |
 |---|---|---|
-| Is a late padded probe evidence? | Only if the link says that it is stalled, as [the kernel knows](bug-forgotten-connections.md) | It waits behind states, so a repair's copies would look like a wrong MTU, and be sent through a third host by turns |
+| Is a late padded probe evidence? | Only if the link says that it is stalled, as [the kernel knows](bugs/networks/forgotten-connections.md) | It waits behind states, so a repair's copies would look like a wrong MTU, and be sent through a third host by turns |
 | Is every probe padded? | Only on a stalled link, or a path already found narrow | An overloaded host with 112 late peers would send 2 MB more each second |
 | Are control's probes padded? | Never. When its link has been replaced, it asks the shard loop to try | One large packet stops its whole connection, and that one keeps the leases |
 | How large? | 9,216 bytes, each way | Anything less passes a switch that only lacks jumbo frames |
@@ -61,7 +61,7 @@ The audit's part `network` gives the longest time for which an object went unsav
 | From an outage's end to the first save | Over 2 | 1.23 | 0.72 |
 | Large packets, between followers | 14.3 | 2.1 | 1.7 |
 | The same, from the leader | 15.8 | 2.6 | 2.1 |
-| The same, at one host's port | 11.9 | 5.2 | [5.2](bug-narrow-host-holds-calls.md) |
+| The same, at one host's port | 11.9 | 5.2 | [5.2](bugs/networks/narrow-host-holds-calls.md) |
 | A host is cut from two voters | 2.7 | 5.5 | 3.9 |
 
 ## What was wrong at first

@@ -50,7 +50,7 @@ executor and never read it.
 | A late answer still counts | For the leader's quorum, always. A pre-vote names no round, so it counts in the one under way. But grace does not lengthen those rounds, and each begins with no votes: of five voters, two answers must be read within the same 250 ms |
 | An election's timer is of that election | No: it asks only whether the voter is a candidate, so one left from an earlier term can end a later election early. That costs a term |
 
-Two things remained, and [were](bug-K29-raft-exception-passed-over.md) [mended](bug-K30-snapshot-stalls-with-age.md) later. An exception in the library's own handlers is logged as an error and passed over.
+Two things remained, and [were](bugs/hosts/K29-raft-exception-passed-over.md) [mended](bugs/hosts/K30-snapshot-stalls-with-age.md) later. An exception in the library's own handlers is logged as an error and passed over.
 We made such lines visible for the controller's tests, with 300 seeds of faults, and for the seeded
 run. There was no exception, and 13 complaints about answers that the leader then ignored.
 And a voter that installs a snapshot clears its ring once for each index skipped, so a new voter's

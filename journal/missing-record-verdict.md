@@ -5,11 +5,11 @@ Five bugs lay between the two. Twelve cases in the simulator showed them, and al
 
 | Answered `LOST`, though only another record was damaged | Test |
 |---|---|
-| An object on its way, [if its new cluster was also rebuilt](bug-travellers-lost-after-a-rebuild.md) | `RuinBesideAMoveTest.orBetweenThatAndTheGiveUp`, `orLongAfter…` |
+| An object on its way, [if its new cluster was also rebuilt](bugs/recovery/travellers-lost-after-a-rebuild.md) | `RuinBesideAMoveTest.orBetweenThatAndTheGiveUp`, `orLongAfter…` |
 | The same, if any cluster had ever given up that whole shard | `theyAreKeptThoughTheirWholeShard…` |
-| The same, [past 256 records](bug-many-ruins-doubt-whole-shards.md) | `andIfThereIsOneRecordMore`, `aGiveUpThatLeavesRecords…` |
+| The same, [past 256 records](bugs/storage/many-ruins-doubt-whole-shards.md) | `andIfThereIsOneRecordMore`, `aGiveUpThatLeavesRecords…` |
 | A protected object that a standby lacked, if that standby gave a record up and the holder was abandoned | `RuinBesideALossTest.soDoThoseThatOnly…`, `andThoseThatWereOnTheirWay…` |
-| [An id that does not exist](bug-give-up-doubts-forgotten-ids.md) | `ForgottenBesideARuinTest`, `RuinBesideAMoveTest.aNameWhoseCreation…` |
+| [An id that does not exist](bugs/recovery/give-up-doubts-forgotten-ids.md) | `ForgottenBesideARuinTest`, `RuinBesideAMoveTest.aNameWhoseCreation…` |
 
 **The design.** `record.MissingRecord` is a pure function of the configuration, a chain and an id. It gives one ordered value: `NOTHING`, `LATEST_CHANGES`, `RECORD` or `SHARD`.
 

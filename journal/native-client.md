@@ -5,7 +5,7 @@ Most game servers are written in C++ or C#. A client's duties are where items ge
 ## The logic follows Java's
 
 `src/core` has the Java client's parts under the same names: `Session`, `Slot`, `Claimant`, `Activation`, `Holding`, `Call`, `Link`, `Router` and `Home`. A shorter design was tempting.
-But the Python client is one, and most of the `bug-python-*` entries are duties that Java's already met. With the same parts, a fix to one client has an obvious place in the other.
+But the Python client is one, and most of the `bugs/clients/python-*` entries are duties that Java's already met. With the same parts, a fix to one client has an obvious place in the other.
 
 It differs on purpose here:
 

@@ -1,7 +1,7 @@
 # After `--keep-older`, each object comes from its newest copy
 
 **Problem.** A rebuilt cluster either kept a protected class whole, undoing writes that a standby had, or gave it up whole and relied on its standbys. `OlderCopies` chose, in 207 lines, from who was sound at that moment. A wrong choice could not be taken back, so give-ups gained two refusals, and the runbook rules about order.
-Nine bugs were fixed there, each fix bringing the next. Three were left: a [retired standby](bug-retired-standby-counts-as-older.md), a [partly lost one](bug-partly-lost-standby-counts-as-sound.md), and [a dry run](bug-dry-run-misses-later-loss.md) that could not see the choice coming.
+Nine bugs were fixed there, each fix bringing the next. Three were left: a [retired standby](bugs/recovery/retired-standby-counts-as-older.md), a [partly lost one](bugs/recovery/partly-lost-standby-counts-as-sound.md), and [a dry run](bugs/recovery/dry-run-misses-later-loss.md) that could not see the choice coming.
 
 | Option | Outcome |
 |---|---|

@@ -29,7 +29,7 @@ The changelog lists [the work that 0.3.1 adds](../CHANGELOG.md#what-the-fixes-co
 | Steady local p99 before the loss | 11 ms (9 to 19) | 77 ms (29 to 78) | |
 | Longest write | 0.47 s (0.43 to 0.51) | 0.76 s (0.74 to 0.88) | 1 s: met |
 | From the loss until no replica waits for its host | 61 s each time | 63 s (60 to 73) | |
-| From then until the repair ends | 1.6 s (1.0 to 1.6) | 33 s (33 to 42); [cause not shown](bug-slow-repair.md) | |
+| From then until the repair ends | 1.6 s (1.0 to 1.6) | 33 s (33 to 42); [cause not shown](bugs/overload/slow-repair.md) | |
 | Worst p99 during the repair, over the steady one; the load stops 85 s after the loss | 1.1 (0.6 to 1.3) | 1.48 (1.35 to 2.27) | 1.5: **missed** in one run of three |
 
 The retirements' multiples are lower in 0.3.1 only because its steady p99 is higher. Nothing was evicted in the last three sections, and no call was refused in `cycles` or `rack-killed`.
@@ -62,7 +62,7 @@ and nothing else ran. Releases 0.2.0 and 0.3.0 took turns. A figure with a range
 | Unannounced, over the p99 of asking every cluster † | `ask-all` | 0.54 | 0.54 | No worse: met |
 | Wide-area bytes for an activation, unannounced and announced † | The same | | 1,047 and 983 | |
 | Worst 5 s of all free objects in an add, and in a live retirement, on five clusters † | `change-announced` | | 1.07, and 2.1 | 1.2: met; **missed**, as it is for local activations |
-| Median wait to mint a `survive: cluster` escrow † | `regions` | 42 ms | Not measured; a round trip to the standby, as in 0.2.0 | A local activation: **missed**; [a local mint is not safe](bug-K13-reservations-become-objects.md) |
+| Median wait to mint a `survive: cluster` escrow † | `regions` | 42 ms | Not measured; a round trip to the standby, as in 0.2.0 | A local activation: **missed**; [a local mint is not safe](bugs/standbys/K13-reservations-become-objects.md) |
 | A login from another region, and a trade between two, over their round trips † | `recipes` | | 1.06 to 1.19, and 1.16 to 1.31 | 1.2: met; **missed** between near regions, as a trade makes about 28 commits in turn |
 | **Hosts fail** | | | | |
 | Longest activation when one host of ten is killed ‡ | [By hand](failover.md#before-and-after-in-a-lab) | | 200 ms (196 to 248) | 150 ms: **missed**; every host runs code that is not yet compiled |

@@ -49,4 +49,4 @@ A member with an earlier copy, which no host can replace, is sent the state with
 |---|---|
 | It leaves, as a new member does | Deletes then stop, and only they would free its disk |
 | It leaves and rejoins in spells, so that deletes get through | Each return stalls every shard on that link until it is put out again |
-| The primary sends the head alone if the member has that record's body from before its gap, and else a record with no body | The most promising. The primary must know where each body was written, and [which records a member lacks](bug-copies-pass-freedisk.md), across terms |
+| The primary sends the head alone if the member has that record's body from before its gap, and else a record with no body | The most promising. The primary must know where each body was written, and [which records a member lacks](bugs/placement/copies-pass-freedisk.md), across terms |

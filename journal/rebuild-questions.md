@@ -2,8 +2,8 @@
 
 **The problem.** A rebuild guessed at two facts. One is whether hosts, tags or rules changed while its survivors were away. The other is whether the lost hosts are off.
 For each there are two runs that leave every reachable disk the same, and need opposite answers. Guessing gave four bugs:
-[older states in a lone cluster](bug-rebuild-without-witness.md), [older states after a cut](bug-rebuild-believes-cut-off-witness.md),
-[needless refusals](bug-rebuild-doubts-sound-survivors.md) and [two owners](bug-K9-second-cluster.md). Only people add hosts, change rules and switch machines off, so people can know both.
+[older states in a lone cluster](bugs/recovery/rebuild-without-witness.md), [older states after a cut](bugs/recovery/rebuild-believes-cut-off-witness.md),
+[needless refusals](bugs/recovery/rebuild-doubts-sound-survivors.md) and [two owners](bugs/rollbacks/K9-second-cluster.md). Only people add hosts, change rules and switch machines off, so people can know both.
 
 ## Was anything changed?
 
@@ -23,7 +23,7 @@ rest on the word alone, and a later change takes them out of doubt. Two traps ca
 - A give-up ends a doubt in the shard map, but left it in the record, where it outlived a word about the next rebuild. Each rebuild therefore drops the doubts that have ended.
 
 **A shard whose members all survive** was always opened, as the lost hosts could take it over only through a member. But they can also declare the member lost and give the shard up, and in a lone cluster nobody remembers that.
-Such a shard waits for the word too, wherever [versions may be forgotten](bug-rebuild-reuses-version.md).
+Such a shard waits for the word too, wherever [versions may be forgotten](bugs/recovery/rebuild-reuses-version.md).
 
 ## Are they off?
 

@@ -1,6 +1,6 @@
 # Running beside 0.3.1 only
 
-**Problem.** Hosts of 0.2.0 and 0.3.0 have [bugs that lose data](bug-older-hosts-keep-their-bugs.md), which no newer host can make up for. Allowing for them took 58 checks
+**Problem.** Hosts of 0.2.0 and 0.3.0 have [bugs that lose data](bugs/upgrades/older-hosts-keep-their-bugs.md), which no newer host can make up for. Allowing for them took 58 checks
 in 44 files, and each switched a safeguard off. So 0.4.0 refuses them. Their data must still open, and neither they nor 0.3.1 can be taught anything.
 
 ## Where to refuse
@@ -25,7 +25,7 @@ A new host that an earlier release leads beside older hosts stops. It judges onl
 
 The `Gate`, since a group on 0.3.1 may not have opened it. Everything that reads old data, and one check in the shard map, which runs as an old log is replayed.
 Voters still count a session's silence only from when the floor rose: a cluster's last old host may go straight to 0.4.0, under a leader that renewed alone until then.
-Chains are still [spelled out](bug-refused-host-folds.md) in a cluster whose floor is 0.2.0.
+Chains are still [spelled out](bugs/configuration/refused-host-folds.md) in a cluster whose floor is 0.2.0.
 `Release.refuses` is false of releases before 0.4.0, which lets simulated hosts make a low floor and old lists.
 
 ## Wrong guesses

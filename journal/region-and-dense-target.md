@@ -77,7 +77,7 @@ The median host's files grew from 8.7 to 13.7 GiB in the 345 s, and were still g
 
 | Try | |
 |---|---|
-| `90641ab7` | The group did not form in three minutes: [surveys starved the leaders](bug-surveys-starve-leaders.md) |
+| `90641ab7` | The group did not form in three minutes: [surveys starved the leaders](bugs/hosts/surveys-starve-leaders.md) |
 | With that fix, and up to 5,120 shards in a class | It formed in 75 s. But one `/v1/repair` took 0.8 to over 3 s of a control thread, and the 21 generators that polled it cost leases. It was given no load |
 | With 1,024 shards | It formed in a minute, and imported 9 million objects in another; one sender was refused and began again. The play was planned at 24,000 a second, with no ramp |
 

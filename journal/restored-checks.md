@@ -17,7 +17,7 @@ A review compared the tests of 0.4.0 with those of 0.3.1, and listed those that 
 | `RosterTest` | Nobody is marked down when one of two voters pauses |
 | The audit's `second-cluster-of-three` | While hosts that a rebuild left out still save, neither the survivors nor another cluster grant their objects |
 
-One failed, and was [a bug](bug-pair-marks-leader-down.md). Seeds 1 to 300 passed with all of them.
+One failed, and was [a bug](bugs/networks/pair-marks-leader-down.md). Seeds 1 to 300 passed with all of them.
 
 The case in which an ignored witness runs on needed no restoring: `SecondClusterTest.aClusterWithVersionsThatWereDecidedAnew…` has it.
 A second review read every test that the fixes of 0.4.1 had changed by then, and found two weaker. Both are mended, though the restore command's check of heaps has no test of its own, and `ColdStartTest` still copies no folder back. It also noted that one rebuild excuses every later gap in the versions.
@@ -28,10 +28,10 @@ Two wrong guesses went into the salvage test. A plain rebuild salvages nothing, 
 
 | Changed since 0.4.0 | Verdict |
 |---|---|
-| Five planted bugs that removed two guards | Weaker. [Each is one edit again](bug-planted-bugs-are-missed.md#before-041) |
+| Five planted bugs that removed two guards | Weaker. [Each is one edit again](bugs/tests/planted-bugs-are-missed.md#before-041) |
 | `PutBackAmongOthersTest.aNearCluster…` | Its new fault had replaced the case in which the far cluster passes on what it heard. Both cases run |
 | `LossWatch`, for heirs and minted ids | Stricter. It follows only some of the heirs that it did, and fewer deletes excuse a loss |
-| `LossWatch`, for names | It excuses one more thing, [on purpose](bug-tombstone-put-back-says-not-found.md): a deleted name among older copies. It also excused such a `LOST` from before the copies were kept, and no longer does (`LossWatchTest`) |
+| `LossWatch`, for names | It excuses one more thing, [on purpose](bugs/rollbacks/tombstone-put-back-says-not-found.md): a deleted name among older copies. It also excused such a `LOST` from before the copies were kept, and no longer does (`LossWatchTest`) |
 | `ErasureTest`, with `class apply --wait` | The wait was needed, since a new leader settles no version for a host's lease, as in 0.4.0. But no backup or erasure followed a change at once any more. It now waits only before the next change |
 
 ## A fourth review

@@ -11,8 +11,8 @@ The counts are of the first 18 of 20 shifts; the last two failed no other test. 
 | `SickHostsTest.aSickHostIsMovedAside…` | Over half | [Three ways to a late verdict](#late-verdicts) | Fixed |
 | `HungDiskTest.noHostAccusesItself…` | 2 | A primary took a batch that it had sent 25 ms before for one that was synced in 25 ms, and called its own disk stuck | Fixed |
 | `SlowReplicasTest.savesGoOn…` | 1, and 8 of 20 with the store's echoes | [A third wait for the disk](#saves-on-very-slow-disks) | Fixed, [at last](#again-on-041) |
-| `StarvedHostsTest`, the two with the longest stalls | 4 | [The client hangs up on stalled hosts](bug-client-hangs-up-on-stalls.md) | Fixed |
-| `BusyClusterTest.whenHalf…` | 3 | [The last witnesses were blamed](bug-last-witnesses-set-aside.md) | Fixed |
+| `StarvedHostsTest`, the two with the longest stalls | 4 | [The client hangs up on stalled hosts](bugs/clients/client-hangs-up-on-stalls.md) | Fixed |
+| `BusyClusterTest.whenHalf…` | 3 | [The last witnesses were blamed](bugs/recovery/last-witnesses-set-aside.md) | Fixed |
 | `StoreDamageTest.noBadByteBelow…` | All | The damage was mended, and the record was right. The attempt to spoil the parity worked on one seed | It spoils more sectors than parity mends |
 | `StoreDamageTest.damageIsNotTaken…NeverRested` | 7 | By reading, the carried parity reached the record | It was given more records with the echoes; passes on 12 of 12 |
 | `StoreModelTest.afterDamage…` | 2 | It demanded that damage cost some replica, and none did | Changed with the echoes; passes on 12 of 12 |
@@ -31,8 +31,8 @@ Each of the 240 classes of scripted tests at ab73a733 ran on one other seed. Tho
 
 | Test | Shifts that failed | Cause | Afterwards |
 |---|---|---|---|
-| `SlowReplicasTest.savesGoOn…` | 1 of 60 | [One host was blamed when all disks slowed](bug-disks-stop-together.md) | 0 of 60 |
-| `StoreSpaceTest.aFullStoreSaysSo…` | 7 of 16 | [A compaction took the reserve](bug-compaction-says-full.md) | 0 of 16 |
+| `SlowReplicasTest.savesGoOn…` | 1 of 60 | [One host was blamed when all disks slowed](bugs/storage/disks-stop-together.md) | 0 of 60 |
+| `StoreSpaceTest.aFullStoreSaysSo…` | 7 of 16 | [A compaction took the reserve](bugs/storage/compaction-says-full.md) | 0 of 16 |
 | `PartialCutTest.inACutBetween…` | 6 of 21 | Not traced here. It passes since replication goes around a lost route | 0 of 15 |
 | `LostShardsTest.soDoThoseWhoseClocks…` | 13 of 16 | The simulator fired timers early after a clock had stood still, so the host seemed short of CPU. It now waits for the process's own clock. A longer wait in the test was a wrong guess, and failed on all 16 | 0 of 16 |
 | `LodgedGrantTest.itOutlives…` | The one | It looked for `OWNED` in the message, which has that word only if an earlier attempt went unanswered. It now looks for the owner's name | 0 of 16 |
@@ -86,7 +86,7 @@ It now forgets the answers after 2 s, as a restart would. `UncommittedRemovalTes
 
 ## Still open
 
-- With stalls of up to 1.4 s on every host and the leader's rack lost, an election once took 36 s. The leases that ran out had [another cause](bug-client-hangs-up-on-stalls.md).
+- With stalls of up to 1.4 s on every host and the leader's rack lost, an election once took 36 s. The leases that ran out had [another cause](bugs/clients/client-hangs-up-on-stalls.md).
   One cause is mended: MicroRaft counted a late pre-vote toward the next term, so a voter stood against the candidate that it had just elected. Over 100 seeds the longest election fell from 32 s to 18.
 - With stalls of 1.5 s and no loss, `aStarvedClusterKeeps…` judged a host wrongly on 1 shift of 21. On 0.4.1 it passed on 21 of 21, but no change aimed at it.
 

@@ -18,7 +18,7 @@ Two testers, models that wrote none of the code, used real hosts through the use
 
 Each repeats, and passes with its trigger left out.
 
-- [`erase-repeat-erases-twice`](bug-erase-repeat-erases-twice.md) and [`erased-returns-with-keep-older`](bug-erased-returns-with-keep-older.md).
+- [`erase-repeat-erases-twice`](bugs/erasure/erase-repeat-erases-twice.md) and [`erased-returns-with-keep-older`](bugs/erasure/erased-returns-with-keep-older.md).
 - `backup-passes-excluded-host`. With `host != h1`, a backup aimed at h2 sent 10 of 64 states through h1, as a capture showed. An export sent none.
 - Without TLS and beyond loopback, `object write`, `object delete` and `history erase` were always refused. That is fixed.
 

@@ -22,7 +22,7 @@ Each of the first three repeated, and passed with its trigger left out.
 
 | Find | Seen | Control |
 |---|---|---|
-| [A deleted minted object came back](bug-uncopied-arrival-is-lost.md) with a returning holder, once its tombstone was forgotten | 7 objects, and then 4. The first run of these steps had shown none | The holder returns before the forgetting |
+| [A deleted minted object came back](bugs/recovery/uncopied-arrival-is-lost.md) with a returning holder, once its tombstone was forgotten | 7 objects, and then 4. The first run of these steps had shown none | The holder returns before the forgetting |
 | A late copy of an undated erasure, at a new primary, erased the name's next object | 16 of 16, twice | The copy has a `position` |
 | After `--keep-older`, a minted object was granted in the kept cluster and `NOT_FOUND` in the others, as its first home had forgotten it. The part is `forgotten-mints` | 9 of 9, and twice by chance | The put-back comes before the forgetting |
 | A doubted grant goes untold if the leader dies before the next renewal. It is now among the limits | 50 of 50, once | With no death, 350 of 350 were told |

@@ -48,7 +48,7 @@ import java.util.stream.Stream;
  *
  * <p>After a loss, other seats keep, drop or start an object by what a list shows. So it must show
  * the same record whoever answers, and a change that only its holder has is passed over. See
- * journal/bug-uncopied-arrival-is-lost.md.
+ * journal/bugs/recovery/uncopied-arrival-is-lost.md.
  */
 final class ListReader {
   /** Whose word an answer is. */

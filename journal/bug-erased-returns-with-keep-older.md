@@ -1,23 +1,0 @@
-# `--keep-older` served objects that were erased since the snapshot
-
-**Found by** two testers, models, on five real clusters, in three runs.
-
-Objects with `survive: rack` were snapshotted in one cluster and then erased, so that most directory keepers had their marks. That cluster was put back, and told `--keep-older`. All eight that were erased there were granted with their old states, and a later backup had them. Eight that were erased in another cluster stayed away, unless that was abandoned too. Protected objects stayed erased. With the snapshot taken after the erasures, none returned.
-
-**Cause.** Only restores asked the directory for marks. Verification did not.
-
-**Fix.** Before an older copy with a state is kept, `Directory.hasErased` asks the keepers. A mark counts if it is later than the copy's own, and is not from an era before the copy's generation. The minted id is then `NOT_FOUND`. The name is `LOST`, like any older tombstone, since it may have been used again.
-
-Reading for other places that keep an older state found a second one: `Salvage` goes on from what a sender still carries, if it never heard that the object had arrived. The test failed there too, and it now asks the same question.
-
-| Not taken | Why |
-|---|---|
-| Count a mark of any era | An object that was started again after a loss lacks the mark, so a second `--keep-older` would drop it |
-| Put the mark into the new tombstone | It would then count against every backup of the name, [as it once did](bug-erased-returns-after-abandon.md) |
-| Compare the mark with the time of the copy's last write | Those are two clusters' clocks |
-
-**Cost.** One look at each keeper for each kept state, beside the survey of every cluster that it needed already. Without a majority of its keepers the object is `UNAVAILABLE`.
-
-**What is left.** If the keepers that had the mark were put back too, nothing knows of the erasure. Until its first claim, `object show` and a backup still have a state that a sender carries. A restore of that backup asks for the mark, and leaves it out.
-
-**Tests.** `KeptErasureTest`. Its first two failed before the fix, and the others hold the rule's two limits.

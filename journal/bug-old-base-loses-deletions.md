@@ -1,17 +1,0 @@
-# A gap's deletions missed the feed if the last base was 0.4.0's
-
-**Found by** a model tester, twice on real hosts, in [the fix for a gap's deletions](bug-gap-lacks-deletions.md).
-
-**How it showed.** Soon after an upgrade, ten minted objects were deleted during a gap. The feed had no line for any.
-
-**Cause.** Such a line takes its generation from the object's row in the earlier base, and 0.4.0's have none. So it sorted before the object's writes, and was dropped as superseded.
-
-**Fix.** An id that this group minted takes its era's last generation, as it is never made again. A name takes that of its last change from before the new base.
-
-**Not taken.** A base at the upgrade would not help with a gap that spans the upgrade.
-
-**What is left.** If all of a name's changes have expired, its line is printed, but with an `order` below theirs. A name needs such a line only if its tombstone left the shard during the gap.
-
-**Cost.** A look in each of the class's files for each such name, once.
-
-**Test.** `SoundnessTest.soItIsIfAnOlderArchiversBase…`.
