@@ -25,8 +25,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- With -Werror javac stops at the first file that has a warning. -Dwarnings=-Xlint shows them all. -->
     <warnings>-Werror</warnings>
-    <!-- Test classes side by side, one for every six cores. Many start a lab of hosts. -->
-    <forkCount>0.17C</forkCount>
+    <!-- Test classes side by side, one for every four cores. Many start a lab of hosts. -->
+    <forkCount>0.25C</forkCount>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -XepOpt:NullAway:AnnotatedPackages=io.tenure -XepOpt:NullAway:UnannotatedSubPackages=io.tenure.protocol.wire,io.tenure.core.wire</errorprone>
   </properties>
@@ -259,6 +259,8 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- The longest classes are late in the alphabet, and should not begin last. -->
+            <runOrder>reversealphabetical</runOrder>
           </configuration>
         </plugin>
         <plugin>

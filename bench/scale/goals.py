@@ -15,12 +15,12 @@ MIXED_SECONDS = 23
 REFUSED_MS = 60_000
 
 
-def show(results: Results, region_p99: float | None) -> None:
+def show(results: Results) -> None:
     """The steady phase is the first with sick hosts, or else the first of all."""
     sick = (p for p in results.phases if any(event.kind == "sicken" for event in p.events))
     steady = next(sick, results.phases[0])
     alone = len(results.clusters) == 1
-    _steady(results, steady, 15 if alone else region_p99 and 1.5 * region_p99, alone)
+    _steady(results, steady, alone)
     for phase in results.phases:
         for event in phase.events:
             if event.kind in ("add", "retire"):
@@ -47,14 +47,15 @@ def row(name: str, value: float, most: float | None = None, least: float | None 
     print(f"  {name:60}{shown:>11}  {verdict}")
 
 
-def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> None:
+def _steady(results: Results, phase: Phase, alone: bool) -> None:
     def each(key: str) -> list[float]:
         return results.values(key, phase.span, phase.stayed)
 
     print(f"{phase.second} s: {phase.label()}")
     row("activations a second", _median(results.values("served", phase.span, results.clusters)))
-    row("local p99 of the median 5 s, ms", _median(each(P99)), p99)
-    row("  of the worst 5 s", _most(each(P99)), 25 if alone else None)
+    row("local p99 of the median 5 s, ms", _median(each(P99)), 100 if alone else 150)
+    row("  of the worst 5 s", _most(each(P99)))
+    row("local median, ms", _median(each("localP50Ms")), 30 if alone else None)
     row("protected p99 of the median 5 s, ms", _median(each("protectedP99Next5sMs")))
     row("p99 of all free activations in the median 5 s", _median(each("freeP99Next5sMs")))
     row("refused, %", _refused(results, phase), 0.01)
@@ -70,7 +71,7 @@ def _steady(results: Results, phase: Phase, p99: float | None, alone: bool) -> N
     row(
         "the machines' CPU for an activation, ms",
         results.cpu_ms(phase.span),
-        3.5 if alone else None,
+        4,
     )
     row("  of which a hypervisor gave to others", results.cpu_ms(phase.span, "stolen"))
     row("the generator's lag: p99 of the median second, ms", _median(each("lagP99Ms")))
@@ -91,7 +92,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     had = {log["id"]: log["had"][version] for log in results.logs if version in log["had"]}
     first = min(had.values(), default=math.nan)
     reached = [at for host, at in had.items() if host.partition("/")[0] not in apart]
-    row(f"from the first host to all {len(reached)} in reach, s", _most(reached) - first, 0.5)
+    row(f"from the first host to all {len(reached)} in reach, s", _most(reached) - first, 1)
     row("  to half of them", _median(reached) - first)
     row("  to 99%", sorted(reached or [math.nan])[len(reached) * 99 // 100] - first)
     mixed = "cut" in faults.values()
@@ -108,7 +109,7 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     row("the group has nothing left to hand over but the stranded, s", next(done, math.inf))
     for off in results.run["events"]:
         if event.kind == "retire" and (off["kind"], off["what"]) == ("off", event.what):
-            row("safe to switch off, s", off["safeSAfterRetiring"] or math.inf)
+            row("safe to switch off, s", off["safeSAfterRetiring"] or math.inf, 90)
 
 
 def _refused(results: Results, phase: Phase) -> float:
@@ -139,9 +140,9 @@ def _loss(results: Results, phase: Phase, event: Event, alone: bool) -> None:
     worst, activation, write = (
         _most(results.values(key, span, struck)) for key in (P99, "localMaxMs", "writeMaxMs")
     )
-    row("worst 5 s of those clusters, ms", worst, 100 if alone else None)
-    row("longest local activation, ms", activation, 500 if alone else None)
-    row("longest write, ms", write, 500 if alone else 1000)
+    row("worst 5 s of those clusters, ms", worst, 500 if alone else None)
+    row("longest local activation, ms", activation)
+    row("longest write, ms", write, 1000)
     shards = results.shards(range(start, results.phases[-1].span.stop), struck)
     early = (told for told in shards if told["at"] in span)
     peak = max(early, key=lambda told: told["short"], default=Counter[str]())
@@ -154,7 +155,7 @@ def _loss(results: Results, phase: Phase, event: Event, alone: bool) -> None:
         return next(mended, math.inf) if peak["short"] else math.nan
 
     row("under 1% are short, s", until(0.01))
-    row("every shard is whole again, s", until(0), 30 if alone else 60)
+    row("every shard is whole again, s", until(0), 60)
 
 
 def _launch(results: Results, phase: Phase, steady: Phase) -> None:

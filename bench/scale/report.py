@@ -44,7 +44,7 @@ def show(args: argparse.Namespace) -> int:
         _logs(results)
         _profiles(results)
         print("\nGOALS")
-        goals.show(results, args.region_p99)
+        goals.show(results)
         if args.plot:
             from scale.plot import draw  # Only this needs matplotlib.
 
