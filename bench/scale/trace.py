@@ -64,7 +64,10 @@ def _machine(folder: Path, second: int) -> dict[str, Any]:
     names, values = (
         line.split() for line in Path("/proc/net/snmp").read_text().split("\n") if "Tcp:" in line
     )
+    disks = [path.read_text().split() for path in Path("/sys/block").glob("[sv]d*/stat")]
     return {
+        "writes": sum(int(disk[4]) for disk in disks),
+        "writingMs": sum(int(disk[7]) for disk in disks),
         "at": round(time.time(), 2),
         "busy": sum(ticks) - ticks[3] - ticks[4],
         "stolen": ticks[7],
@@ -89,6 +92,8 @@ def _readings(host: Any, play: Play) -> list[dict[str, Any]]:
 def read(host: Any) -> dict[str, Any]:
     threads: Counter[str] = Counter()
     counts: Counter[str] = Counter()
+    runs: Counter[str] = Counter()
+    waited: Counter[str] = Counter()
     sizes = {}
     process = Path(f"/proc/{host['pid']}")
     with suppress(OSError, HTTPException):
@@ -97,6 +102,9 @@ def read(host: Any) -> dict[str, Any]:
             with suppress(OSError):
                 name = re.sub(r"[-#\d\s]+$", "", (task / "comm").read_text())
                 threads[name] += costs.cpu_ticks(task)
+                _, waited_nanos, times = (task / "schedstat").read_text().split()
+                runs[name] += int(times)
+                waited[name] += int(waited_nanos) // 1_000_000
         pages = int((process / "statm").read_text().split()[1])
         sizes["residentMiB"] = pages * os.sysconf("SC_PAGESIZE") >> 20
         sizes["descriptors"] = len(os.listdir(process / "fd"))
@@ -106,7 +114,7 @@ def read(host: Any) -> dict[str, Any]:
             counts[event or other] += int(float(value))
         sizes["primaries"] = sum(int(float(value)) for value in PRIMARIES.findall(text))
         sizes["diskMiB"] = sum(file.stat().st_size for file in Path(host["data"]).rglob("*")) >> 20
-    return {"threads": threads, "counts": counts, "sizes": sizes}
+    return {"threads": threads, "runs": runs, "waitedMs": waited, "counts": counts, "sizes": sizes}
 
 
 def _shards(host: Any, span: range) -> list[dict[str, int]]:
