@@ -14,8 +14,6 @@ The seed's pair were tombstones. A script then showed a live pair, which lost an
 
 The same wait replaces an assumption: that a lower candidate "will give way", which it need not if it is confirmed meanwhile.
 
-**Who wins matters.** The seat's number alone would drop the acknowledged write in half of the cases. An object that was passed over never had an acknowledged change. So an heir's record beats a granted arrival, and otherwise the later grant, a deletion and the higher version win, in that order.
+**Who wins matters.** The seat's number alone would drop the acknowledged write in half of the cases. The first ranking went by the heads' grants and versions, and [still lost letters and updates](letter-ties-with-arrival.md).
 
-**What is left**, from reading: an heir's record that has only taken a letter ties with a prefetched arrival that was passed over, and the higher seat wins. That takes a rebuild, a dark receiver, and the loss of both lists' standbys.
-
-**Tests.** In `UncopiedArrivalTest`, `twoUnconfirmedTombstones…` and `ofTwoUnconfirmedCreations…`. Both ended `UNAVAILABLE` before the fix.
+**Tests.** In `UncopiedArrivalTest`, `twoUnconfirmedTombstones…` and `ofTwoUnconfirmedRecords…`. Both ended `UNAVAILABLE` before the fix.

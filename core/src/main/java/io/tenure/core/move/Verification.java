@@ -7,6 +7,7 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -31,16 +32,15 @@ import java.util.function.Predicate;
  */
 public final class Verification implements Doubt.Judge {
   /**
-   * Ranks the candidates that hold one object. Of two with one generation, the one that may have
-   * acknowledged changes comes last: an heir's beats an arrival that was passed over, and otherwise
-   * the one that has got further wins.
+   * Ranks the candidates that hold one object. What is kept after a rebuild {@linkplain #outranking
+   * outranks} an arrival that was passed over by its generation. Release 0.4.1 left the two tied,
+   * and then the one that has got further wins.
    */
   private static final Comparator<Head> PROGRESS =
       Comparator.comparingLong(Head::getGeneration)
-          .thenComparing(head -> head.getKind() == Head.Kind.HELD && head.getGrant() == 0)
-          .thenComparingInt(Head::getGrant)
           .thenComparing(head -> head.getKind() == Head.Kind.DELETED)
-          .thenComparingLong(Head::getVersion);
+          .thenComparingLong(Head::getVersion)
+          .thenComparing(head -> head.getGrant() == 0);
 
   private final Probe probe;
   private final ConfigView configView;
@@ -230,15 +230,30 @@ public final class Verification implements Doubt.Judge {
         others.all().stream()
             .anyMatch(each -> leadsTo(each.seat(), candidate) && each.refusal() != null);
     if (!doubt.isTrusted() || mayHaveArrived) {
-      // Inheriting raises it past every forgotten grant. But after each earlier rebuild it may have
-      // been inherited and moved on too few replicas, and that been forgotten too.
-      int forgotten =
-          candidate.getKind() == Head.Kind.HELD ? 2 * Math.max(0, doubt.rebuilds().size() - 1) : 0;
-      return kept.setGeneration(candidate.getGeneration() + forgotten).build();
+      // A minted id's tombstone takes no change, and is the same at each seat of its trail.
+      boolean mayChange =
+          candidate.getKind() == Head.Kind.HELD
+              || (holds(candidate) && configView.minted(id).isEmpty());
+      return mayChange && !doubt.rebuilds().isEmpty()
+          ? outranking(kept, candidate, doubt.rebuilds().size())
+          : kept.setGeneration(candidate.getGeneration()).build();
     }
     // An older copy may have missed whole moves, whose hints lead elsewhere.
     int era = configView.group().configuration().getEra();
     return kept.setGeneration(Epochs.generationOfEra(era)).clearHinted().build();
+  }
+
+  /**
+   * Raises the record above all that the rebuilds may have forgotten. After each, the object may
+   * have left, and its arrival have been passed over. That took no change, as each waits for the
+   * last to be confirmed. But it gained a generation by the move, one if it was created, and one at
+   * each heir, of which there are fewer than seats. So whatever follows this record outranks it.
+   */
+  private Head outranking(Head.Builder kept, Head candidate, int rebuilds) {
+    long stride = 2L + configView.seatCount();
+    return kept.setGeneration(candidate.getGeneration() + rebuilds * stride)
+        .setHinted(!Heads.needsHint(candidate))
+        .build();
   }
 
   /**
