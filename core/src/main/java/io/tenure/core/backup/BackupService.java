@@ -45,7 +45,7 @@ public final class BackupService {
         new Musters(ports, work.memory(), messenger, configView, shards, servedShards, cuts);
     var decisions = new Decisions(configView, rpc, parts.records(), applyPart);
     var rewriter = new Rewriter(configView, rpc, decisions, parts.directory(), survey);
-    var clearer = new Clearer(configView, rpc, decisions, rewriter);
+    var clearer = new Clearer(ports.scheduler(), work, decisions, rewriter);
     backups = new Backups(ports, configView, rpc, musters, shards);
     restores = new Restores(work, configView, rpc, musters, rewriter, clearer);
   }

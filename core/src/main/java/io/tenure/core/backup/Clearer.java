@@ -15,120 +15,94 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import java.util.ArrayList;
+import io.tenure.core.handover.Pace;
+import io.tenure.core.handover.Pass;
+import io.tenure.core.port.Scheduler;
+import io.tenure.core.record.Scanned;
+import io.tenure.core.work.Work;
+import io.tenure.core.work.WorkScheduler;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A restore's second half: sweeps a shard for what was not rewritten, and so is not to exist. */
 final class Clearer {
-  private static final int KEYS_PER_STEP = 512;
-  private static final int WIDENING = 4;
+  /** The command hears so often that a shard has more. */
+  private static final long ANSWER_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private record Sweep(ServedShard served, long restore, boolean forRoom) {}
+
+  private final Scheduler scheduler;
+  private final Pace pace;
   private final ConfigView configView;
   private final ClusterRpc rpc;
   private final Decisions decisions;
   private final Rewriter rewriter;
-  private final Map<Pass, Sweep> sweeps = new HashMap<>();
+  private final Map<Sweep, Async<Done>> sweeps = new HashMap<>();
 
-  private record Pass(ServedShard served, boolean forRoom) {}
-
-  private static final class Sweep {
-    final long restore;
-    final PrimaryHandle.Scan scan;
-
-    /** Met, and kept until they have all been dealt with. */
-    List<ByteString> keys = List.of();
-
-    /** How many are cleared at once. At a slow standby, too many together all time out. */
-    int width = KEYS_PER_STEP;
-
-    Async<Boolean> step = Async.of(true);
-
-    Sweep(long restore, PrimaryHandle.Scan scan) {
-      this.restore = restore;
-      this.scan = scan;
-    }
-  }
-
-  Clearer(ConfigView configView, ClusterRpc rpc, Decisions decisions, Rewriter rewriter) {
-    this.configView = configView;
-    this.rpc = rpc;
+  Clearer(Scheduler scheduler, WorkScheduler work, Decisions decisions, Rewriter rewriter) {
+    this.scheduler = scheduler;
+    pace = new Pace(scheduler, work, Work.BULK);
+    configView = decisions.configView();
+    rpc = decisions.rpc();
     this.decisions = decisions;
     this.rewriter = rewriter;
-    configView.views().onListsChange(this::forgetEarlierSweeps);
-    rpc.serve(
-        ClusterRequest.KindCase.CLEAR_REST,
-        (served, request) ->
-            rewriter
-                .enter(served, request.getClearRest())
-                .then(
-                    entered ->
-                        request.hasHash()
-                            ? advance(
-                                new Pass(served, request.getForRoom()), request.getClearRest())
-                            : clear(
-                                    new Pass(served, request.getForRoom()),
-                                    request.getSubject(),
-                                    request.getId(),
-                                    request.getClearRest())
-                                .map(done -> false))
-                .map(more -> ClusterAnswer.newBuilder().setMore(more).build()));
+    configView.views().onListsChange(() -> sweeps.keySet().removeIf(sweep -> !isWanted(sweep)));
+    rpc.serve(ClusterRequest.KindCase.CLEAR_REST, this::receive);
   }
 
-  private void forgetEarlierSweeps() {
-    sweeps.values().removeIf(sweep -> sweep.restore != configView.version());
+  private Async<ClusterAnswer> receive(ServedShard served, ClusterRequest request) {
+    var sweep = new Sweep(served, request.getClearRest(), request.getForRoom());
+    return rewriter
+        .enter(served, sweep.restore())
+        .then(
+            entered ->
+                request.hasHash()
+                    ? advance(sweep)
+                    : clear(sweep, request.getSubject(), request.getId()).map(done -> false))
+        .map(more -> ClusterAnswer.newBuilder().setMore(more).build());
   }
 
-  /** True if the shard has more. A new primary begins again. */
-  private Async<Boolean> advance(Pass pass, long restore) {
-    rewriter.requireLoading(restore);
-    forgetEarlierSweeps();
-    Sweep sweep =
-        sweeps.computeIfAbsent(pass, _ -> new Sweep(restore, pass.served().primary().scan()));
-    if (sweep.step.isDone()) {
-      sweep.step = Async.attempt(() -> step(pass, sweep));
-    }
-    return sweep.step;
+  private boolean isWanted(Sweep sweep) {
+    return sweep.restore() == configView.version();
   }
 
-  private Async<Boolean> step(Pass pass, Sweep sweep) {
-    if (sweep.keys.isEmpty()) {
-      sweep.keys = sweep.scan.next(KEYS_PER_STEP);
-    }
-    if (sweep.keys.isEmpty()) {
-      return pass.served().confirm().map(confirmed -> false);
-    }
-    List<ByteString> some = sweep.keys.subList(0, Math.min(sweep.width, sweep.keys.size()));
-    var cleared = new ArrayList<Async<Done>>();
-    some.forEach(key -> cleared.add(Async.attempt(() -> clear(pass, key, sweep.restore))));
-    return Async.all(cleared)
-        .handle(
-            all -> {
-              sweep.keys = List.copyOf(sweep.keys.subList(some.size(), sweep.keys.size()));
-              sweep.width = Math.min(KEYS_PER_STEP, sweep.width + WIDENING);
-              return Async.of(true);
-            },
-            refusal -> {
-              sweep.width = Math.ceilDiv(sweep.width, 4);
-              return Async.refused(refusal);
-            });
+  /** True if the shard has more. A new primary begins again, as does a sweep that was refused. */
+  private Async<Boolean> advance(Sweep sweep) {
+    rewriter.requireLoading(sweep.restore());
+    Async<Done> pass = sweeps.computeIfAbsent(sweep, this::begin);
+    var more = new Async<Boolean>();
+    scheduler.after(ANSWER_NANOS, () -> more.complete(true));
+    pass.then(done -> sweep.served().confirm()).map(confirmed -> false).forwardTo(more);
+    more.whenDone(_ -> {}, _ -> sweeps.remove(sweep, pass));
+    return more;
   }
 
-  private Async<Done> clear(Pass pass, ByteString bytes, long restore) {
-    ServedShard served = pass.served();
-    Key key = Key.parse(bytes);
-    if (key.kind() != Key.Kind.HOME
-        || key.list()
-            != ConfigView.current(configView.chain(served.table(), key.subject()))
-                .getHolderSince()) {
-      return Async.DONE;
-    }
-    return clear(pass, key.subject(), key.id(), restore);
+  private Async<Done> begin(Sweep sweep) {
+    var chore =
+        new Pass.Chore() {
+          @Override
+          public boolean concerns(Scanned record) {
+            Key key = record.key();
+            return key.kind() == Key.Kind.HOME
+                && key.list()
+                    == ConfigView.current(configView.chain(sweep.served().table(), key.subject()))
+                        .getHolderSince();
+          }
+
+          @Override
+          public Async<Done> run(Key key, int bytes) {
+            return clear(sweep, key.subject(), key.id());
+          }
+        };
+    return Pass.over(pace, sweep.served(), chore, () -> isWanted(sweep));
   }
 
-  private Async<Done> clear(Pass pass, int seat, String id, long restore) {
-    ServedShard served = pass.served();
-    if (pass.forRoom()) {
+  private Async<Done> clear(Sweep sweep, int seat, String id) {
+    ServedShard served = sweep.served();
+    long restore = sweep.restore();
+    if (sweep.forRoom()) {
       return decisions.enter(served, seat, id, record -> rewriter.dropState(record, restore));
     }
     int table = served.table();

@@ -9,7 +9,6 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.MusterAnswer;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
@@ -169,10 +168,7 @@ final class Cut {
     }
     var answer = MusterAnswer.newBuilder().setPausedMs((int) Math.ceilDiv(pausedNanos, 1_000_000));
     // Until its mark has committed, a shard that changes its primary fails the backup.
-    return new Slices<ServedShard, Done>(
-            work, Work.URGENT, _ -> 0, shard -> kept(shard).commitMark())
-        .run(served, WorkScheduler.NO_DEADLINE)
-        .then(Async::all)
+    return work.runAll(Work.URGENT, served, _ -> 0, shard -> kept(shard).commitMark())
         .map(committed -> answer.build());
   }
 
@@ -212,8 +208,7 @@ final class Cut {
 
   /** In slices, as a host may serve a thousand shards. */
   private void dropAll(List<ServedShard> served) {
-    new Slices<ServedShard, Boolean>(work, Work.BULK, _ -> 0, shard -> Async.of(drop(shard)))
-        .run(served, WorkScheduler.NO_DEADLINE)
+    work.runAll(Work.BULK, served, _ -> 0, shard -> Async.of(drop(shard)))
         .always(
             () -> {
               List<ServedShard> left = served.stream().filter(shards::containsKey).toList();

@@ -10,6 +10,7 @@ import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.DecidedWrite;
@@ -79,29 +80,33 @@ record Decisions(
             .setRestore(configuration.getRestore().getSince())
             .setApply(decided.getTicket())
             .build();
-    var told = new ArrayList<Async<Done>>();
+    // Each object was at the decider's seat when the write was made.
+    var told = new ArrayList<Async<Head>>();
     for (ObjectRef other : decided.getOthersList()) {
       configuration.getClassesList().stream()
           .filter(type -> type.getName().equals(other.getClassName()))
           .map(ObjectClass::getTable)
           .filter(table -> !configuration.getRestore().getWholeTablesList().contains(table))
-          .forEach(table -> told.add(tell(table, seat, other.getId(), 0, apply)));
+          .forEach(table -> told.add(askAlongTrail(table, seat, other.getId(), 0, apply)));
     }
     return Async.all(told);
   }
 
-  /** The object was at the decider's seat when the write was made. */
-  private Async<Done> tell(int table, int seat, String id, long generation, Rewrite apply) {
+  Async<ClusterAnswer> ask(int table, int seat, String id, Rewrite rewrite) {
     return rpc.askHolder(
-            ClusterRpc.request(table, seat, id)
-                .setPriority(ClusterRequest.Priority.SWEEP)
-                .setRewrite(apply))
+        ClusterRpc.request(table, seat, id)
+            .setPriority(ClusterRequest.Priority.SWEEP)
+            .setRewrite(rewrite));
+  }
+
+  /** Asks each seat on an object's trail, from one whose record must be later than a generation. */
+  Async<Head> askAlongTrail(int table, int seat, String id, long generation, Rewrite question) {
+    return ask(table, seat, id, question)
+        .map(ClusterAnswer::getHead)
         .then(
-            answer -> {
-              Head head = answer.getHead();
-              return head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
-                  ? tell(table, head.getMovedTo(), id, head.getGeneration(), apply)
-                  : Async.DONE;
-            });
+            head ->
+                head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
+                    ? askAlongTrail(table, head.getMovedTo(), id, head.getGeneration(), question)
+                    : Async.of(head));
   }
 }

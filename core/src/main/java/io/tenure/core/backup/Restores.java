@@ -19,7 +19,6 @@ import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Restore;
 import io.tenure.core.wire.SavedObject;
 import io.tenure.core.wire.Seat;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.ErrorCode;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,6 @@ public final class Restores {
       Rewriter rewriter,
       Clearer clearer) {
     this.work = work;
-
     this.configView = configView;
     this.rpc = rpc;
     this.musters = musters;
@@ -359,57 +358,45 @@ public final class Restores {
    */
   public Async<Integer> put(
       long restore, String className, String home, List<SavedObject> objects) {
-    return configView
-        .control()
-        .catchUpWithGroup(restore)
-        .then(
-            caughtUp -> {
+    return step(
+            restore,
+            () -> {
               rewriter.requireLoading(restore);
               int table = configView.objectClass(className).getTable();
               Seat seat = homes().get(home);
               if (seat == null) {
                 throw new Refusal(ErrorCode.NOT_JOINED, "cluster " + home + " has never joined");
               }
-              return new Slices<SavedObject, Boolean>(
-                      work,
-                      Work.BULK,
-                      object -> object.getState().size() + object.getEnvelope().size(),
-                      object -> rewriter.put(restore, table, seat.getId(), object))
-                  .run(objects, WorkScheduler.NO_DEADLINE);
+              return work.runAll(
+                  Work.BULK,
+                  objects,
+                  object -> object.getState().size() + object.getEnvelope().size(),
+                  object -> rewriter.put(restore, table, seat.getId(), object));
             })
-        .then(Async::all)
-        .map(all -> Collections.frequency(all, false))
-        .recover(Restores::awaitRules);
+        .map(all -> Collections.frequency(all, false));
   }
 
   /** Restores ids that the backup has as lost or deleted. */
   public Async<Done> put(long restore, String className, List<Absence> absences) {
-    return configView
-        .control()
-        .catchUpWithGroup(restore)
-        .then(caughtUp -> configView.control().savers())
-        .then(
-            saves -> {
-              rewriter.requireLoading(restore);
-              ObjectClass type = configView.objectClass(className);
-              int home =
-                  Stream.concat(
-                          Stream.of(configView.seat(configView.ownSeat())),
-                          configView.joined().stream())
-                      .filter(seat -> saves.test(seat, type))
-                      .map(Seat::getId)
-                      .findFirst()
-                      .orElse(configView.ownSeat());
-              return new Slices<Absence, Done>(
-                      work,
-                      Work.BULK,
-                      _ -> 0,
-                      absence -> rewriter.put(restore, type.getTable(), home, absence))
-                  .run(absences, WorkScheduler.NO_DEADLINE);
-            })
-        .then(Async::all)
-        .map(all -> Done.DONE)
-        .recover(Restores::awaitRules);
+    return step(
+        restore,
+        () -> configView.control().savers().then(saves -> put(restore, className, absences, saves)));
+  }
+
+  private Async<Done> put(
+      long restore, String className, List<Absence> absences, BiPredicate<Seat, ObjectClass> saves) {
+    rewriter.requireLoading(restore);
+    ObjectClass type = configView.objectClass(className);
+    Seat own = configView.seat(configView.ownSeat());
+    int home =
+        Stream.concat(Stream.of(own), configView.joined().stream())
+            .filter(seat -> saves.test(seat, type))
+            .findFirst()
+            .orElse(own)
+            .getId();
+    return work.runAll(
+            Work.BULK, absences, _ -> 0, each -> rewriter.put(restore, type.getTable(), home, each))
+        .map(all -> Done.DONE);
   }
 
   /** Only once everything has been put: deletes some of the rest. True if the shard has more. */
@@ -427,11 +414,9 @@ public final class Restores {
 
   private Async<Boolean> sweep(
       long restore, Source source, String className, int shard, boolean forRoom) {
-    return configView
-        .control()
-        .catchUpWithGroup(restore)
-        .then(
-            caughtUp ->
+    return step(
+            restore,
+            () ->
                 rpc.ask(
                     source.seat(),
                     ClusterRequest.newBuilder()
@@ -439,8 +424,7 @@ public final class Restores {
                         .setHash(Source.hashIn(shard, source.shards()))
                         .setForRoom(forRoom)
                         .setClearRest(restore)))
-        .map(ClusterAnswer::getMore)
-        .recover(Restores::awaitRules);
+        .map(ClusterAnswer::getMore);
   }
 
   /** The same for single objects, at every seat that may have a record of them. */
@@ -455,11 +439,7 @@ public final class Restores {
 
   private Async<Done> sweep(long restore, String className, List<String> ids, boolean forRoom) {
     ids.forEach(Refusals::checkId);
-    return configView
-        .control()
-        .catchUpWithGroup(restore)
-        .then(
-            caughtUp -> {
+    return step(restore, () -> {
               int table = configView.objectClass(className).getTable();
               var cleared = new ArrayList<Async<Done>>();
               for (ListChain chain : configView.chains(table)) {
@@ -467,10 +447,8 @@ public final class Restores {
                   cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore, forRoom));
                 }
               }
-              return Async.all(cleared);
-            })
-        .map(all -> Done.DONE)
-        .recover(Restores::awaitRules);
+              return Async.all(cleared).map(all -> Done.DONE);
+            });
   }
 
   /**
@@ -491,6 +469,11 @@ public final class Restores {
     return change(new ConfigChange.EndRestore(), restore, author)
         .then(loaded -> configView.control().catchUpWithGroup(restore + 1))
         .then(caughtUp -> finish(restore, era, author));
+  }
+
+  private <T> Async<T> step(long restore, Supplier<Async<T>> step) {
+    Async<?> caughtUp = configView.control().catchUpWithGroup(restore);
+    return caughtUp.then(_ -> step.get()).recover(Restores::awaitRules);
   }
 
   /**

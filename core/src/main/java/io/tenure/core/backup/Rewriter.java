@@ -49,7 +49,6 @@ final class Rewriter {
       ClusterAnswer.newBuilder().setRestored(RestoreOutcome.RESTORE_KEPT).build();
 
   private final ConfigView configView;
-  private final ClusterRpc rpc;
   private final Decisions decisions;
   private final Directory directory;
   private final Survey survey;
@@ -61,7 +60,6 @@ final class Rewriter {
       Directory directory,
       Survey survey) {
     this.configView = configView;
-    this.rpc = rpc;
     this.decisions = decisions;
     this.directory = directory;
     this.survey = survey;
@@ -147,13 +145,10 @@ final class Rewriter {
     Rewrite rewrite = Rewrite.newBuilder().setRestore(restore).setObject(object).build();
     int first = firstHomeIfMinted(id);
     if (first == 0) {
-      return directory
-          .resolve(Directory.name(table, id), home)
-          .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
-          .map(Rewriter::isPut);
+      return rewriteName(table, home, id, rewrite).map(Rewriter::isPut);
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
-    return endOfTrail(restore, table, first, id, 0)
+    return decisions.askAlongTrail(table, first, id, 0, trace(restore))
         .then(
             end ->
                 Stamps.isErased(end)
@@ -179,7 +174,7 @@ final class Rewriter {
             .setRestore(restore)
             .setErasedMs(Stamps.of(tombstone).getErasedMs())
             .build();
-    return trace(restore, table, first, id)
+    return ask(table, first, id, trace(restore)).map(ClusterAnswer::getHead)
         .then(
             head ->
                 head.getKind() == Head.Kind.MOVED && isRewritten(head)
@@ -189,19 +184,8 @@ final class Rewriter {
         .map(_ -> Done.DONE);
   }
 
-  private Async<Head> endOfTrail(long restore, int table, int seat, String id, long generation) {
-
-    return trace(restore, table, seat, id)
-        .then(
-            head ->
-                head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
-                    ? endOfTrail(restore, table, head.getMovedTo(), id, head.getGeneration())
-                    : Async.of(head));
-  }
-
-  private Async<Head> trace(long restore, int table, int seat, String id) {
-    return ask(table, seat, id, Rewrite.newBuilder().setRestore(restore).setTrace(true).build())
-        .map(ClusterAnswer::getHead);
+  private static Rewrite trace(long restore) {
+    return Rewrite.newBuilder().setRestore(restore).setTrace(true).build();
   }
 
   /** Safe to repeat. Leaves a tombstone where a search for the id ends. */
@@ -215,12 +199,14 @@ final class Rewriter {
             .setPostsAfterMs(absence.getPostsAfterMs())
             .build();
     int first = firstHomeIfMinted(id);
-    return first == 0
-        ? directory
-            .resolve(Directory.name(table, id), home)
-            .then(entry -> follow(table, entry.getFirstHome(), id, rewrite))
-            .map(made -> Done.DONE)
-        : ask(table, first, id, rewrite).map(made -> Done.DONE);
+    return (first == 0 ? rewriteName(table, home, id, rewrite) : ask(table, first, id, rewrite))
+        .map(made -> Done.DONE);
+  }
+
+  private Async<ClusterAnswer> rewriteName(int table, int home, String id, Rewrite rewrite) {
+    return directory
+        .resolve(Directory.name(table, id), home)
+        .then(entry -> follow(table, entry.getFirstHome(), id, rewrite));
   }
 
   /** Leaves a tombstone at a minted id's first home, unless its record has been rewritten. */
@@ -346,10 +332,7 @@ final class Rewriter {
   }
 
   private Async<ClusterAnswer> ask(int table, int seat, String id, Rewrite rewrite) {
-    return rpc.askHolder(
-        ClusterRpc.request(table, seat, id)
-            .setPriority(ClusterRequest.Priority.SWEEP)
-            .setRewrite(rewrite));
+    return decisions.ask(table, seat, id, rewrite);
   }
 
   /** The answer has a head only if that was asked for, or is a pointer to follow. */

@@ -19,7 +19,6 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.RestoreOutcome;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.wire.Contents;
@@ -111,9 +110,12 @@ public final class Importer {
   public Async<List<Async<RestoreOutcome>>> loadDeleted(String className, List<Line> lines) {
 
     var fence = EraFence.begin(configView);
-    return new Slices<Line, RestoreOutcome>(
-            work, Work.BULK, _ -> 0, line -> restorer.restoreDeleted(className, line, fence))
-        .run(lines, WorkScheduler.NO_DEADLINE);
+    return work.startAll(
+        Work.BULK,
+        lines,
+        _ -> 0,
+        WorkScheduler.NO_DEADLINE,
+        line -> restorer.restoreDeleted(className, line, fence));
   }
 
   private boolean isPlain(Line line) {
@@ -128,17 +130,14 @@ public final class Importer {
 
   private Async<List<Async<RestoreOutcome>>> loadRest(
       String className, List<Line> lines, EraFence fence, Map<Line, RestoreOutcome> known) {
-    var slices =
-        new Slices<Line, RestoreOutcome>(
-            work,
+    return work.startAll(
             Work.BULK,
+            lines.stream().filter(line -> !known.containsKey(line)).toList(),
             line -> line.state().size(),
+            WorkScheduler.NO_DEADLINE,
             line ->
                 restorer.restore(
-                    className, line.home(), line.id(), line.version(), line.body(), fence));
-    List<Line> rest = lines.stream().filter(line -> !known.containsKey(line)).toList();
-    return slices
-        .run(rest, WorkScheduler.NO_DEADLINE)
+                    className, line.home(), line.id(), line.version(), line.body(), fence))
         .map(
             started -> {
               Iterator<Async<RestoreOutcome>> alone = started.iterator();

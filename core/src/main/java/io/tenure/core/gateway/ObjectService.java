@@ -20,7 +20,6 @@ import io.tenure.core.handover.Heir;
 import io.tenure.core.handover.Housekeeper;
 import io.tenure.core.handover.Lending;
 import io.tenure.core.handover.LooseEnds;
-import io.tenure.core.handover.Notices;
 import io.tenure.core.handover.Predecessor;
 import io.tenure.core.handover.Recopier;
 import io.tenure.core.history.Feeds;
@@ -49,7 +48,6 @@ import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.OwedWork;
-import io.tenure.core.record.Pace;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.record.Standby;
@@ -160,11 +158,10 @@ public final class ObjectService {
     var shipper = new Shipper(ports.probe(), configView, rpc, directory);
     var bequests = new Bequests(settings, configView, rpc, records, owners, heir, lending);
     var chores = new Chores(configView, bequests, records, shipper);
-    var notices = new Notices(new Pace(ports.scheduler(), work, Work.URGENT), records, owners);
     tally = new HandoverTally(ports.scheduler(), messenger, configView);
     bulkHandover =
         new BulkHandover(
-            ports, settings, work, configView, shards, servedShards, chores, notices, tally);
+ports, settings, work, configView, shards, servedShards, chores, tally);
     housekeeper =
         new Housekeeper(ports.scheduler(), work, configView, shards, servedShards, chores, owed);
 

@@ -123,9 +123,14 @@ public final class Bequests {
     boolean ownersCount =
         key.kind() == Key.Kind.HOME
             && Heir.standingLeftNanos(configView, settings, configView.seat(duty.member())) > 0;
-    return (ownersCount ? records.enter(served, key, this::requireFree) : Async.DONE)
+    return (ownersCount ? requireFree(served, key) : Async.DONE)
         .then(free -> rpc.askHolder(invitation(served, key, duty).setToFetch(bytes)))
         .map(adopted -> Done.DONE);
+  }
+
+  /** An owner is told that its object is wanted. */
+  Async<Done> requireFree(ServedShard served, Key key) {
+    return records.enter(served, key, this::requireFree);
   }
 
   private Async<Done> requireFree(SeatRecord record) {

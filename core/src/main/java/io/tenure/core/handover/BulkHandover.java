@@ -4,7 +4,6 @@ import io.tenure.core.Settings;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ConfigView;
-import io.tenure.core.record.Pace;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.ServedShards;
@@ -15,7 +14,6 @@ import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.work.Agenda;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
@@ -51,11 +49,11 @@ public final class BulkHandover {
   private final Settings settings;
   private final WorkScheduler work;
   private final Pace pace;
+  private final Pace notices;
   private final ConfigView configView;
   private final Shards shards;
   private final ServedShards servedShards;
   private final Chores chores;
-  private final Notices notices;
   private final HandoverTally tally;
   private final Coalesced review;
   private final List<Cohort> cohorts = new ArrayList<>(0);
@@ -87,17 +85,16 @@ public final class BulkHandover {
       Shards shards,
       ServedShards servedShards,
       Chores chores,
-      Notices notices,
       HandoverTally tally) {
     this.ports = ports;
     this.settings = settings;
     this.work = work;
     pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
+    notices = new Pace(ports.scheduler(), work, Work.URGENT);
     this.configView = configView;
     this.shards = shards;
     this.servedShards = servedShards;
     this.chores = chores;
-    this.notices = notices;
     this.tally = tally;
     var terms = new Agenda.Terms(Work.URGENT, SHARDS_AT_ONCE, TICK_NANOS);
     sweeps = new Agenda<>(ports.scheduler(), work, terms, Sweep::run);
@@ -144,8 +141,7 @@ public final class BulkHandover {
   private void takeUp(List<PrimaryHandle> primaries, List<Cohort> news) {
     if (!news.isEmpty()) {
       takingUp++;
-      new Slices<PrimaryHandle, Done>(work, Work.URGENT, _ -> 0, primary -> takeUp(primary, news))
-          .run(primaries, WorkScheduler.NO_DEADLINE)
+      work.runAll(Work.URGENT, primaries, _ -> 0, primary -> takeUp(primary, news))
           .always(
               () -> {
                 takingUp--;
@@ -158,9 +154,7 @@ public final class BulkHandover {
   private Async<Done> takeUp(PrimaryHandle primary, List<Cohort> news) {
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
-        cohort
-            .withOwners()
-            .forEach(duty -> Async.attempt(() -> notices.give(served(primary), duty)));
+        cohort.withOwners().forEach(duty -> Async.attempt(() -> giveNotice(served(primary), duty)));
         if (taken.add(new Task(primary, cohort))) {
           Sweep sweep = unbegun.computeIfAbsent(new Line(primary, cohort.readFrom()), Sweep::new);
           if (sweep.cohorts.isEmpty()) {
@@ -171,6 +165,10 @@ public final class BulkHandover {
       }
     }
     return Async.DONE;
+  }
+
+  private Async<Done> giveNotice(ServedShard served, Duty duty) {
+    return Pass.over(notices, served, chores.giveNotice(served, duty), () -> true);
   }
 
   private void reportIfThrough() {

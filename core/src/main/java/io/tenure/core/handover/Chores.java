@@ -51,6 +51,24 @@ public final class Chores {
     }
   }
 
+  /**
+   * Tells the owners in a retired cluster that their objects are wanted. They have a minute, and the
+   * handover may take longer than that to reach them.
+   */
+  Pass.Chore giveNotice(ServedShard served, Duty duty) {
+    return new Pass.Chore() {
+      @Override
+      public boolean concerns(Scanned record) {
+        return duty.covers(record.key()) && record.head(Head.getDefaultInstance()).getOwned();
+      }
+
+      @Override
+      public Async<Done> run(Key key, int bytes) {
+        return bequests.requireFree(served, key).recover(owned -> Async.DONE);
+      }
+    };
+  }
+
   /** Completes once the record is safe in a later list. */
   Pass.Chore passOn(ServedShard served, List<Cohort> cohorts) {
     return new Pass.Chore() {
@@ -116,13 +134,6 @@ public final class Chores {
         return letGo(served, lot.getFirst().key())
             .then(closed -> served.withFreeKeys(batch -> removeAll(served, batch, lot)));
       }
-
-      @Override
-      public Async<Done> run(Key key, int bytes) {
-        return letGo(served, key)
-            .then(
-                closed -> served.withKeyLock(key.bytes(), () -> removeIfStillGarbage(served, key)));
-      }
     };
   }
 
@@ -151,7 +162,8 @@ public final class Chores {
 
   private Async<Set<String>> removeAll(ServedShard served, KeyBatch batch, List<Scanned> lot) {
     var left = new HashSet<String>();
-    // A list's records are garbage together, and a session that has ended stays so.
+    // A directory slot may have come back to this cluster meanwhile. A list's records are garbage
+    // together, and a session that has ended stays so.
     if (isGarbage(served, lot.getFirst().key())) {
       for (Scanned record : lot) {
         if (batch.take(record.front().key())) {
@@ -162,11 +174,6 @@ public final class Chores {
       }
     }
     return batch.commit().map(removed -> left);
-  }
-
-  /** A directory slot may have come back to this cluster meanwhile. */
-  private Async<Done> removeIfStillGarbage(ServedShard served, Key key) {
-    return isGarbage(served, key) ? served.remove(key.bytes()) : Async.DONE;
   }
 
   private boolean isGarbage(ServedShard served, Key key) {

@@ -11,7 +11,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.OwedWork;
-import io.tenure.core.record.Pace;
+import io.tenure.core.rpc.Delays;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
@@ -176,12 +176,7 @@ public final class Housekeeper {
   }
 
   private Async<Done> scan(Pace pace, ServedShard served, Pass.Chore chore) {
-    var pass = new Pass(pace, served, chore, () -> true);
-    return owed.scan(served, () -> pass.run().then(Housekeeper::requireWhole));
-  }
-
-  private static Async<Done> requireWhole(boolean whole) {
-    return whole ? Async.DONE : Async.refused(Refusals.unavailable("some records are left"));
+    return owed.scan(served, () -> Pass.over(pace, served, chore, () -> true));
   }
 
   private boolean offer(ServedShard served, Scanned record, boolean mayWait) {
@@ -204,12 +199,9 @@ public final class Housekeeper {
 
     @Override
     public Async<Done> run(Key key, int bytes) {
-      if (owed.offer(served, key, served.read(key.bytes(), Head.getDefaultInstance()), true)) {
-        return Async.DONE;
-      }
-      var later = new Async<Done>();
-      scheduler.after(ROOM_POLL_NANOS, () -> Async.attempt(() -> run(key, bytes)).forwardTo(later));
-      return later;
+      return owed.offer(served, key, served.read(key.bytes(), Head.getDefaultInstance()), true)
+          ? Async.DONE
+          : Delays.after(scheduler, ROOM_POLL_NANOS).then(_ -> run(key, bytes));
     }
   }
 }

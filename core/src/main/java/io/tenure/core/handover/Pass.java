@@ -1,7 +1,9 @@
 package io.tenure.core.handover;
 
 import io.tenure.core.record.Key;
-import io.tenure.core.record.Pace;
+import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Refusal;
+import org.jspecify.annotations.Nullable;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
@@ -21,9 +23,9 @@ import java.util.stream.Collectors;
  * each list into lots, and does each lot in one step. What that leaves is done a key at a time. Run
  * again, it goes on with the records whose chores failed.
  */
-final class Pass {
+public final class Pass {
   /** What a pass is for. */
-  interface Chore {
+  public interface Chore {
     default Store.Keys scan(ServedShard served) {
       return served.primary().scan();
     }
@@ -40,7 +42,9 @@ final class Pass {
       return Async.of(lot.stream().map(record -> record.key().id()).collect(Collectors.toSet()));
     }
 
-    Async<?> run(Key key, int bytes);
+    default Async<?> run(Key key, int bytes) {
+      throw Refusals.unavailable("a record is in use");
+    }
   }
 
   /** A step asks for so many at a time, until its slice of the thread is used up. */
@@ -52,8 +56,8 @@ final class Pass {
   /** Likewise for sending a record's key and head. */
   private static final int HEAD_BYTES = 256;
 
-  private static final int BATCH_OF_OBJECTS = 32;
-  private static final int BATCH_OF_NAMES = 128;
+  private static final int BATCH_OF_STATES = 32;
+  private static final int BATCH_OF_HEADS = 128;
 
   /** A host may serve only a few shards, which must fill the link to a distant cluster. */
   private static final int MOST_STEPS_AT_ONCE = 4;
@@ -66,10 +70,11 @@ final class Pass {
   private final Store.Keys scan;
   private final Chore chore;
   private final BooleanSupplier wanted;
-  private final int batch;
+  private final boolean readsBodies;
   private final Lots lots;
   private final ArrayDeque<Scanned> alone = new ArrayDeque<>(0);
   private final List<Scanned> failed = new ArrayList<>();
+  private @Nullable Refusal lastFailure;
   private boolean scanned;
   private int running;
 
@@ -80,7 +85,18 @@ final class Pass {
     this.chore = chore;
     lots = new Lots(this::bytes, pace::lotBytes);
     this.wanted = () -> served.serving() && wanted.getAsBoolean();
-    batch = served.table() == ShardId.DIRECTORY ? BATCH_OF_NAMES : BATCH_OF_OBJECTS;
+    readsBodies = chore.movesStates() && served.table() != ShardId.DIRECTORY;
+  }
+
+  /** Does the chore for every record of the shard, or is refused as one of them was. */
+  public static Async<Done> over(
+      Pace pace, ServedShard served, Chore chore, BooleanSupplier wanted) {
+    var pass = new Pass(pace, served, chore, wanted);
+    return pass.run().then(whole -> whole ? Async.DONE : Async.refused(pass.whyLeft()));
+  }
+
+  private Refusal whyLeft() {
+    return lastFailure == null ? Refusals.unavailable("the sweep was called off") : lastFailure;
   }
 
   /** True once every record's chore has succeeded. */
@@ -149,7 +165,7 @@ final class Pass {
         Scanned record = Scanned.of(front);
         if (chore.concerns(record)) {
           lots.add(record);
-          if (chore.movesStates() && served.table() != ShardId.DIRECTORY) {
+          if (readsBodies) {
             fetches.add(served.primary().fetch(front.key()));
           }
         }
@@ -169,18 +185,19 @@ final class Pass {
               lot.stream().filter(record -> left.contains(record.key().id())).forEach(alone::add);
               return left.size() < lot.size() ? Async.of(advanced()) : Async.DONE;
             },
-            refusal -> putOff(lot));
+            refusal -> putOff(lot, refusal));
   }
 
   private Async<List<Done>> runSomeAlone() {
     var started = new ArrayList<Async<Done>>();
+    int batch = readsBodies ? BATCH_OF_STATES : BATCH_OF_HEADS;
     int bytes = 0;
     while (!alone.isEmpty() && started.size() < batch && bytes < Pace.STEP_BYTES) {
       Scanned record = alone.remove();
       bytes += bytes(record);
       started.add(
           Async.attempt(() -> chore.run(record.key(), bytes(record)).map(done -> advanced()))
-              .recover(refusal -> putOff(List.of(record))));
+              .recover(refusal -> putOff(List.of(record), refusal)));
     }
     pace.moved(bytes);
     return Async.all(started);
@@ -195,7 +212,8 @@ final class Pass {
     return chore.movesStates() ? HEAD_BYTES + record.front().bytes() : 0;
   }
 
-  private Async<Done> putOff(List<Scanned> records) {
+  private Async<Done> putOff(List<Scanned> records, Refusal why) {
+    lastFailure = why;
     failed.addAll(records);
     return Async.DONE;
   }

@@ -88,12 +88,8 @@ public final class Recopier {
 
   /** The turn stores that one standby has the change, if one does. */
   private void noteMiss(Missed record) {
-    remember(record);
-    var _ = Async.attempt(() -> records.enter(record.served(), record.key(), _ -> Async.DONE));
-  }
-
-  private void remember(Missed record) {
     copying.owe(record.served(), record.key(), DELAY_NANOS);
+    var _ = Async.attempt(() -> records.enter(record.served(), record.key(), _ -> Async.DONE));
   }
 
   private KeeperList currentList(Missed record) {
@@ -117,17 +113,18 @@ public final class Recopier {
               }
               ports.probe().count("record_copied_again");
               return Custody.secureIfShort(turn)
-                  .map(secure -> turn.copyAgain().then(_ -> clear(record, head)));
+                  .map(secure -> turn.copyAgain().map(_ -> clearSoon(record, head)));
             })
         .then(sent -> sent);
   }
 
-  private void clearSoon(Missed record, Head change) {
+  private Done clearSoon(Missed record, Head change) {
     Copied last = copied.get(record);
     if (last == null || Standby.COPY_ORDER.compare(last.change(), change) < 0) {
       copied.putLast(record, new Copied(change, ports.scheduler().nowNanos()));
       nextClearing.request();
     }
+    return Done.DONE;
   }
 
   private void clearAll() {
@@ -161,29 +158,14 @@ public final class Recopier {
                           }));
               return batch.commitPatiently();
             });
-    left.whenDone(
-        ids -> clearAlone(served, changes, ids::contains),
-        _ -> clearAlone(served, changes, _ -> true));
-  }
-
-  private void clearAlone(ServedShard served, Map<Key, Head> changes, Predicate<String> ids) {
-    changes.forEach(
-        (key, change) -> {
-          if (served.serving() && ids.test(key.id())) {
-            var record = new Missed(served, key);
-            clear(record, change).whenDone(_ -> {}, _ -> remember(record));
-          }
-        });
-  }
-
-  private Async<Done> clear(Missed record, Head change) {
-    return Async.attempt(
+    left.always(
         () ->
-            records.enter(
-                record.served(),
-                record.key(),
-                turn ->
-                    isNoted(turn, change) ? turn.changeAtHome(cleared(turn.head())) : Async.DONE));
+            changes.forEach(
+                (key, change) -> {
+                  if (served.serving() && (!left.succeeded() || left.now().contains(key.id()))) {
+                    clearSoon(new Missed(served, key), change);
+                  }
+                }));
   }
 
   /** A later change has its own copies. */

@@ -7,7 +7,6 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterOutcome;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.ClusterRequestOrBuilder;
-import io.tenure.core.work.Slices;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Ids;
@@ -105,20 +104,18 @@ final class Bundles {
     long cameNanos = scheduler.nowNanos();
     var gatheredBytes = new AtomicLong();
     ClusterRequest first = requests.getFirst();
-    var slices =
-        new Slices<ClusterRequest, ClusterOutcome>(
-            work,
+    return work.startAll(
             kindOf(bundle),
+            requests,
             Bundles::weight,
+            TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2),
             request ->
                 isFor(served, request)
                     ? Refusals.outcome(() -> handler.apply(request))
                         .map(
                             outcome ->
                                 request.equals(first) ? outcome : ifRoom(outcome, gatheredBytes))
-                    : Async.of(ClusterOutcome.getDefaultInstance()));
-    return slices
-        .run(requests, TimeUnit.MILLISECONDS.toNanos(bundle.getTimeoutMs() / 2))
+                    : Async.of(ClusterOutcome.getDefaultInstance()))
         .then(
             started -> {
               boolean queued = scheduler.nowNanos() - cameNanos > QUEUED_NANOS;

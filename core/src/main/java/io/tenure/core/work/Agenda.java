@@ -29,9 +29,6 @@ public final class Agenda<K> {
   /** Tasks that fall due so close together start together, and share their commits. */
   private static final long GRAIN_NANOS = MILLISECONDS.toNanos(5);
 
-  /** What a task's messages and commit cost later, as so many bytes of state. */
-  private static final int TASK_BYTES = 2 << 10;
-
   /** How a task runs. {@code longestPauseNanos} is between two tries of one that keeps failing. */
   public record Terms(Work kind, int mostAtOnce, long longestPauseNanos) {}
 
@@ -145,7 +142,7 @@ public final class Agenda<K> {
         && !byDue.isEmpty()
         && byDue.first().dueNanos() <= now()) {
       start(byDue.first());
-      if (!work.moved(TASK_BYTES)) {
+      if (!work.moved(WorkScheduler.ITEM_BYTES)) {
         break;
       }
     }

@@ -4,6 +4,13 @@ import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import static java.util.Collections.nCopies;
+import io.tenure.core.rpc.Done;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -16,6 +23,9 @@ import java.util.function.Supplier;
 public final class WorkScheduler {
   /** In place of a patience, for a step of this host's own that nobody would give up on. */
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** What an item's commit costs later, here and at its backups, as so many bytes of state. */
+  static final long ITEM_BYTES = 2 << 10;
 
   private final Scheduler scheduler;
   private final Lag lag;
@@ -55,6 +65,46 @@ public final class WorkScheduler {
   /** A background step of this host's own, which waits for as long as it takes. */
   public <T> Async<T> run(Work kind, Supplier<Async<T>> step) {
     return background.run(kind, 0, NO_DEADLINE, step);
+  }
+
+  /** Starts each item as background work of this host's own, and gives all their values. */
+  public <I, T> Async<List<T>> runAll(
+      Work kind, List<I> items, ToIntFunction<I> bytes, Function<I, Async<T>> start) {
+    return startAll(kind, items, bytes, NO_DEADLINE, start).then(Async::all);
+  }
+
+  /**
+   * Starts as many items in each slice as fit. Gives their outcomes, in order, once all have begun.
+   *
+   * @param patienceNanos how long a slice may wait; the items that are left are then refused
+   */
+  public <I, T> Async<List<Async<T>>> startAll(
+      Work kind,
+      List<I> items,
+      ToIntFunction<I> bytes,
+      long patienceNanos,
+      Function<I, Async<T>> start) {
+    var outcomes = new ArrayList<Async<T>>(items.size());
+    Supplier<Async<Done>> slice =
+        () -> {
+          I item;
+          do {
+            I next = item = items.get(outcomes.size());
+            outcomes.add(Async.attempt(() -> start.apply(next)));
+          } while (moved(ITEM_BYTES + bytes.applyAsInt(item)) && outcomes.size() < items.size());
+          return Async.DONE;
+        };
+    return runWhile(() -> outcomes.size() < items.size(), () -> run(kind, 0, patienceNanos, slice))
+        .recover(
+            refusal -> {
+              outcomes.addAll(nCopies(items.size() - outcomes.size(), Async.refused(refusal)));
+              return Async.DONE;
+            })
+        .map(_ -> outcomes);
+  }
+
+  private static Async<Done> runWhile(BooleanSupplier more, Supplier<Async<Done>> step) {
+    return more.getAsBoolean() ? step.get().then(_ -> runWhile(more, step)) : Async.DONE;
   }
 
   /** Inside a background step: it has handled so many more bytes. Returns whether it may go on. */

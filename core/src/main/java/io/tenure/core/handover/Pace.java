@@ -1,4 +1,4 @@
-package io.tenure.core.record;
+package io.tenure.core.handover;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  */
 public final class Pace {
   /** A step that moves more state than this counts as several. */
-  public static final int STEP_BYTES = 128 << 10;
+  static final int STEP_BYTES = 128 << 10;
 
   private static final int FEWEST = 2;
   private static final int AT_FIRST = 8;
@@ -42,12 +42,12 @@ public final class Pace {
   }
 
   /** The class of the steps that have yet to ask for the thread. */
-  public void setKind(Work kind) {
+  void setKind(Work kind) {
     this.kind = kind;
   }
 
   /** Runs a step in its turn. Each caller has a few waiting at most. */
-  public <T> Async<T> inTurn(Supplier<Async<T>> step) {
+  <T> Async<T> inTurn(Supplier<Async<T>> step) {
     var result = new Async<T>();
     waiting.add(() -> work.run(kind, () -> start(step)).forwardTo(result));
     startNext();
@@ -55,22 +55,22 @@ public final class Pace {
   }
 
   /** Inside a step: pays for the state that it moves. Returns whether the step may go on. */
-  public boolean moved(long bytes) {
+  boolean moved(long bytes) {
     stepBytes += bytes;
     return work.moved(bytes);
   }
 
   /** How much state a step should gather. */
-  public int lotBytes() {
+  int lotBytes() {
     return work.stepBytes(kind);
   }
 
   /** Something that a step set out to do is done for good. A step may end with nothing done. */
-  public void advanced() {
+  void advanced() {
     advances++;
   }
 
-  public long advances() {
+  long advances() {
     return advances;
   }
 
