@@ -156,16 +156,13 @@ final class Background {
 
   /** What the class gets however few gaps there are. */
   double share(Work kind) {
-    return switch (kind.manner) {
-      case CALL, FIRM -> kind.share;
-      case PRESSING -> Math.min(kind.share, headroom.spare());
-      case GENTLE -> Math.min(kind.share, headroom.unfelt());
-    };
+    double room = kind.manner == Work.Manner.GENTLE ? headroom.unfelt() : headroom.spare();
+    return Math.clamp(room, kind.floor, kind.share);
   }
 
-  /** Whether the class has work, and clients leave it little more than the least share. */
+  /** Whether the class has work, and clients leave it little more than its floor. */
   boolean isHeldBack(Work kind) {
-    return !laneOf(kind).jobs.isEmpty() && hasClients() && share(kind) < 3 * Headroom.LEAST;
+    return !laneOf(kind).jobs.isEmpty() && hasClients() && share(kind) < kind.floor + 2 * Headroom.LEAST;
   }
 
   void charge(Work kind, long nanos) {

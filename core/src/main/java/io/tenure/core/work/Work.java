@@ -12,15 +12,15 @@ public enum Work {
   /** Getting ready for a claim that may come. Nobody waits for it, so it is shed first. */
   PREFETCH(Manner.CALL),
   /** What cannot wait for a quiet moment: a shard's last copy, space that is running out. */
-  URGENT(Manner.FIRM, 0.25),
+  URGENT(Manner.PRESSING, 0.25, 0.25),
   /** Handing changes to an archiver. The later that is, the more of them must be copied. */
-  FEED(Manner.FIRM, 0.4),
+  FEED(Manner.PRESSING, 0.4, 0.4),
   /** Copying for a shard that lacks a sound copy. */
-  REFILL(Manner.PRESSING, Headroom.MOST_SPARE),
+  REFILL(Manner.PRESSING, 0.04, Headroom.MOST_SPARE),
   /** Finishing what calls have left behind. It must keep up with them. */
   OWED(Manner.PRESSING, 0.04),
   /** Keeping replicas in order: copying for balance or a drain, and compaction. */
-  REPAIR(Manner.GENTLE, 0.5),
+  REPAIR(Manner.GENTLE, 0.04, 0.5),
   /** Moving records and directory entries between clusters. */
   HANDOVER(Manner.GENTLE, 0.5),
   /** Moving objects into or out of the group. */
@@ -34,15 +34,17 @@ public enum Work {
   enum Manner {
     /** It is theirs. */
     CALL,
-    /** The gaps that they leave, and its share even if they must be refused for it. */
-    FIRM,
-    /** The gaps, and as much of its share as is {@linkplain Headroom spare}. */
+    /** The gaps that they leave, and as much of its share as is {@linkplain Headroom spare}. */
     PRESSING,
     /** Only as much of its share as is {@linkplain Headroom unfelt}. */
     GENTLE
   }
 
   final Manner manner;
+
+  /** What it gets even if calls must be refused for it. */
+  final double floor;
+
   final double share;
 
   Work(Manner manner) {
@@ -50,7 +52,12 @@ public enum Work {
   }
 
   Work(Manner manner, double share) {
+    this(manner, Headroom.LEAST, share);
+  }
+
+  Work(Manner manner, double floor, double share) {
     this.manner = manner;
+    this.floor = floor;
     this.share = share;
   }
 

@@ -57,8 +57,9 @@ class WorkSchedulerTest {
 
   @Test
   void whileClientsAreTurnedAwayALastCopyKeepsAQuarterAndAllOtherWorkStillAdvances() {
-    List<Work> others = List.of(Work.REFILL, Work.HANDOVER, Work.BULK);
+    List<Work> others = List.of(Work.HANDOVER, Work.BULK);
     others.forEach(this::keepBusy);
+    keepBusy(Work.REFILL);
     keepBusy(Work.URGENT);
     thread.every(SECOND, work::noteClaim);
     thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
@@ -66,6 +67,7 @@ class WorkSchedulerTest {
 
     assertThat(shareAfter(5, Work.URGENT)).isCloseTo(0.2, within(0.05));
     assertThat(others).map(this::share).allMatch(share -> share > 0.005 && share < 0.012);
+    assertThat(share(Work.REFILL)).isBetween(0.025, 0.045);
     assertThat(work.isHeldBack(Work.REFILL)).isTrue();
   }
 

@@ -32,8 +32,7 @@ class CopyingUnderLoadTest extends OnSpareHosts {
     long atEase = nanosToCopy(d, List.of());
     long pressed = nanosToCopy(e, source ? List.of(a, b, d) : List.of(e));
 
-    // It has a hundredth of the thread, in place of half.
-    assertThat(pressed).isBetween(3 * atEase, 50 * atEase);
+    assertThat(pressed).isBetween(3 * atEase, 15 * atEase);
   }
 
   @Test
