@@ -11,11 +11,11 @@ from dataclasses import replace
 from pathlib import Path
 from statistics import median
 
-from causes import restrain_compilers
+from causes import hosts_of, restrain_compilers
 
 from suite.api import ask
 from suite.bench import ROOT, Bench, Json, run
-from suite.lab import Lab, group, pin
+from suite.lab import Lab, pin
 from suite.load import Report, offering
 from suite.machine import Machine
 from suite.sections.repair import _backlog, _lose_rack
@@ -45,7 +45,7 @@ def play(lab: Lab, data: Json, phases: list[Phase]) -> None:
             slowness = {"lateMs": 0, "diskMs": 0, "stallMs": 0, "everyMs": 1000, "speed": speed}
             for host in hosts:
                 ask(host, "/v1/lab/slow", slowness)
-            if word == "idle":
+            if word.startswith("idle"):
                 restrain_compilers(lab, word)
             if word == "repair":
                 ask(hosts[0], "/v1/repair/resume", {})
@@ -70,7 +70,8 @@ def show(report: Report, start: float, played: Phase) -> None:
         f"(least {min(each['served'] for each in points)})",
         f"refused {sum(each['refused'] for each in points)} until {max(refusing, default=0)} s",
         f"p99 {median(p99s):.0f}/{max(p99s):.0f}",
-        f"write max {max(each['writeMaxMs'] for each in points):.0f}",
+        "write max",
+        "/".join(f"{each['writeMaxMs']:.0f}" for each in points),
         f"lag {max(each['lagP99Ms'] for each in points):.0f}",
     )
 
@@ -80,17 +81,17 @@ def main() -> None:
     add = parser.add_argument
     add("phases", nargs="+", type=phase, help="SECONDS:RATE[:repair, :idle or :speed=0.2]")
     add("--objects", type=int, default=400_000)
-    add("--tree", type=Path, default=ROOT, help="measure another checkout's product")
+    add("--tree", type=Path, default=ROOT, help="measure another checkout's hosts")
     add("--dir", default="/dev/shm")
     options = parser.parse_args()
     os.environ["JAVA_HOME"] = java_home = run([ROOT / "bin/find-jdk"]).strip()
     scratch = Path(tempfile.mkdtemp(prefix="tenure-busy-", dir=options.dir))
-    bench = Bench(options.tree.resolve(), scratch, True, Machine.here(), Path(java_home))
+    bench = Bench(ROOT, scratch, True, Machine.here(), Path(java_home))
     repairs = any(word == "repair" for _, _, word in options.phases)
     data: Json = {"objects": options.objects, "state-median": "192B"}
     data |= {f"{kind}-share": 0 for kind in ("resident", "shared", "take-over")}
     topology = {"clusters": {"use": {"hosts": 3 + repairs, "racks": 3 + repairs}}, "shards": 128}
-    with group(bench, topology) as lab:
+    with hosts_of(options.tree, bench, topology) as lab:
         lab.command("load", bench.new_file("workload", data), "--import")
         if repairs:
             ask(lab.hosts()[0], "/v1/repair/pause", {})

@@ -11,8 +11,9 @@ import tempfile
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -37,7 +38,8 @@ from suite.sections.costs import STATE_BYTES, objects_file
 
 WARMUP = 25
 STEADY = 12
-KINDS = {"core": "core", "disk": "disk", "C1 C": "jit", "C2 C": "jit", "GC T": "gc", "G1 C": "gc"}
+KINDS = {"core": "core", "disk": "disk", "C1 C": "c1", "C2 C": "c2", "GC T": "gc", "G1 C": "gc"}
+JIT = ("c1", "c2")
 
 
 def threads(pid: int) -> list[tuple[int, str]]:
@@ -71,7 +73,8 @@ class Sampler(threading.Thread):
                         ran, waited = int(words[0]), int(words[1])
                         before = last.get(task, (ran, waited))
                         last[task] = (ran, waited)
-                        for key in ("all", f"{role} {kind}", *([kind] if role != "load" else [])):
+                        kinds = [kind, *(["jit"] if kind in JIT else [])] if role != "load" else []
+                        for key in ("all", f"{role} {kind}", *kinds):
                             spent[key] += ran - before[0]
                             spent[f"{key} wait"] += waited - before[1]
                 except OSError:
@@ -101,10 +104,33 @@ def restrain_compilers(lab: Lab, how: str) -> None:
     own = len(cores) // 4
     for host in lab.hosts():
         for task, kind in threads(host.pid):
-            if how == "idle" and kind == "jit":
+            if (how == "idle" and kind in JIT) or (how == "idle2" and kind == "c2"):
                 os.sched_setscheduler(task, os.SCHED_IDLE, os.sched_param(0))
             elif how == "apart":
-                os.sched_setaffinity(task, cores[:own] if kind == "jit" else cores[own:])
+                os.sched_setaffinity(task, cores[:own] if kind in JIT else cores[own:])
+
+
+@contextmanager
+def hosts_of(tree: Path, bench: Bench, topology: Json, java: str = "") -> Iterator[Lab]:
+    """Another checkout's hosts, with this one's commands and load, so that the figures compare."""
+    with group(replace(bench, tree=tree.resolve()), topology, java) as lab:
+        yield replace(lab, bench=bench)
+
+
+def keep_cold(lab: Lab) -> None:
+    """As if the page cache held only what a second brings. The hosts' mapped pages stay."""
+    folders = [host.data for host in lab.hosts()]
+    while True:
+        for file in (file for folder in folders for file in folder.rglob("*")):
+            with suppress(OSError), file.open("rb") as opened:
+                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        time.sleep(1)
+
+
+def compiling(sampler: Sampler, since: int) -> str:
+    """Core-seconds in the six seconds from then."""
+    spent = sum((sampler.seconds.get(since + at, Counter()) for at in range(6)), Counter[str]())
+    return " ".join(f"{kind} {spent[kind] / 1e9:.1f}" for kind in (*JIT, "core", "core wait"))
 
 
 def act(lab: Lab, event: str) -> None:
@@ -117,8 +143,10 @@ def act(lab: Lab, event: str) -> None:
     elif event in ("cut", "freeze"):
         others = [",".join([*STAYING, SPARE])] if event == "cut" else []
         lab.control(event, RETIRED, *others)
-    elif event in ("idle", "apart"):
+    elif event in ("idle", "idle2", "apart"):
         restrain_compilers(lab, event)
+    elif event == "cold":
+        threading.Thread(target=keep_cold, args=(lab,), daemon=True).start()
     elif event == "command":
         lab.control("heal")
 
@@ -212,9 +240,11 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         "classes": classes(replicas=options.hosts),
     }
     java = f"-Xlog:safepoint:file={bench.scratch}/pauses-%p:timemillis {options.java}"
-    with group(bench, topology, java) as lab, ExitStack() as stack:
+    with hosts_of(options.tree, bench, topology, java) as lab, ExitStack() as stack:
         store(lab, RETIRED, options.stored, STATE_BYTES)
         store(lab, JOINED[0], options.names, 0)
+        for cluster in STAYING:
+            store(lab, cluster, options.others, STATE_BYTES)
         load, *others = loads(lab, stack, options)
         roles = {HEIR: "heir", RETIRED: "gone", SPARE: "spare"}
         pids = {host.pid: roles.get(host.cluster, "rest") for host in lab.hosts()}
@@ -232,6 +262,7 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         if any(each.process.wait() for each in [load, *others]):
             raise Failed(f"a load failed; see {bench.scratch}")
         sampler.stopped = True
+        print(f"hosts' CPU in all: {lab.cpu_seconds():.0f} s")
         stalls = longest_stalls(lab)
     run(bench.tenure("check", *(each.folder / "history.jsonl" for each in [load, *others])))
     rest = [cluster for cluster in STAYING if cluster != HEIR]
@@ -243,6 +274,7 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         if until > since:
             worst = [each.worst_5s(start + since, start + until) for each in reports]
             print(event, *(f"{w / s:.2f}" for w, s in zip(worst, steady, strict=True)), end="; ")
+            print(f"{worst[0]:.1f} ms;", compiling(sampler, start + since))
     print("inherited a second:", *inherited)
     columns = ["all", "jit", "core", "heir core", "load other", "core wait"]
     print(f"second, p99 of heir, rest | tenths of a core: {', '.join(columns)} | pause, turn, sync")
@@ -275,16 +307,17 @@ def main() -> None:
     add("--objects", type=int, default=60_000)
     add("--shards", type=int, default=1_024)
     add("--stored", type=int, default=0, help="idle objects in the cluster that is retired")
+    add("--others", type=int, default=0, help="and in each cluster that stays")
     add("--names", type=int, default=0, help="empty ones elsewhere, for their directory entries")
     add("--profile", action="store_true", help="sample the last event into target/profile")
     add("--every", type=int, default=1, help="after 30 s, show one second in so many")
-    add("--tree", type=Path, default=ROOT, help="measure another checkout's product")
+    add("--tree", type=Path, default=ROOT, help="measure another checkout's hosts")
     add("--dir", default="/var/tmp")
     add("--keep", action="store_true", help="leave the logs")
     options = parser.parse_args()
     os.environ["JAVA_HOME"] = java_home = run([ROOT / "bin/find-jdk"]).strip()
     scratch = Path(tempfile.mkdtemp(prefix="tenure-causes-", dir=options.dir))
-    play(Bench(options.tree.resolve(), scratch, True, Machine.here(), Path(java_home)), options)
+    play(Bench(ROOT, scratch, True, Machine.here(), Path(java_home)), options)
     if not options.keep:
         shutil.rmtree(scratch)
 

@@ -1,29 +1,26 @@
 package io.tenure.core.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.handover.Pace;
+import io.tenure.core.handover.Pass;
 import io.tenure.core.move.Survey;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
+import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
-import java.util.ArrayList;
-import io.tenure.core.handover.Pace;
-import io.tenure.core.handover.Pass;
-import io.tenure.core.port.Scheduler;
-import io.tenure.core.record.Scanned;
 import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A restore's second half: sweeps a shard for what was not rewritten, and so is not to exist. */

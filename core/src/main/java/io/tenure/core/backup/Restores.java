@@ -380,11 +380,15 @@ public final class Restores {
   public Async<Done> put(long restore, String className, List<Absence> absences) {
     return step(
         restore,
-        () -> configView.control().savers().then(saves -> put(restore, className, absences, saves)));
+        () ->
+            configView.control().savers().then(saves -> put(restore, className, absences, saves)));
   }
 
   private Async<Done> put(
-      long restore, String className, List<Absence> absences, BiPredicate<Seat, ObjectClass> saves) {
+      long restore,
+      String className,
+      List<Absence> absences,
+      BiPredicate<Seat, ObjectClass> saves) {
     rewriter.requireLoading(restore);
     ObjectClass type = configView.objectClass(className);
     Seat own = configView.seat(configView.ownSeat());
@@ -439,16 +443,18 @@ public final class Restores {
 
   private Async<Done> sweep(long restore, String className, List<String> ids, boolean forRoom) {
     ids.forEach(Refusals::checkId);
-    return step(restore, () -> {
-              int table = configView.objectClass(className).getTable();
-              var cleared = new ArrayList<Async<Done>>();
-              for (ListChain chain : configView.chains(table)) {
-                for (String id : ids) {
-                  cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore, forRoom));
-                }
-              }
-              return Async.all(cleared).map(all -> Done.DONE);
-            });
+    return step(
+        restore,
+        () -> {
+          int table = configView.objectClass(className).getTable();
+          var cleared = new ArrayList<Async<Done>>();
+          for (ListChain chain : configView.chains(table)) {
+            for (String id : ids) {
+              cleared.add(clearer.clearAt(table, chain.getSubject(), id, restore, forRoom));
+            }
+          }
+          return Async.all(cleared).map(all -> Done.DONE);
+        });
   }
 
   /**

@@ -148,7 +148,8 @@ final class Rewriter {
       return rewriteName(table, home, id, rewrite).map(Rewriter::isPut);
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
-    return decisions.askAlongTrail(table, first, id, 0, trace(restore))
+    return decisions
+        .askAlongTrail(table, first, id, 0, trace(restore))
         .then(
             end ->
                 Stamps.isErased(end)
@@ -174,7 +175,8 @@ final class Rewriter {
             .setRestore(restore)
             .setErasedMs(Stamps.of(tombstone).getErasedMs())
             .build();
-    return ask(table, first, id, trace(restore)).map(ClusterAnswer::getHead)
+    return ask(table, first, id, trace(restore))
+        .map(ClusterAnswer::getHead)
         .then(
             head ->
                 head.getKind() == Head.Kind.MOVED && isRewritten(head)

@@ -58,7 +58,6 @@ import io.tenure.core.transfer.PreparedParts;
 import io.tenure.core.transfer.Transfers;
 import io.tenure.core.view.Control;
 import io.tenure.core.view.Views;
-import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.util.List;
 
@@ -160,8 +159,7 @@ public final class ObjectService {
     var chores = new Chores(configView, bequests, records, shipper);
     tally = new HandoverTally(ports.scheduler(), messenger, configView);
     bulkHandover =
-        new BulkHandover(
-ports, settings, work, configView, shards, servedShards, chores, tally);
+        new BulkHandover(ports, settings, work, configView, shards, servedShards, chores, tally);
     housekeeper =
         new Housekeeper(ports.scheduler(), work, configView, shards, servedShards, chores, owed);
 

@@ -52,8 +52,8 @@ public final class Chores {
   }
 
   /**
-   * Tells the owners in a retired cluster that their objects are wanted. They have a minute, and the
-   * handover may take longer than that to reach them.
+   * Tells the owners in a retired cluster that their objects are wanted. They have a minute, and
+   * the handover may take longer than that to reach them.
    */
   Pass.Chore giveNotice(ServedShard served, Duty duty) {
     return new Pass.Chore() {

@@ -2,12 +2,11 @@ package io.tenure.core.handover;
 
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
-import io.tenure.core.rpc.Refusal;
-import org.jspecify.annotations.Nullable;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.ServedShard;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.store.Store;
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does a chore for the records of a shard, at the host's {@link Pace}. It gathers the records of

@@ -162,7 +162,9 @@ final class Background {
 
   /** Whether the class has work, and clients leave it little more than its floor. */
   boolean isHeldBack(Work kind) {
-    return !laneOf(kind).jobs.isEmpty() && hasClients() && share(kind) < kind.floor + 2 * Headroom.LEAST;
+    return !laneOf(kind).jobs.isEmpty()
+        && hasClients()
+        && share(kind) < kind.floor + 2 * Headroom.LEAST;
   }
 
   void charge(Work kind, long nanos) {

@@ -1,18 +1,19 @@
 package io.tenure.core.work;
 
+import static java.util.Collections.nCopies;
+
 import io.tenure.core.port.Probe;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Refusal;
-import static java.util.Collections.nCopies;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Decides when each piece of a host's work starts, or that it does not.
