@@ -88,11 +88,12 @@ public final class WorkScheduler {
     var outcomes = new ArrayList<Async<T>>(items.size());
     Supplier<Async<Done>> slice =
         () -> {
-          I item;
-          do {
-            I next = item = items.get(outcomes.size());
-            outcomes.add(Async.attempt(() -> start.apply(next)));
-          } while (moved(ITEM_BYTES + bytes.applyAsInt(item)) && outcomes.size() < items.size());
+          for (I item : items.subList(outcomes.size(), items.size())) {
+            outcomes.add(Async.attempt(() -> start.apply(item)));
+            if (!moved(ITEM_BYTES + bytes.applyAsInt(item))) {
+              break;
+            }
+          }
           return Async.DONE;
         };
     return runWhile(() -> outcomes.size() < items.size(), () -> run(kind, 0, patienceNanos, slice))
