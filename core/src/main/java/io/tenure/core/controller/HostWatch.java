@@ -56,9 +56,8 @@ final class HostWatch {
   private final LogPublisher publisher;
   private final RosterMachine roster;
   private final LeaderLink link;
-  private final Graces graces;
+  private final PeerTable peers;
   private final ReleaseFloor floor;
-  private final PathTable paths;
   private final Silences silences;
   private final VoterKeeper voters;
   private final ReachContest contest;
@@ -78,7 +77,7 @@ final class HostWatch {
       LogPublisher publisher,
       RosterMachine roster,
       LeaderLink link,
-      Graces graces,
+      PeerTable peers,
       ReleaseFloor floor,
       PathTable paths,
       Function<RosterCommand, Async<RosterResult>> commit) {
@@ -91,13 +90,12 @@ final class HostWatch {
     this.publisher = publisher;
     this.roster = roster;
     this.link = link;
-    this.graces = graces;
+    this.peers = peers;
     this.floor = floor;
-    this.paths = paths;
     this.commit = commit;
-    silences = new Silences(ports, messenger, roster, graces);
-    voters = new VoterKeeper(ports, consensus, roster, graces, paths, commit);
-    contest = new ReachContest(ports, messenger, consensus, roster, paths);
+    silences = new Silences(ports, messenger, roster, peers);
+    voters = new VoterKeeper(ports, consensus, roster, peers, commit);
+    contest = new ReachContest(ports, messenger, consensus, roster, peers, paths);
     messenger.on(HostBeat.class, Scope.GROUP, this::beat);
     messenger.onDisconnect(this::vacated);
     consensus.onLeadership(this::leadershipChanged);
@@ -110,8 +108,7 @@ final class HostWatch {
 
   private void leadershipChanged() {
     watched.clear();
-    graces.forget();
-    paths.forgetReports();
+    peers.forgetBeats();
     if (consensus.leadingTerm() != 0) {
       silences.begin(link);
       ports.scheduler().soon(this::sweep);
@@ -150,7 +147,7 @@ final class HostWatch {
             .setEra(identity.era())
             .setTerm(consensus.leadingTerm())
             .setIndex(publisher.pushed())
-            .setGraceNanos(graces.commonNanos());
+            .setGraceNanos(peers.commonGraceNanos());
     // A host is admitted only once its disk says which cluster and era it is of.
     if (beat.getEra() == identity.era()) {
       heard(from, beat);
@@ -235,8 +232,7 @@ final class HostWatch {
       }
       seen.gone = false;
       voters.heard(from.name(), beat);
-      paths.heard(from.name(), beat.getBrokenPathsList());
-      graces.heard(from.name(), beat.getGraceNanos());
+      peers.heard(from.name(), beat);
     }
     roster.record(
         from.name(),
@@ -311,7 +307,7 @@ final class HostWatch {
     if (consensus.leadingTerm() == 0) {
       return;
     }
-    graces.review();
+    peers.reviewGrace();
     long soonest = silences.sweep(this::silent);
     for (Roster.Host host : roster.hosts()) {
       if (watch(host.peer().name()).gone) {
@@ -334,7 +330,7 @@ final class HostWatch {
       return;
     }
     List<String> names = consensus.voterNames();
-    long lately = 2 * Timings.BEAT_NANOS + graces.commonNanos();
+    long lately = 2 * Timings.BEAT_NANOS + peers.commonGraceNanos();
     long heard =
         names.stream()
             .filter(name -> name.equals(ports.self().name()) || consensus.hearsVoter(name, lately))

@@ -19,14 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this host knows of its path to each peer, whichever of its threads found that out. Each beat
- * takes it to the leader, whose table so has every host's rows. A sound path has no row.
+ * takes it to the leader, whose {@link PeerTable} so has every host's rows. A sound path has no
+ * row.
  */
 public final class PathTable {
   private static final long PROBE_NANOS = SECONDS.toNanos(1);
@@ -38,17 +38,17 @@ public final class PathTable {
   private final Messenger messenger;
   private final RosterMachine roster;
   private final ReleaseFloor floor;
+  private final PeerTable peers;
   private final Map<Address, Map<Side, BrokenPath>> own = new LinkedHashMap<>();
-  private final Map<String, List<BrokenPath>> reported = new TreeMap<>();
   private Function<Address, Async<Done>> examiner = _ -> Async.DONE;
-  private @Nullable BrokenPaths ofCluster;
 
-  PathTable(Ports ports, Messenger messenger, RosterMachine roster, ReleaseFloor floor) {
+  PathTable(
+      Ports ports, Messenger messenger, RosterMachine roster, ReleaseFloor floor, PeerTable peers) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
     this.floor = floor;
-    roster.onChange(() -> ofCluster = null);
+    this.peers = peers;
     messenger.serve(PathProbe.class, Messenger.Scope.GROUP, (_, probe) -> Async.of(probe));
     messenger.serve(PathQuery.class, Messenger.Scope.CLUSTER, (_, query) -> answer(query));
     // Control's own probes are small, since a large one could stop the link that keeps leases.
@@ -69,18 +69,9 @@ public final class PathTable {
     own.values().removeIf(Map::isEmpty);
   }
 
-  /** On the leader: the paths that are broken between hosts that are up, or from one of those. */
+  /** See {@link PeerTable#brokenPaths}. */
   public BrokenPaths ofCluster() {
-    if (ofCluster == null) {
-      ofCluster =
-          new BrokenPaths(
-              reported.values().stream()
-                  .flatMap(List::stream)
-                  .filter(path -> isUp(path.getFrom()))
-                  .filter(path -> path.getLeavesCluster() || isUp(path.getTo()))
-                  .toList());
-    }
-    return ofCluster;
+    return peers.brokenPaths();
   }
 
   /** The same, after these voters and a few ends of broken paths have all just tried each other. */
@@ -150,18 +141,6 @@ public final class PathTable {
         .toList();
   }
 
-  void heard(String host, List<BrokenPath> report) {
-    List<BrokenPath> last = report.isEmpty() ? reported.remove(host) : reported.put(host, report);
-    if (!report.equals(last == null ? List.of() : last)) {
-      ofCluster = null;
-    }
-  }
-
-  void forgetReports() {
-    reported.clear();
-    ofCluster = null;
-  }
-
   private Async<PathReport> answer(PathQuery query) {
     var report = PathReport.newBuilder();
     return Async.all(
@@ -184,10 +163,5 @@ public final class PathTable {
 
   private Stream<Roster.Host> named(List<String> names) {
     return names.stream().map(roster::host).filter(Objects::nonNull);
-  }
-
-  private boolean isUp(String name) {
-    Roster.Host host = roster.host(name);
-    return host != null && host.up();
   }
 }

@@ -46,6 +46,7 @@ final class ReachContest {
   private final Messenger messenger;
   private final Consensus consensus;
   private final RosterMachine roster;
+  private final PeerTable peers;
   private final PathTable paths;
   private List<String> missed = List.of();
   private long beganNanos;
@@ -57,11 +58,13 @@ final class ReachContest {
       Messenger messenger,
       Consensus consensus,
       RosterMachine roster,
+      PeerTable peers,
       PathTable paths) {
     this.ports = ports;
     this.messenger = messenger;
     this.consensus = consensus;
     this.roster = roster;
+    this.peers = peers;
     this.paths = paths;
     messenger.serve(ReachQuery.class, Messenger.Scope.CLUSTER, (_, query) -> answer(query));
     consensus.onLeadership(this::forget);
@@ -130,7 +133,7 @@ final class ReachContest {
         && consensus.hearsVoter(name, 2 * Timings.BEAT_NANOS)
         && !paths.isNarrow(host)
         && !roster.domains().isDrained(host)
-        && !roster.unfit().contains(name);
+        && !peers.unfit().contains(name);
   }
 
   private Async<Count> ask(Roster.Host voter, ReachQuery query) {

@@ -33,7 +33,8 @@ public final class RelayGroups {
   private static final long MOST_REST_PER_HOST_NANOS = 500_000;
 
   private final String self;
-  private final RosterMachine roster;
+  private final Roster roster;
+  private final PeerTable peers;
 
   private @Nullable Hosts madeFrom;
   private Set<String> madeWithout = Set.of();
@@ -41,7 +42,8 @@ public final class RelayGroups {
   private List<List<Address>> groups = List.of();
   private List<Address> own = List.of();
 
-  RelayGroups(String self, RosterMachine roster) {
+  RelayGroups(String self, Roster roster, PeerTable peers) {
+    this.peers = peers;
     this.self = self;
     this.roster = roster;
   }
@@ -81,10 +83,10 @@ public final class RelayGroups {
   private void refresh() {
     if (roster.frozen().equals(madeFrom)
         && roster.voters().equals(voters)
-        && roster.unfit().equals(madeWithout)) {
+        && peers.unfit().equals(madeWithout)) {
       return;
     }
-    madeWithout = roster.unfit();
+    madeWithout = peers.unfit();
     madeFrom = roster.frozen();
     voters = roster.voters();
     // Those that are down keep their places, so that a loss changes no other group.

@@ -40,7 +40,6 @@ final class RosterMachine
   private List<String> voters = List.of();
 
   private @Nullable String refusal;
-  private Set<String> unfit = Set.of();
   private boolean changed;
 
   RosterMachine(Peer self) {
@@ -260,17 +259,6 @@ final class RosterMachine
 
   void record(String name, DiskReading reading) {
     readings.put(name, reading);
-  }
-
-  /**
-   * See {@link Controller#avoid}. It is no part of the log, and the same object until it changes.
-   */
-  Set<String> unfit() {
-    return unfit;
-  }
-
-  void avoid(Set<String> hosts) {
-    unfit = hosts.equals(unfit) ? unfit : Set.copyOf(hosts);
   }
 
   @Override

@@ -62,7 +62,7 @@ final class Silences {
   private final Ports ports;
   private final Messenger messenger;
   private final Roster roster;
-  private final Graces graces;
+  private final PeerTable peers;
   private final Map<String, Silence> silences = new HashMap<>();
   private final Mistakes mistakes;
   private long begunNanos;
@@ -70,11 +70,11 @@ final class Silences {
   private long sweptNanos;
   private boolean heardSinceSweep;
 
-  Silences(Ports ports, Messenger messenger, Roster roster, Graces graces) {
+  Silences(Ports ports, Messenger messenger, Roster roster, PeerTable peers) {
     this.ports = ports;
     this.messenger = messenger;
     this.roster = roster;
-    this.graces = graces;
+    this.peers = peers;
     mistakes = new Mistakes(ports.scheduler());
   }
 
@@ -159,7 +159,7 @@ final class Silences {
         // While others are still finding a new leader, so may this one be.
         silence.restart(arrivalNanos);
       }
-      long grace = Math.max(patience, graces.beforeDownNanos(name));
+      long grace = Math.max(patience, peers.graceBeforeDownNanos(name));
       long counted =
           now - silence.sinceNanos + silence.countedPausesNanos - silence.restNanos - grace;
       if (counted >= Timings.SILENCE_NANOS) {

@@ -29,8 +29,7 @@ final class VoterKeeper {
   private final Ports ports;
   private final Consensus consensus;
   private final RosterMachine roster;
-  private final Graces graces;
-  private final PathTable paths;
+  private final PeerTable peers;
   private final Function<RosterCommand, Async<RosterResult>> commit;
   private final Map<String, Long> serialsHeld = new HashMap<>();
   private long watchingSinceNanos;
@@ -41,14 +40,12 @@ final class VoterKeeper {
       Ports ports,
       Consensus consensus,
       RosterMachine roster,
-      Graces graces,
-      PathTable paths,
+      PeerTable peers,
       Function<RosterCommand, Async<RosterResult>> commit) {
     this.ports = ports;
     this.consensus = consensus;
     this.roster = roster;
-    this.graces = graces;
-    this.paths = paths;
+    this.peers = peers;
     this.commit = commit;
     watchingSinceNanos = ports.scheduler().nowNanos();
     reviewedNanos = watchingSinceNanos;
@@ -86,7 +83,7 @@ final class VoterKeeper {
     var health = new LinkedHashMap<Voter, VoterPlan.Health>();
     voters.forEach(voter -> health.put(voter, healthOf(voter, now)));
     List<String> names = voters.stream().map(Voter::name).toList();
-    switch (VoterPlan.next(roster.hosts(), health, roster.domains(), paths.ofCluster())) {
+    switch (VoterPlan.next(roster.hosts(), health, roster.domains(), peers.brokenPaths())) {
       case VoterPlan.Add _ when !consensus.mayAdd() -> {}
       case VoterPlan.Add(var candidates) -> {
         Peer host = choose(candidates);
@@ -107,7 +104,7 @@ final class VoterKeeper {
   /** At random, so that one host with a stuck disk does not hold up every attempt. */
   private Peer choose(List<Roster.Host> candidates) {
     List<Roster.Host> fit =
-        candidates.stream().filter(host -> !roster.unfit().contains(host.peer().name())).toList();
+        candidates.stream().filter(host -> !peers.unfit().contains(host.peer().name())).toList();
     List<Roster.Host> best = fit.isEmpty() ? candidates : fit;
     return best.get(ports.random().nextInt(best.size())).peer();
   }
@@ -122,7 +119,7 @@ final class VoterKeeper {
     if (watched > Timings.SILENCE_NANOS && logIsGone(voter)) {
       return VoterPlan.Health.GONE;
     }
-    if (watched > PATIENCE_NANOS + graces.beforeDownNanos(voter.name())) {
+    if (watched > PATIENCE_NANOS + peers.graceBeforeDownNanos(voter.name())) {
       return VoterPlan.Health.DEFUNCT;
     }
     return silence > 2 * Timings.BEAT_NANOS ? VoterPlan.Health.SILENT : VoterPlan.Health.ANSWERING;

@@ -2,7 +2,7 @@
  * A cluster's controller: a Raft group among a few of its hosts, whose committed log every host
  * follows. It keeps the roster itself, and whatever other {@link
  * io.tenure.core.controller.StateMachine}s are registered. {@link
- * io.tenure.core.controller.ClusterController} puts the parts together.
+ * io.tenure.core.controller.Controller} puts the parts together.
  *
  * <p>A command goes through the {@code Forwarder} to the leader's {@code Proposals}, and into
  * {@code raft.Consensus}. Once it is committed, the {@code LogPublisher} sends it to each host's

@@ -47,7 +47,7 @@ final class Abdication {
         well.stream().filter(voter -> !verdicts.demotions().containsKey(voter)).toList();
     List<String> heirs = quick.isEmpty() ? well : quick;
     if (!heirs.isEmpty()) {
-      BrokenPaths paths = controller.paths().ofCluster();
+      BrokenPaths paths = controller.peers().brokenPaths();
       int fewest = heirs.stream().mapToInt(heir -> paths.of(heir).size()).min().orElseThrow();
       List<String> best = heirs.stream().filter(heir -> paths.of(heir).size() == fewest).toList();
       controller.handOver(best.get(ports.random().nextInt(best.size())));

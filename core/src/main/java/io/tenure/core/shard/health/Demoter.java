@@ -3,6 +3,7 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.PeerTable;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.shard.ShardMap;
@@ -24,7 +25,7 @@ final class Demoter {
 
   private final Ports ports;
   private final Controller controller;
-  private final UpHosts upHosts;
+  private final PeerTable peers;
   private final VerdictMachine verdicts;
   private final Scores scores;
   private final ShardMap map;
@@ -32,15 +33,10 @@ final class Demoter {
   private long restsUntilNanos;
 
   Demoter(
-      Ports ports,
-      Controller controller,
-      UpHosts upHosts,
-      VerdictMachine verdicts,
-      Scores scores,
-      ShardMap map) {
+      Ports ports, Controller controller, VerdictMachine verdicts, Scores scores, ShardMap map) {
     this.ports = ports;
     this.controller = controller;
-    this.upHosts = upHosts;
+    peers = controller.peers();
     this.verdicts = verdicts;
     this.scores = scores;
     this.map = map;
@@ -81,13 +77,13 @@ final class Demoter {
   /** Others must be able to take the work on. */
   private boolean mayDemote(String host) {
     return verdicts.of(host) == null
-        && !upHosts.areOverloaded()
-        && (steps(host) > 0 || verdicts.demotions().size() < Math.max(1, upHosts.all().size() / 4));
+        && !peers.areOverloaded()
+        && (steps(host) > 0 || verdicts.demotions().size() < Math.max(1, peers.up().size() / 4));
   }
 
   private void move(String host) {
     int change = change(host);
-    long hosts = Math.max(1, upHosts.all().size());
+    long hosts = Math.max(1, peers.up().size());
     restsUntilNanos =
         ports.scheduler().nowNanos()
             + REST_NANOS * Math.abs(change) * map.states().size() / Scores.STEPS / hosts / hosts;

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.PeerTable;
 import io.tenure.core.controller.Roster;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -52,7 +54,7 @@ public final class Judge {
   private final Roster roster;
   private final Quarantine quarantine;
   private final Prober prober;
-  private final UpHosts upHosts;
+  private final PeerTable peers;
   private final VerdictBudget budget;
   private final Scores scores;
   private final Demoter demoter;
@@ -63,8 +65,8 @@ public final class Judge {
   private final Testimony stuck = new Testimony();
   private final Map<String, Long> quietAtNanos = new HashMap<>();
   private final Map<String, Long> crowdAccusedAtNanos = new HashMap<>();
+  private final Coalesced reviews;
   private long soundDiskUntilNanos;
-  private boolean reviewing;
 
   public Judge(
       Ports ports, Messenger messenger, Controller controller, Roster roster, ShardMapMachine map) {
@@ -73,22 +75,22 @@ public final class Judge {
     this.controller = controller;
     this.roster = roster;
     soundDiskUntilNanos = now();
+    reviews = new Coalesced(ports.scheduler(), Lateness.TICK_NANOS, this::review);
     var shortShards = new ShortShards(ports.scheduler(), map);
-    upHosts = new UpHosts(ports.scheduler(), roster);
-    budget = new VerdictBudget(ports.scheduler(), shortShards, upHosts);
+    peers = controller.peers();
+    budget = new VerdictBudget(ports.scheduler(), shortShards, peers);
     scores = new Scores(ports.scheduler());
     var verdicts = new VerdictMachine(ports.scheduler(), controller, roster, budget);
     prober = new Prober(ports.scheduler(), messenger, roster);
-    quarantine = new Quarantine(ports, controller, roster, upHosts, verdicts, budget, scores);
-    demoter = new Demoter(ports, controller, upHosts, verdicts, scores, map);
-    slowHosts = new SlowHosts(ports, upHosts, quarantine, scores, budget);
+    quarantine = new Quarantine(ports, controller, roster, verdicts, budget, scores);
+    demoter = new Demoter(ports, controller, verdicts, scores, map);
+    slowHosts = new SlowHosts(ports, peers, quarantine, scores, budget);
     slow = slowHosts.testimony;
     hearings =
         new Hearings(
             controller,
             quarantine,
             prober,
-            upHosts,
             budget,
             host -> !quiet.witnesses(host).isEmpty(),
             host ->
@@ -96,7 +98,7 @@ public final class Judge {
 
     new Probation(ports, controller, quarantine, verdicts, budget, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
-    quarantine.onChange(() -> controller.avoid(verdicts.unfit()));
+    quarantine.onChange(() -> peers.avoid(verdicts.unfit()));
     messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
     controller.onLeadership(
         () -> {
@@ -121,7 +123,7 @@ public final class Judge {
       return;
     }
     if (complaint.getOverloaded()) {
-      upHosts.noteOverloaded(witness.name());
+      peers.noteOverloaded(witness.name());
     }
     // A voter keeps these too, for the roll call that it will hold if it is elected.
     for (Roster.Host host : running(complaint.getLateList())) {
@@ -149,7 +151,7 @@ public final class Judge {
         // Otherwise the next review is soon enough, and takes the worst first.
         slowHosts.weigh();
       }
-      if (complaint.getFull() && !upHosts.areOverloaded()) {
+      if (complaint.getFull() && !peers.areOverloaded()) {
         scores.note(witness.name(), 2 * Lookout.OWN_WORD_NANOS);
       }
       demoter.reviewSoon();
@@ -196,14 +198,12 @@ public final class Judge {
   }
 
   private void reviewSoon() {
-    if (!reviewing && !Stream.of(slow, quiet, stuck).allMatch(Testimony::isEmpty)) {
-      reviewing = true;
-      ports.scheduler().after(Lateness.TICK_NANOS, this::review);
+    if (!Stream.of(slow, quiet, stuck).allMatch(Testimony::isEmpty)) {
+      reviews.request();
     }
   }
 
   private void review() {
-    reviewing = false;
     long grace = controller.graceNanos();
     slowHosts.lapse();
     quiet.keep(now() - QUIET_LAPSE_NANOS, quarantine::well, quarantine::well);
@@ -234,7 +234,7 @@ public final class Judge {
         }
       }
     }
-    if (crowdAccusedAtNanos.size() <= (upHosts.all().size() + 2) / 3) {
+    if (crowdAccusedAtNanos.size() <= (peers.up().size() + 2) / 3) {
       crowdAccusedAtNanos.clear();
     }
     return !crowdAccusedAtNanos.isEmpty();
@@ -251,7 +251,7 @@ public final class Judge {
             + prober.roundTripNanos();
     if (quiet.witnesses(host).size() > 1 && stallsAgain(host)) {
       weighStalls(host);
-    } else if (quiet.keptUpNanos(host, 1) >= patience
+    } else if (quiet.keptUpNanos(host) >= patience
         && quarantine.well(host)
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = commonFactor(quiet, host);
@@ -269,10 +269,10 @@ public final class Judge {
 
   private void weighStuck(String host) {
     String factor = commonFactor(stuck, host);
-    long grace = Math.max(controller.graceNanos(host), controller.graceNanos(factor));
+    long grace = Math.max(peers.graceBeforeBlameNanos(host), peers.graceBeforeBlameNanos(factor));
     Peer process = quarantine.running(factor);
     if (process != null
-        && stuck.keptUpNanos(host, 1)
+        && stuck.keptUpNanos(host)
             >= Hearings.BEFORE_EXCLUDING_NANOS + Lane.DATA.graces() * grace) {
       quarantine.exclude(process, kindOfDispute(stuck, factor), dispute(stuck, factor));
     }
@@ -288,7 +288,7 @@ public final class Judge {
   /** A host that is cut from a rack may meet its hosts one at a time, so broken paths count too. */
   private int disputes(Testimony said, String host) {
     Set<String> opponents = said.opponents(host);
-    opponents.addAll(controller.paths().ofCluster().of(host).keySet());
+    opponents.addAll(controller.peers().brokenPaths().of(host).keySet());
     return opponents.size();
   }
 

@@ -265,7 +265,7 @@ final class Probation {
 
     /** It passes the leader's small probes, but its shards with a healthy host would stop again. */
     private @Nullable BrokenPath deadEnd() {
-      return controller.paths().ofCluster().of(process.name()).entrySet().stream()
+      return controller.peers().brokenPaths().of(process.name()).entrySet().stream()
           .filter(path -> path.getValue().getVia().isEmpty() && quarantine.well(path.getKey()))
           .map(Map.Entry::getValue)
           .findFirst()

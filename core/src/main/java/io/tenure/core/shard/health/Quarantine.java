@@ -3,6 +3,7 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.PeerTable;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -30,7 +31,7 @@ final class Quarantine implements HostHealth {
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
-  private final UpHosts upHosts;
+  private final PeerTable peers;
   private final VerdictMachine verdicts;
   private final VerdictBudget budget;
   private final Scores scores;
@@ -43,7 +44,6 @@ final class Quarantine implements HostHealth {
       Ports ports,
       Controller controller,
       Roster roster,
-      UpHosts upHosts,
       VerdictMachine verdicts,
       VerdictBudget budget,
       Scores scores) {
@@ -53,7 +53,7 @@ final class Quarantine implements HostHealth {
     this.verdicts = verdicts;
     this.budget = budget;
     this.scores = scores;
-    this.upHosts = upHosts;
+    peers = controller.peers();
   }
 
   @Override
@@ -144,7 +144,7 @@ final class Quarantine implements HostHealth {
 
   /** One of those well hosts, at random; null if there is none. */
   @Nullable Peer anyWell(Predicate<Peer> among) {
-    List<Roster.Host> up = upHosts.all();
+    List<Roster.Host> up = peers.up();
     int first = ports.random().nextInt(Math.max(1, up.size()));
     return IntStream.range(first, first + up.size())
         .mapToObj(at -> up.get(at % up.size()).peer())
@@ -154,11 +154,11 @@ final class Quarantine implements HostHealth {
   }
 
   int wellCount() {
-    return upHosts.all().size() - (int) verdicts.ofHostsThatAreUp().count();
+    return peers.up().size() - (int) verdicts.ofHostsThatAreUp().count();
   }
 
   int usableCount() {
-    return upHosts.all().size()
+    return peers.up().size()
         - (int) verdicts.ofHostsThatAreUp().filter(Verdict::getExcluded).count();
   }
 
@@ -187,7 +187,7 @@ final class Quarantine implements HostHealth {
 
   /** Has the host's shards go on without it, with a substitute or short-handed. */
   void exclude(Peer process, Verdict.Kind kind, String reason) {
-    int up = upHosts.all().size();
+    int up = peers.up().size();
     if (isCurrent(process)
         && usable(process.name())
         && (kind == Verdict.Kind.GONE || up - usableCount() < (up + 2) / 3)) {
@@ -206,7 +206,7 @@ final class Quarantine implements HostHealth {
   /** A host that does not answer is of no use where it is, so more of those may go. */
   boolean hasRoom(Verdict.Kind kind) {
     int share = kind == Verdict.Kind.SILENT ? 2 : 4;
-    int up = upHosts.all().size();
+    int up = peers.up().size();
     return up - wellCount() < Math.max(1, up / share);
   }
 

@@ -3,6 +3,7 @@ package io.tenure.core.shard.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.PeerTable;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -61,7 +62,7 @@ final class SlowHosts {
   final Testimony testimony = new Testimony();
   private final Ports ports;
   private final Quarantine quarantine;
-  private final UpHosts upHosts;
+  private final PeerTable peers;
   private final Scores scores;
   private final VerdictBudget budget;
   private final Map<String, Case> cases = new HashMap<>();
@@ -71,11 +72,11 @@ final class SlowHosts {
   private int wellHosts;
 
   SlowHosts(
-      Ports ports, UpHosts upHosts, Quarantine quarantine, Scores scores, VerdictBudget budget) {
+      Ports ports, PeerTable peers, Quarantine quarantine, Scores scores, VerdictBudget budget) {
     this.ports = ports;
     this.quarantine = quarantine;
     this.scores = scores;
-    this.upHosts = upHosts;
+    this.peers = peers;
     this.budget = budget;
     busyUntilNanos = now();
     quarantine.onChange(this::noteHosts);
@@ -171,7 +172,7 @@ final class SlowHosts {
     Peer process = host.peer();
     double score = scores.note(process.name(), lapseNanos);
     boolean withRack = isSick(host.rack());
-    if (withRack && !upHosts.areOverloaded()) {
+    if (withRack && !peers.areOverloaded()) {
       quarantine.setAside(process, finding);
     } else if (budget.affordsHaste() || (gross && !budget.isStrained())) {
       quarantine.setAsideInHaste(process, finding);
@@ -184,7 +185,7 @@ final class SlowHosts {
 
   /** Noise does not slow most of a rack at once, so that is one fault and needs no budget. */
   private boolean isSick(String rack) {
-    List<Roster.Host> hosts = upHosts.in(rack);
+    List<Roster.Host> hosts = peers.upIn(rack);
     long slow = hosts.stream().filter(each -> isSlow(cases.get(each.peer().name()))).count();
     if (slow > 1 && 2 * slow > hosts.size()) {
       rackSickAtNanos.put(rack, now());

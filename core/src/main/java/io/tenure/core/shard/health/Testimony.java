@@ -1,6 +1,5 @@
 package io.tenure.core.shard.health;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,14 +47,12 @@ final class Testimony {
     return byAccused.getOrDefault(accused, Map.of()).keySet();
   }
 
-  /** For how long at least so many witnesses have each kept their complaint up. */
-  long keptUpNanos(String accused, int witnesses) {
+  /** The longest for which any witness has kept its complaint up. */
+  long keptUpNanos(String accused) {
     return byAccused.getOrDefault(accused, Map.of()).values().stream()
-        .map(span -> span.lastNanos() - span.firstNanos())
-        .sorted(Comparator.reverseOrder())
-        .skip(witnesses - 1L)
-        .findFirst()
-        .orElse(0L);
+        .mapToLong(span -> span.lastNanos() - span.firstNanos())
+        .max()
+        .orElse(0);
   }
 
   /** The hosts that it accuses or is accused by. */

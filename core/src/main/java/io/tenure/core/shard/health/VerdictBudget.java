@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.controller.PeerTable;
 import io.tenure.core.port.Scheduler;
 import java.util.HashSet;
 import java.util.Set;
@@ -34,7 +35,7 @@ final class VerdictBudget {
 
   private final Scheduler scheduler;
   private final ShortShards shortShards;
-  private final UpHosts hosts;
+  private final PeerTable peers;
 
   /** Those that were set aside in haste, and may only have been busy for a moment. */
   private final Set<String> unproven = new HashSet<>();
@@ -42,16 +43,16 @@ final class VerdictBudget {
   private double debt;
   private long asOfNanos;
 
-  VerdictBudget(Scheduler scheduler, ShortShards shortShards, UpHosts hosts) {
+  VerdictBudget(Scheduler scheduler, ShortShards shortShards, PeerTable peers) {
     this.scheduler = scheduler;
     this.shortShards = shortShards;
-    this.hosts = hosts;
+    this.peers = peers;
     asOfNanos = scheduler.nowNanos();
   }
 
   /** Whether a slow host may leave its shards at the first finding, before they are copied. */
   boolean affordsHaste() {
-    return debt() <= SAVED - 1 && shortShards.dearForNanos() == 0 && !hosts.areOverloaded();
+    return debt() <= SAVED - 1 && shortShards.dearForNanos() == 0 && !peers.areOverloaded();
   }
 
   /** Whether a needless verdict would cost more than to wait for a host that stands still. */
@@ -59,7 +60,7 @@ final class VerdictBudget {
     return isOverdrawn()
         || shortShards.haveLasted()
         || shortShards.dearForNanos() > NANOS_TO_REGAIN_ONE
-        || hosts.areOverloaded();
+        || peers.areOverloaded();
   }
 
   /** Whether hosts keep being late here, so that one more is no news. */
@@ -74,7 +75,7 @@ final class VerdictBudget {
    */
   double scoreNeededNanos(boolean pressing) {
     return Math.max(
-        hosts.areOverloaded() ? LASTING_IN_OVERLOAD_NANOS : 0,
+        peers.areOverloaded() ? LASTING_IN_OVERLOAD_NANOS : 0,
         LASTING_NANOS * Math.pow(2, pressing ? 0 : Math.max(0, debt() - SAVED)));
   }
 
@@ -119,6 +120,6 @@ final class VerdictBudget {
   }
 
   private double price() {
-    return Math.min(1, hosts.all().size() / HOSTS_AT_FULL_PRICE);
+    return Math.min(1, peers.up().size() / HOSTS_AT_FULL_PRICE);
   }
 }
