@@ -16,6 +16,7 @@ import io.tenure.core.port.Side;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.session.ClusterSessions;
 import io.tenure.core.shard.Loops;
@@ -92,13 +93,14 @@ public final class Node {
     giveUps = new GiveUps(ports.self().cluster(), controller, group, shards.map());
     layout = new Layout(ports, messenger, controller, roster, group, shards, publisher);
     aftermath = new Aftermath(ports, controller, group, shards.map(), sessions);
-    var control = new LocalControl(controller, group, shards.map(), sessions);
+    var toSelf = new Hop(ports.scheduler(), ports.scheduler());
+    var control = new RemoteControl(publisher.views(), toSelf, this, sessions);
     configView = new ConfigView(publisher.views(), control);
     sessionGateway = new SessionGateway(configView);
     logs.tidy(ports.disk());
     while (loops.size() < logs.count()) {
       Ports ofLoop = Objects.requireNonNull(ports.shardLoop()).get();
-      loops.add(new ShardLoop(ofLoop, settings, this, publisher.views(), control, logs));
+      loops.add(new ShardLoop(ofLoop, settings, this, publisher.views(), logs));
     }
     controller.onUpgrade(this::followReleases);
     roster.onChange(this::followReleases);

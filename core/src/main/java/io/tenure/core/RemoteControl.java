@@ -1,5 +1,8 @@
 package io.tenure.core;
 
+import io.tenure.core.config.ChangeOutcome;
+import io.tenure.core.config.ChangeRequest;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
@@ -19,72 +22,79 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
-/** Control, as the shard loop reaches it. What the loop's own view answers wakes no thread. */
-record RemoteControl(Views views, Hop hop, Control control) implements Control {
+/** Control, as any thread reaches it. What that thread's own view answers sends no task. */
+record RemoteControl(Views views, Hop hop, Node node, SessionCalls sessions) implements Control {
   @Override
   public Async<Done> catchUp(long position) {
     return views.current().position() >= position
         ? Async.DONE
-        : hop.ask(() -> control.catchUp(position));
+        : hop.ask(() -> node.controller().catchUp(position));
   }
 
   @Override
   public Async<Done> catchUpWithLeader() {
-    return hop.ask(control::catchUpWithLeader);
+    return hop.ask(() -> node.shards().map().catchUp());
   }
 
   @Override
   public Async<Done> catchUpWithGroup(long version) {
     return views.current().group().configuration().getVersion() >= version
         ? Async.DONE
-        : hop.ask(() -> control.catchUpWithGroup(version));
+        : hop.ask(() -> node.group().catchUp(version));
   }
 
   @Override
   public Async<Boolean> isLatest(long version) {
-    return hop.ask(() -> control.isLatest(version));
+    return hop.ask(() -> node.group().isLatest(version));
   }
 
   @Override
   public Async<Done> contacted(Seat seat, Address contact, boolean answered) {
     return answered && views.current().group().reach().expectsAnswerFrom(seat, contact)
         ? Async.DONE
-        : hop.ask(() -> control.contacted(seat, contact, answered));
+        : hop.ask(
+            () -> {
+              node.group().contacted(seat, contact, answered);
+              return Async.DONE;
+            });
   }
 
   @Override
   public void announce(List<Drained> facts) {
-    hop.tell(() -> control.announce(facts));
+    hop.tell(() -> node.group().announce(facts));
   }
 
   @Override
   public void announceHeadway() {
-    hop.tell(control::announceHeadway);
+    hop.tell(node.group()::announceHeadway);
   }
 
   @Override
   public void announceArchived(long version) {
-    hop.tell(() -> control.announceArchived(version));
+    hop.tell(() -> node.group().announceArchived(version));
   }
 
   @Override
   public Async<Boolean> isSettled(long version) {
-    return hop.ask(() -> control.isSettled(version));
+    GroupMember group = node.group();
+    return hop.ask(
+        () -> Async.of(group.settled() && group.configuration().getVersion() == version));
   }
 
   @Override
   public Async<BiPredicate<Seat, ObjectClass>> savers() {
-    return hop.ask(control::savers);
+    return hop.ask(() -> node.group().operator().savers());
   }
 
   @Override
   public Async<Configuration> change(ConfigChange change, long after, String author) {
-    return hop.ask(() -> control.change(change, after, author));
+    var request = new ChangeRequest(change, after, "", author, false);
+    return hop.ask(() -> node.group().operator().change(request).map(ChangeOutcome::configuration));
   }
 
   @Override
   public Async<Done> checkDisks() {
-    return hop.ask(control::checkDisks);
+    return hop.ask(node.group()::disksChecked);
   }
 
   @Override
@@ -92,16 +102,12 @@ record RemoteControl(Views views, Hop hop, Control control) implements Control {
     if (refusal.restsOn().isEmpty()) {
       send.accept(refusal);
     } else {
-      hop.tell(() -> control.confirm(refusal, sure -> hop.back().tell(() -> send.accept(sure))));
+      hop.tell(
+          () -> node.group().confirm(refusal, sure -> hop.back().tell(() -> send.accept(sure))));
     }
   }
 
-  @Override
-  public SessionCalls sessions() {
-    return new RemoteSessions(hop, control.sessions());
-  }
-
-  private record RemoteSessions(Hop hop, SessionCalls calls) implements SessionCalls {
+  record RemoteSessions(Hop hop, SessionCalls calls) implements SessionCalls {
     @Override
     public Async<Lease> open(String label, String principal) {
       return hop.ask(() -> calls.open(label, principal));

@@ -50,14 +50,15 @@ public final class ShardLoop {
   private volatile long toldGraceNanos;
 
   /** No thread runs a task meanwhile. */
-  ShardLoop(Ports ofHost, Settings settings, Node node, Views published, Control local, Logs logs) {
+  ShardLoop(Ports ofHost, Settings settings, Node node, Views published, Logs logs) {
     ports = ofHost.with(ofHost.disk(), ofHost.heapBytes() / logs.count());
     all = node.loops();
     int index = ports.self().address().loop();
     ClusterController controller = node.controller();
     toLoop = new Hop(node.ports().scheduler(), ports.scheduler());
     views = published.followedBy(ports.scheduler(), toLoop);
-    control = new RemoteControl(views, toLoop.back(), local);
+    var sessions = new RemoteControl.RemoteSessions(toControl(), node.sessions());
+    control = new RemoteControl(views, toControl(), node, sessions);
     strain = new Strain(ports.scheduler());
     noteGrace = () -> toControl().tell(() -> controller.noteShardsGrace(longestGraceNanos()));
     var voters = new ViewedVoters(views, strain, node.ports().scheduler(), controller);

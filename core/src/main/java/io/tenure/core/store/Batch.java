@@ -68,23 +68,23 @@ final class Batch {
     if (promised.isEmpty()) {
       encode(frame);
     } else {
-      var copy = ByteBuffer.allocate(FrameCodec.bytes(frame.entry()));
-      FrameCodec.encode(frame, 0, copy);
+      var copy = ByteBuffer.allocate(Frames.bytes(frame.entry()));
+      Frames.encode(frame, 0, copy);
       add(copy, 0, frame.previous(), frame.committed(), States.NO_SLOT);
     }
   }
 
   /** Copies a frame from a buffer, and gives it its place. */
   void add(ByteBuffer in, int from, long previous, long committed, int slot) {
-    int bytes = FrameCodec.bytesAt(in, from);
+    int bytes = Frames.bytesAt(in, from);
     if (promised.isEmpty()) {
       reserve(bytes);
       int at = buffer.position();
       buffer.put(at, in, from, bytes).position(at + bytes);
-      FrameCodec.place(buffer, at, segment.tag(offset + at), previous, committed);
+      Frames.place(buffer, at, segment.tag(offset + at), previous, committed);
       added(at, slot);
     } else {
-      Frame bare = FrameCodec.decode(in, from, FrameCodec.uncheckedBody(in, from));
+      Frame bare = Frames.decode(in, from, Frames.uncheckedBody(in, from));
       var frame =
           new Frame(bare.op(), bare.replica(), previous, committed, bare.entry(), bare.bodyLost());
       addLater(bytes, () -> frame);
@@ -106,7 +106,7 @@ final class Batch {
     while (!promised.isEmpty()) {
       Frame frame = promised.firstEntry().getValue().get();
       promised.pollFirstEntry();
-      promisedBytes -= FrameCodec.bytes(frame.entry());
+      promisedBytes -= Frames.bytes(frame.entry());
       encode(frame);
     }
     if (promisedBytes != 0) {
@@ -121,8 +121,8 @@ final class Batch {
       into.put(buffer.array(), Segment.offsetOf(address) - offset, into.remaining());
     } else {
       Frame frame = later.get();
-      var whole = ByteBuffer.allocate(FrameCodec.bytes(frame.entry()));
-      FrameCodec.encode(frame, segment.tag(Segment.offsetOf(address)), whole);
+      var whole = ByteBuffer.allocate(Frames.bytes(frame.entry()));
+      Frames.encode(frame, segment.tag(Segment.offsetOf(address)), whole);
       into.put(whole.array(), 0, into.remaining());
     }
   }
@@ -138,7 +138,7 @@ final class Batch {
   Disk.Write finish(boolean proves, int segmentBytes) {
     int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
     if (proves && bytes() > firstFrame) {
-      FrameCodec.openBatch(buffer, firstFrame, 0);
+      Frames.openBatch(buffer, firstFrame, 0);
     }
     int end = offset + bytes();
     int ahead = 0;
@@ -191,14 +191,14 @@ final class Batch {
   }
 
   private void encode(Frame frame) {
-    reserve(FrameCodec.bytes(frame.entry()));
+    reserve(Frames.bytes(frame.entry()));
     int at = buffer.position();
-    FrameCodec.encode(frame, segment.tag(offset + at), buffer);
+    Frames.encode(frame, segment.tag(offset + at), buffer);
     added(at, States.NO_SLOT);
   }
 
   private void added(int at, int slot) {
-    Frame.Op op = FrameCodec.op(buffer, at);
+    Frame.Op op = Frames.op(buffer, at);
     hasEntries |= op == Frame.Op.APPEND;
     hasMeta |= op == Frame.Op.META || op == Frame.Op.VOUCHES;
     echoes.add(Segment.address(segment.number(), offset + at), slot, buffer, at);

@@ -352,7 +352,7 @@ final class Compactor {
 
   /** What a compaction writes even if it moves nothing. */
   private long checkpointBytes() {
-    long frames = 4L * FrameCodec.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
+    long frames = 4L * Frames.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
     long rows = segments.rows() * Row.BYTES;
     long echoedWhole = frames - rows - segments.tailBytes();
     return frames + echoedWhole + Echoes.bytesForRows(rows);

@@ -23,7 +23,7 @@ final class Echo {
   private static final int STRETCH_BYTES = 4 * Batch.PAGE_BYTES;
 
   /** The checksum is listed, and the tag follows from the address, so neither is folded. */
-  private static final int FOLDED_FROM = FrameCodec.TAG + Integer.BYTES;
+  private static final int FOLDED_FROM = Frames.TAG + Integer.BYTES;
 
   private static final int PLACE_BYTES = 16;
 
@@ -46,7 +46,7 @@ final class Echo {
   }
 
   static boolean is(ByteBuffer in, int at) {
-    return FrameCodec.op(in, at) == Frame.Op.MOVED && FrameCodec.position(in, at) == 0;
+    return Frames.op(in, at) == Frame.Op.MOVED && Frames.position(in, at) == 0;
   }
 
   /**
@@ -64,7 +64,7 @@ final class Echo {
       int front = chosen.getInt(i);
       int bytes = fronts.length(front);
       out.putLong(fronts.address(front)).putInt(bytes);
-      out.putInt(fronts.bytes().getInt(Fronts.frameOf(front) + FrameCodec.CHECKSUM));
+      out.putInt(fronts.bytes().getInt(Fronts.frameOf(front) + Frames.CHECKSUM));
     }
     int fold = out.position();
     int width = width(fronts, chosen);
@@ -122,7 +122,7 @@ final class Echo {
         var bytes = ByteBuffer.allocate(place.bytes());
         segment.read(offset, bytes);
         if (FlippedBit.soundOrCorrected(bytes, 0, segment.tag(offset))) {
-          FrameCodec.clearBatchMark(bytes, 0);
+          Frames.clearBatchMark(bytes, 0);
           foldIn(bytes, 0, left, 0, left.length, place.foldedAt() % left.length);
         } else {
           lost.add(place);
@@ -138,7 +138,7 @@ final class Echo {
       for (int at = place.foldedAt(); bytes.hasRemaining(); at++) {
         bytes.put(left[at % left.length]);
       }
-      if (FrameCodec.startsAt(bytes, 0, tag)) {
+      if (Frames.startsAt(bytes, 0, tag)) {
         restored.add(new Front(place.address(), bytes.flip()));
       }
     }
@@ -147,7 +147,7 @@ final class Echo {
 
   /** Into a fold that begins at an offset of an array. Returns where in it the next one goes. */
   private static int foldIn(ByteBuffer in, int at, byte[] out, int fold, int width, int to) {
-    int bytes = (int) FrameCodec.frontBytesAt(in, at) - FOLDED_FROM;
+    int bytes = (int) Frames.frontBytesAt(in, at) - FOLDED_FROM;
     int before = Math.min(bytes, width - to);
     int from = in.arrayOffset() + at + FOLDED_FROM;
     Parity.xor(in.array(), from, out, fold + to, before);

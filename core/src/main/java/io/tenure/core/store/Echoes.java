@@ -43,10 +43,10 @@ final class Echoes {
    * @param slot its replica's, if it is an {@code APPEND}
    */
   void add(long address, int slot, ByteBuffer in, int at) {
-    switch (FrameCodec.op(in, at)) {
+    switch (Frames.op(in, at)) {
       case MERGE, MOVED -> {}
       case ROLL_CALL -> {
-        if (FrameCodec.position(in, at) != RollCall.NEVER) {
+        if (Frames.position(in, at) != RollCall.NEVER) {
           urgent.add(address, States.NO_SLOT, in, at);
         }
       }
@@ -57,13 +57,13 @@ final class Echoes {
 
   /** The same in a replay, which need take up only the log's last page. */
   void addAgain(long address, int slot, ByteBuffer in, int at, boolean bodyIsSound) {
-    Frame.Op op = FrameCodec.op(in, at);
+    Frame.Op op = Frames.op(in, at);
     switch (op) {
       case CREATE, SNAPSHOT, ROWS -> unechoed.add(address);
       default -> {}
     }
     if (Echo.is(in, at) && !unechoed.isEmpty() && bodyIsSound) {
-      new Echo(FrameCodec.uncheckedBody(in, at)).addresses().forEach(unechoed::remove);
+      new Echo(Frames.uncheckedBody(in, at)).addresses().forEach(unechoed::remove);
     }
     int before = urgent.end();
     if (op != Frame.Op.ROWS) {
@@ -138,7 +138,7 @@ final class Echoes {
     return commits.include(
         pending.address(front),
         pending.slot(front),
-        FrameCodec.replica(pending.bytes(), at),
-        FrameCodec.position(pending.bytes(), at));
+        Frames.shard(pending.bytes(), at),
+        Frames.position(pending.bytes(), at));
   }
 }

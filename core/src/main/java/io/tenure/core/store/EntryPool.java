@@ -37,31 +37,31 @@ final class EntryPool {
 
   /** For the frame in a buffer, which the log has at the address. The key was just hashed. */
   int add(ByteBuffer in, int frame, long address, KeyHash key) {
-    int keyBytes = FrameCodec.keyBytes(in, frame);
-    int both = (int) FrameCodec.frontBytesAt(in, frame) - FrameCodec.HEADER_BYTES;
+    int keyBytes = Frames.keyBytes(in, frame);
+    int both = (int) Frames.frontBytesAt(in, frame) - Frames.HEADER_BYTES;
     int entry = take();
     int at = entry * ENTRY_BYTES;
     pool.putLong(at + HIGH, key.high())
         .putLong(at + LOW, key.low())
-        .putLong(at + POSITION, FrameCodec.position(in, frame))
+        .putLong(at + POSITION, Frames.position(in, frame))
         .putLong(at + ADDRESS, address)
-        .putInt(at + BYTES, FrameCodec.bytesAt(in, frame))
+        .putInt(at + BYTES, Frames.bytesAt(in, frame))
         .putInt(at + NEXT, NONE)
         .putInt(at + HEAD_LENGTH, both - keyBytes)
         .putChar(at + KEY_LENGTH, (char) keyBytes)
-        .put(at + KIND, (byte) FrameCodec.kind(in, frame).getNumber());
-    setBodyLost(entry, FrameCodec.bodyLost(in, frame));
+        .put(at + KIND, (byte) Frames.kind(in, frame).getNumber());
+    setBodyLost(entry, Frames.bodyLost(in, frame));
     if (fits(both)) {
-      pool.put(at + KEY_AND_HEAD, in, frame + FrameCodec.HEADER_BYTES, both);
+      pool.put(at + KEY_AND_HEAD, in, frame + Frames.HEADER_BYTES, both);
     } else {
       longOnes[entry] = new byte[both];
-      in.get(frame + FrameCodec.HEADER_BYTES, longOnes[entry]);
+      in.get(frame + Frames.HEADER_BYTES, longOnes[entry]);
     }
     return entry;
   }
 
   void free(int entry) {
-    if (!fits(frontBytes(entry) - FrameCodec.HEADER_BYTES)) {
+    if (!fits(frontBytes(entry) - Frames.HEADER_BYTES)) {
       longOnes[entry] = null;
     }
     free.push(entry);
@@ -105,7 +105,7 @@ final class EntryPool {
 
   int frontBytes(int entry) {
     int at = entry * ENTRY_BYTES;
-    return FrameCodec.HEADER_BYTES + pool.getChar(at + KEY_LENGTH) + pool.getInt(at + HEAD_LENGTH);
+    return Frames.HEADER_BYTES + pool.getChar(at + KEY_LENGTH) + pool.getInt(at + HEAD_LENGTH);
   }
 
   ShardEntry.Kind kind(int entry) {

@@ -1,10 +1,10 @@
 package io.tenure.core.store;
 
-import static io.tenure.core.store.FrameCodec.CHECKSUM;
-import static io.tenure.core.store.FrameCodec.HEADER_BYTES;
-import static io.tenure.core.store.FrameCodec.HEAD_LENGTH;
-import static io.tenure.core.store.FrameCodec.OP;
-import static io.tenure.core.store.FrameCodec.TAG;
+import static io.tenure.core.store.Frames.CHECKSUM;
+import static io.tenure.core.store.Frames.HEADER_BYTES;
+import static io.tenure.core.store.Frames.HEAD_LENGTH;
+import static io.tenure.core.store.Frames.OP;
+import static io.tenure.core.store.Frames.TAG;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -21,7 +21,7 @@ final class FlippedBit {
 
   /** Whether a sound frame starts here, if need be after one bit of the buffer is put right. */
   static boolean soundOrCorrected(ByteBuffer in, int at, int tag) {
-    if (FrameCodec.startsAt(in, at, tag)) {
+    if (Frames.startsAt(in, at, tag)) {
       return true;
     }
     if (in.limit() - at < HEADER_BYTES || Integer.bitCount(in.getInt(at + TAG) ^ tag) > 1) {
@@ -33,7 +33,7 @@ final class FlippedBit {
             IntStream.concat(bitsOf(CHECKSUM, TAG), bitsOf(HEAD_LENGTH, OP)), pointedAt(in, at));
     for (int bit : suspects.toArray()) {
       flip(in, at, bit);
-      if (FrameCodec.startsAt(in, at, tag) && isPlausible(in, at)) {
+      if (Frames.startsAt(in, at, tag) && isPlausible(in, at)) {
         return true;
       }
       flip(in, at, bit);
@@ -43,11 +43,11 @@ final class FlippedBit {
 
   /** What a wrong bit does to a checksum depends only on how far it is from the end. */
   private static IntStream pointedAt(ByteBuffer in, int at) {
-    long front = FrameCodec.frontBytesAt(in, at);
+    long front = Frames.frontBytesAt(in, at);
     if (front > in.limit() - at) {
       return IntStream.empty();
     }
-    int wrong = in.getInt(at + CHECKSUM) ^ FrameCodec.checksum(in, at + TAG, (int) front - TAG);
+    int wrong = in.getInt(at + CHECKSUM) ^ Frames.checksum(in, at + TAG, (int) front - TAG);
     int effect = POLYNOMIAL;
     for (int bit = (int) front * Byte.SIZE - 1; bit >= TAG * Byte.SIZE; bit--) {
       if (effect == wrong) {
@@ -63,7 +63,7 @@ final class FlippedBit {
    * in ten thousand for a frame of rows, so those must also make sense.
    */
   private static boolean isPlausible(ByteBuffer in, int at) {
-    Frame frame = FrameCodec.decode(in, at, ByteString.EMPTY);
+    Frame frame = Frames.decode(in, at, ByteString.EMPTY);
     ByteBuffer rows = frame.entry().getHead().asReadOnlyByteBuffer();
     while (frame.op() == Frame.Op.ROWS && rows.remaining() >= Row.BYTES) {
       long position = Row.read(rows).position();

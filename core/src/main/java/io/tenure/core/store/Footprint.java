@@ -9,14 +9,12 @@ import io.tenure.protocol.wire.ErrorCode;
  *
  * @param besideBytes what the host's other logs have taken so far
  */
-record Footprint(Segments segments, long firstSegment, long end, long heapBytes, long besideBytes) {
-  static long bytes(Segments segments, int replicas) {
-    return segments.rows() * Memory.RECORD_BYTES + replicas * Memory.REPLICA_BYTES;
-  }
+record Footprint(
+    Logs logs, Segments segments, long firstSegment, long end, long heapBytes, long besideBytes) {
 
   /** Ends a replay that has come to this address, before it runs out of heap. */
   void requireRoom(int replicas, long address) {
-    long kept = bytes(segments, replicas) + replicas * Memory.MAPPED_SHARD_BYTES;
+    long kept = logs.keptBytes.get() - besideBytes + replicas * Memory.MAPPED_SHARD_BYTES;
     if (besideBytes + kept > Memory.startableBytes(heapBytes)) {
       throw new Refusal(
           ErrorCode.INVALID,

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.wire.ShardEntry;
 
 /**
- * One entry of the log. {@link FrameCodec} has its layout.
+ * One entry of the log. {@link Frames} has its layout.
  *
  * @param previous the address of the replica's frame before this one, so that a lost one is noticed
  * @param committed how far the replica had committed, which saves commits a write of their own

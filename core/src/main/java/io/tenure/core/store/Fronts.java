@@ -19,7 +19,7 @@ final class Fronts {
   }
 
   void add(long address, int slot, ByteBuffer in, int at) {
-    int length = (int) FrameCodec.frontBytesAt(in, at);
+    int length = (int) Frames.frontBytesAt(in, at);
     if (bytes.capacity() - end < FRAME + length) {
       resize(end + end / 2 + FRAME + length);
     }

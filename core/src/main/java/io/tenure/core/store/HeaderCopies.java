@@ -50,8 +50,8 @@ final class HeaderCopies {
     var in = ByteBuffer.allocate(Math.toIntExact(segment.file.size()));
     segment.read(0, in);
     int at = segment.seek(in.flip(), SegmentHeader.BYTES);
-    for (; at < in.limit(); at = segment.seek(in, at + FrameCodec.bytesAt(in, at))) {
-      ByteString body = Echo.is(in, at) ? FrameCodec.body(in, at) : null;
+    for (; at < in.limit(); at = segment.seek(in, at + Frames.bytesAt(in, at))) {
+      ByteString body = Echo.is(in, at) ? Frames.body(in, at) : null;
       if (body != null && new Echo(body).addresses().isEmpty()) {
         return body;
       }

@@ -4,6 +4,7 @@ import io.tenure.core.store.KeyHash.Digest;
 import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,36 +120,20 @@ final class Index {
     }
   }
 
-  void removeThrough(long position) {
+  /** The test is given each row's number. */
+  void removeIf(IntPredicate unwanted) {
+    tombstoneFloor = Long.MAX_VALUE;
     for (int number = rows.size() - 1; number >= 0; number--) {
-      if (rows.position(number) <= position) {
+      if (unwanted.test(number)) {
         remove(number);
-      }
-    }
-  }
-
-  void removeAt(long position) {
-    for (int number = rows.size() - 1; number >= 0; number--) {
-      if (rows.position(number) == position) {
-        remove(number);
+      } else if (rows.bodyAt(number) == Row.NONE) {
+        tombstoneFloor = Math.min(tombstoneFloor, rows.position(number));
       }
     }
   }
 
   boolean mayHaveTombstonesThrough(long position) {
     return tombstones > 0 && tombstoneFloor <= position;
-  }
-
-  void removeTombstonesThrough(long position) {
-    tombstoneFloor = Long.MAX_VALUE;
-    for (int number = rows.size() - 1; number >= 0; number--) {
-      Row row = rows.get(number);
-      if (row.isTombstone() && row.position() <= position) {
-        remove(number);
-      } else if (row.isTombstone()) {
-        tombstoneFloor = Math.min(tombstoneFloor, row.position());
-      }
-    }
   }
 
   /** The first {@code limit} rows with positions in {@code (after, through]}, lowest first. */

@@ -59,21 +59,15 @@ final class Ledger {
         };
     state.commitIsUnnoted = false;
     if (what != null) {
-      long frontEnd = state.lastFrame() + FrameCodec.frontBytes(entry);
+      long frontEnd = state.lastFrame() + Frames.frontBytes(entry);
       add(what, state, frame.previous(), frontEnd, entry.getKind(), entry.getPosition());
     }
   }
 
   /** The same for the {@code APPEND} in a buffer. */
   void addEntry(ReplicaState state, long previous, ByteBuffer in, int at) {
-    long frontEnd = state.lastFrame() + FrameCodec.frontBytesAt(in, at);
-    add(
-        What.APPEND,
-        state,
-        previous,
-        frontEnd,
-        FrameCodec.kind(in, at),
-        FrameCodec.position(in, at));
+    long frontEnd = state.lastFrame() + Frames.frontBytesAt(in, at);
+    add(What.APPEND, state, previous, frontEnd, Frames.kind(in, at), Frames.position(in, at));
   }
 
   /** The state's last frame. If that has a key, it was the last one hashed. */

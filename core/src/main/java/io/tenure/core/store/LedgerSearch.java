@@ -55,9 +55,9 @@ final class LedgerSearch {
 
   private void search(Segment searched, ByteBuffer in) {
     int at = searched.seek(in, SegmentHeader.BYTES);
-    for (; at < in.limit(); at = searched.seek(in, at + FrameCodec.bytesAt(in, at))) {
-      boolean isCall = FrameCodec.op(in, at) == Frame.Op.ROLL_CALL;
-      ByteString body = isCall || Echo.is(in, at) ? FrameCodec.body(in, at) : null;
+    for (; at < in.limit(); at = searched.seek(in, at + Frames.bytesAt(in, at))) {
+      boolean isCall = Frames.op(in, at) == Frame.Op.ROLL_CALL;
+      ByteString body = isCall || Echo.is(in, at) ? Frames.body(in, at) : null;
       if (body != null && isCall) {
         Listed.decode(body).stream()
             .filter(line -> line.what() != Listed.What.COMMIT && isUnreadable(line.address()))
@@ -74,6 +74,6 @@ final class LedgerSearch {
   private boolean isUnreadable(long address) {
     int offset = Segment.offsetOf(address);
     return Segment.numberOf(address) == segment.number()
-        && !FrameCodec.startsAt(contents, offset, segment.tag(offset));
+        && !Frames.startsAt(contents, offset, segment.tag(offset));
   }
 }

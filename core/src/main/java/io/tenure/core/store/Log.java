@@ -105,7 +105,7 @@ final class Log {
 
   /** Returns the frame's address. */
   long append(Frame frame) {
-    Batch batch = gathering(FrameCodec.bytes(frame.entry()));
+    Batch batch = gathering(Frames.bytes(frame.entry()));
     batch.add(frame);
     return appended(batch);
   }
@@ -115,7 +115,7 @@ final class Log {
     if (slot != lastEntrySlot && lastEntry >= syncedEnd) {
       ports.scheduler().noteCrowd();
     }
-    Batch batch = gathering(FrameCodec.bytesAt(in, at));
+    Batch batch = gathering(Frames.bytesAt(in, at));
     batch.add(in, at, previous, committed, slot);
     lastEntrySlot = slot;
     lastEntry = appended(batch);
@@ -224,7 +224,7 @@ final class Log {
   }
 
   private static boolean hasBody(ByteBuffer frame) {
-    return FrameCodec.hasSoundBody(frame, 0) && !FrameCodec.bodyLost(frame, 0);
+    return Frames.hasSoundBody(frame, 0) && !Frames.bodyLost(frame, 0);
   }
 
   /** For {@link #readElsewhere}. It adds none for a frame that is still in memory. */
@@ -254,8 +254,7 @@ final class Log {
 
   private boolean holds(ByteBuffer buffer, long address) {
     Segment segment = segments.at(address);
-    return segment != null
-        && FrameCodec.startsAt(buffer, 0, segment.tag(Segment.offsetOf(address)));
+    return segment != null && Frames.startsAt(buffer, 0, segment.tag(Segment.offsetOf(address)));
   }
 
   private boolean read(long address, ByteBuffer into) {
@@ -278,7 +277,7 @@ final class Log {
       return logged.bodyLost() ? null : ByteString.EMPTY;
     }
     ByteBuffer in = whole(logged.address(), logged.bytes());
-    return in == null ? null : FrameCodec.viewOfBody(in);
+    return in == null ? null : Frames.viewOfBody(in);
   }
 
   boolean hasDamagedRows() {

@@ -2,25 +2,17 @@ package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.store.Frame.Op;
-import io.tenure.core.wire.Ruin;
 import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A replica: checks each call, writes its frame, and applies that to the state. */
-final class LogReplica implements Store.Replica {
-  final ReplicaState state;
-  final Records records;
+final class LogReplica extends Records {
   ReplicaObserver observer = ReplicaObserver.NONE;
   private final long id;
-  private final Log log;
   private final RollCall rollCall;
   private final Vouches vouches;
   private final Runnable onDrop;
@@ -33,13 +25,11 @@ final class LogReplica implements Store.Replica {
       Vouches vouches,
       Scheduler scheduler,
       Runnable onDrop) {
+    super(state, log, scheduler);
     this.id = state.id;
     this.vouches = vouches;
-    this.state = state;
-    this.log = log;
     this.rollCall = rollCall;
     this.onDrop = onDrop;
-    this.records = new Records(state, log, scheduler);
   }
 
   @Override
@@ -89,8 +79,8 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public void append(ByteBuffer frames, int at) {
-    long position = FrameCodec.position(frames, at);
-    require(position == last() + 1 && FrameCodec.replica(frames, at) == id, "append", position);
+    long position = Frames.position(frames, at);
+    require(position == last() + 1 && Frames.shard(frames, at) == id, "append", position);
     open();
     long previous = state.lastFrame();
     long address = log.append(frames, at, previous, state.committed(), state.slot);
@@ -110,7 +100,7 @@ final class LogReplica implements Store.Replica {
 
   @Override
   public Store.Tail tail() {
-    return new TailReader(state, records, log);
+    return new TailReader(this);
   }
 
   @Override
@@ -137,18 +127,8 @@ final class LogReplica implements Store.Replica {
         || old.position() < position
         || (old.position() == position && old.isDamaged())) {
       write(Op.MERGE, record, List.of());
-      records.bookmark.forget();
+      bookmark.forget();
     }
-  }
-
-  @Override
-  public Store.Page copy(long after, long through, int maxBytes) {
-    return records.copy(after, through, maxBytes);
-  }
-
-  @Override
-  public Async<Done> fetchPage(long after, long through, int maxBytes) {
-    return log.readsAreCold() ? records.fetchPage(after, through, maxBytes) : Async.DONE;
   }
 
   @Override
@@ -166,68 +146,9 @@ final class LogReplica implements Store.Replica {
   }
 
   @Override
-  public Async<Done> fetch(ByteString key) {
-    return log.readsAreCold() ? records.fetch(key) : Async.DONE;
-  }
-
-  Async<Done> fetch(Row row) {
-    return log.readsAreCold() ? records.fetch(row) : Async.DONE;
-  }
-
-  @Override
-  public @Nullable ByteString head(ByteString key) {
-    return records.head(key);
-  }
-
-  @Override
-  public ByteString body(ByteString key) {
-    return Objects.requireNonNullElse(records.body(key), ByteString.EMPTY);
-  }
-
-  @Override
-  public int bodyBytes(ByteString key) {
-    return records.bodyBytes(key);
-  }
-
-  @Override
-  public long position(ByteString key) {
-    return records.position(key);
-  }
-
-  @Override
-  public Store.Keys keys() {
-    return records.keys();
-  }
-
-  @Override
-  public List<ShardEntry> headsOfDamaged() {
-    return records.headsOfDamaged();
-  }
-
-  @Override
-  public List<Ruin> ruins() {
-    return records.ruins();
-  }
-
-  @Override
-  public List<Ruin> digestsOfDamaged() {
-    return records.digestsOfDamaged();
-  }
-
-  @Override
   public void forgo(long position) {
     write(Op.FORGO, position, ByteString.EMPTY);
-    records.bookmark.forget();
-  }
-
-  @Override
-  public List<Ruin> stillMissing(List<Ruin> ruins) {
-    return records.stillMissing(ruins);
-  }
-
-  @Override
-  public List<Long> replacedBy(List<Ruin> ruins) {
-    return records.replacedBy(ruins);
+    bookmark.forget();
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class LogStore implements Store {
   public LogStore(
       Ports ofHost, WorkScheduler work, Supplier<Async<Done>> noteLoss, Logs logs, int loop) {
     this(ofHost, work, logs, loop);
-    work.memory().keep(() -> logs.sumBeside(loop, Usage::keptBytes));
+    work.memory().keep(logs.keptBytes::get);
     Async<Done> noted = mayHaveLostReplicas ? noteLoss.get() : Async.DONE;
     writer.startAfter(settled.then(_ -> noted));
     publishUsage();
@@ -95,7 +95,7 @@ public final class LogStore implements Store {
     markFiles = new MarkFiles(ports.disk(), "mark-");
     highWater = new HighWater(ports.disk());
     Mark mark = markFiles.recover(LogWriter.LOG);
-    segments = new Segments(ports.disk(), SegmentEnds.of(mark));
+    segments = new Segments(ports.disk(), SegmentEnds.of(mark), logs.keptBytes);
     shared = new Shared(ports.scheduler(), segments);
     log = new Log(ports, segments, new Echoes(shared.commits));
     rollCall = new RollCall(log, markFiles, shared);
@@ -126,7 +126,6 @@ public final class LogStore implements Store {
           publishUsage();
           compactor.consider();
         });
-    work.memory().keep(() -> Footprint.bytes(segments, replicas.size()));
     boolean marksLost = mark == null && (markFiles.areBothDamaged() || highWater.address() > 0);
     Recovery recovery = recover(mark, marksLost);
     mayLackLastWrite = !recovery.endIsProven() && !markFiles.areBothSound();
@@ -138,7 +137,6 @@ public final class LogStore implements Store {
     // Doubt is about the replicas that it has, and a log that was never written has no marks.
     boolean doubts = (store.inDoubt || store.mayLackLastWrite) && !store.replicas().isEmpty();
     requireSound(!store.mayHaveLostReplicas && !doubts);
-    store.publishUsage();
     return store.replicas();
   }
 
@@ -271,11 +269,12 @@ public final class LogStore implements Store {
   private Recovery recover(@Nullable Mark mark, boolean marksLost) {
     var footprint =
         new Footprint(
+            logs,
             segments,
             log.replayFrom(),
             mark == null ? 0 : mark.end(),
             ports.heapBytes(),
-            logs.sumBeside(loop, Usage::keptBytes));
+            logs.keptBytes.get());
     var recovery =
         new Recovery(ports.probe(), footprint, rollCall.ledger, log.echoes, this::newState);
     long end = recovery.replay(segments, log.replayFrom(), mark, marksLost);
@@ -345,8 +344,7 @@ public final class LogStore implements Store {
   }
 
   private void publishUsage() {
-    long kept = Footprint.bytes(segments, replicas.size());
-    logs.publish(loop, new Usage(kept, compactor.owedBytes(0), compactor.clearanceBytes()));
+    logs.publish(loop, new Usage(compactor.owedBytes(0), compactor.clearanceBytes()));
   }
 
   private void moveHighWater() {

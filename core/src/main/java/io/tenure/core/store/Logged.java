@@ -14,10 +14,10 @@ record Logged(ShardEntry front, long address, int bytes, boolean bodyLost) {
   }
 
   static Logged of(Frame frame, long address) {
-    return new Logged(frame.entry(), address, FrameCodec.bytes(frame.entry()), frame.bodyLost());
+    return new Logged(frame.entry(), address, Frames.bytes(frame.entry()), frame.bodyLost());
   }
 
   int bodyBytes() {
-    return bytes - FrameCodec.frontBytes(front);
+    return bytes - Frames.frontBytes(front);
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
@@ -30,8 +31,11 @@ public final class Logs {
   private static final Pattern FILE =
       Pattern.compile("(?:log|mark|store\\.reached)-\\w+(?:\\.loop\\d+of(\\d{1,2}))?");
 
-  /** What one log takes of its host, as of a moment ago. */
-  record Usage(long keptBytes, long owedBytes, long clearanceBytes) {}
+  /** What one log takes of the disk, as of a moment ago. */
+  record Usage(long owedBytes, long clearanceBytes) {}
+
+  /** What all the logs keep in the heap. */
+  final AtomicLong keptBytes = new AtomicLong();
 
   private final AtomicReferenceArray<Usage> usages;
 

@@ -96,7 +96,7 @@ public final class MarkFiles {
   public Disk.Write next(Mark mark) {
     Disk.File file = disk.open(names.get(nextFile));
     nextFile = (nextFile + 1) % names.size();
-    int bytes = Batch.wholePages(FrameCodec.bytes(mark.note()));
+    int bytes = Batch.wholePages(Frames.bytes(mark.note()));
     // A file takes its room at once, so that later marks need no more of the disk.
     int room =
         OTHER_BYTES
@@ -106,7 +106,7 @@ public final class MarkFiles {
     wholeWritesOwed = Math.max(0, wholeWritesOwed - 1);
     ByteBuffer out = bytes <= spare.capacity() ? spare.clear() : ByteBuffer.allocate(bytes);
     spare = bytes <= OTHER_BYTES + LARGE_COPY_BYTES ? out : spare;
-    FrameCodec.encode(
+    Frames.encode(
         new Frame(Frame.Op.ROLL_CALL, mark.log(), mark.end(), 0, mark.note(), false), TAG, out);
     Arrays.fill(out.array(), out.position(), bytes, (byte) 0);
     return new Disk.Write(file, 0, out.position(0).limit(bytes));
@@ -130,12 +130,12 @@ public final class MarkFiles {
     var in = ByteBuffer.allocate(Math.toIntExact(file.size()));
     file.read(0, in);
     in.flip();
-    boolean sound = FrameCodec.startsAt(in, 0, TAG) || FrameCodec.startsAt(in, 0, TAG_OF_0_3_0);
-    ByteString body = sound ? FrameCodec.body(in, 0) : null;
+    boolean sound = Frames.startsAt(in, 0, TAG) || Frames.startsAt(in, 0, TAG_OF_0_3_0);
+    ByteString body = sound ? Frames.body(in, 0) : null;
     if (body == null) {
       return null;
     }
-    Frame frame = FrameCodec.decode(in, 0, body);
+    Frame frame = Frames.decode(in, 0, body);
     return new Mark(frame.replica(), frame.previous(), frame.entry());
   }
 }

@@ -133,12 +133,12 @@ final class Mover {
     }
     int at =
         withBody
-            ? FrameCodec.moveWhole(move.head, move.frame, headBytes)
-            : FrameCodec.moveHead(move.head, move.frame);
+            ? Frames.moveWhole(move.head, move.frame, headBytes)
+            : Frames.moveHead(move.head, move.frame);
     long address = log.append(move.frame, at, 0, 0, States.NO_SLOT);
     if (withBody) {
       bodyAt = address;
-      bodyBytes = FrameCodec.bytesAt(move.frame, at);
+      bodyBytes = Frames.bytesAt(move.frame, at);
     }
     index.put(move.number, row.position(), address, bodyAt, headBytes, bodyBytes);
   }

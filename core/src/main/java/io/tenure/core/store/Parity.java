@@ -44,7 +44,7 @@ public final class Parity {
   private static final int MOST_BAD_SECTORS = 8;
 
   /** Left between the write and its trailer, for the zeros by which a log knows a clean end. */
-  private static final int GAP_BYTES = FrameCodec.HEADER_BYTES;
+  private static final int GAP_BYTES = Frames.HEADER_BYTES;
 
   private static final int TAG = 0;
   private static final int CHECKSUM = 4;
@@ -130,7 +130,7 @@ public final class Parity {
     for (int i = 0; i < checksums.size(); i++) {
       out.putInt(at + SECTOR_CHECKSUMS + i * Integer.BYTES, checksums.getInt(i));
     }
-    out.putInt(at + CHECKSUM, FrameCodec.checksum(out, at + FROM, trailerBytes(from, to) - FROM));
+    out.putInt(at + CHECKSUM, Frames.checksum(out, at + FROM, trailerBytes(from, to) - FROM));
   }
 
   /** Mends, in a buffer that holds a file from its start, what the file's trailers allow. */
@@ -179,7 +179,7 @@ public final class Parity {
     if (from < 0 || to < from || to > at || trailerBytes(from, to) > file.limit() - at) {
       return false;
     }
-    int checksum = FrameCodec.checksum(file, at + FROM, trailerBytes(from, to) - FROM);
+    int checksum = Frames.checksum(file, at + FROM, trailerBytes(from, to) - FROM);
     return file.getInt(at + CHECKSUM) == checksum;
   }
 

@@ -52,14 +52,13 @@ final class RecentHeads {
   }
 
   private void set(KeyHash key, long address, ByteBuffer in, int frame) {
-    int length = in.getInt(frame + FrameCodec.HEAD_LENGTH);
+    int length = in.getInt(frame + Frames.HEAD_LENGTH);
     if (length <= SLOT_BYTES - HEAD) {
       int at = slot(key.low());
       slots.putLong(at + HALF_DIGEST, key.high());
       slots.putLong(at + ADDRESS, address);
       slots.put(at + LENGTH, (byte) length);
-      slots.put(
-          at + HEAD, in, frame + FrameCodec.HEADER_BYTES + FrameCodec.keyBytes(in, frame), length);
+      slots.put(at + HEAD, in, frame + Frames.HEADER_BYTES + Frames.keyBytes(in, frame), length);
     }
   }
 

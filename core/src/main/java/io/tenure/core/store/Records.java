@@ -14,14 +14,14 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one replica's committed records from the log, and marks in the index what is damaged. */
-final class Records {
+/** A replica's reads. They take committed records from the log, and mark what is damaged. */
+abstract sealed class Records implements Store.Replica permits LogReplica {
   private static final int KEYS_AHEAD = 256;
 
   final Bookmark bookmark;
+  final ReplicaState state;
+  final Log log;
   private final KeyHash hash;
-  private final ReplicaState state;
-  private final Log log;
   private final Scheduler scheduler;
 
   Records(ReplicaState state, Log log, Scheduler scheduler) {
@@ -33,8 +33,9 @@ final class Records {
   }
 
   /** A record whose head is still remembered has most likely not gone cold since it was used. */
-  Async<Done> fetch(ByteString key) {
-    Row row = state.index().find(hash.of(key));
+  @Override
+  public Async<Done> fetch(ByteString key) {
+    Row row = log.readsAreCold() ? state.index().find(hash.of(key)) : null;
     if (row == null || row.isTombstone() || state.recentHeads().get(hash, row.headAt()) != null) {
       return Async.DONE;
     }
@@ -47,7 +48,8 @@ final class Records {
     return body.then(_ -> head);
   }
 
-  @Nullable ByteString head(ByteString key) {
+  @Override
+  public @Nullable ByteString head(ByteString key) {
     RowTable rows = state.index().table();
     ByteBuffer flat = state.shared.flat(key);
     int row = find(rows, flat, key.size());
@@ -70,11 +72,16 @@ final class Records {
     }
     requireKey(in, flat, key.size());
     recent.add(hash, address, in, 0);
-    return FrameCodec.head(in, 0);
+    return Frames.head(in, 0);
+  }
+
+  @Override
+  public ByteString body(ByteString key) {
+    return Objects.requireNonNullElse(findBody(key), ByteString.EMPTY);
   }
 
   /** Null if there is no record. */
-  @Nullable ByteString body(ByteString key) {
+  @Nullable ByteString findBody(ByteString key) {
     RowTable rows = state.index().table();
     ByteBuffer flat = state.shared.flat(key);
     int row = find(rows, flat, key.size());
@@ -87,16 +94,18 @@ final class Records {
       throw Store.damage();
     }
     requireKey(in, flat, key.size());
-    return FrameCodec.viewOfBody(in);
+    return Frames.viewOfBody(in);
   }
 
-  int bodyBytes(ByteString key) {
+  @Override
+  public int bodyBytes(ByteString key) {
     RowTable rows = state.index().table();
     int row = find(rows, state.shared.flat(key), key.size());
     return row == RowTable.ABSENT ? 0 : Math.max(0, rows.bodyBytes(row) - rows.headBytes(row));
   }
 
-  long position(ByteString key) {
+  @Override
+  public long position(ByteString key) {
     RowTable rows = state.index().table();
     int row = find(rows, state.shared.flat(key), key.size());
     return row == RowTable.ABSENT ? 0 : rows.position(row);
@@ -121,7 +130,7 @@ final class Records {
       lose(row, row.headAt(), false);
       return null;
     }
-    return FrameCodec.decode(in, 0, ByteString.EMPTY).entry();
+    return Frames.decode(in, 0, ByteString.EMPTY).entry();
   }
 
   /** A {@code PUT} or a {@code TOMBSTONE}; null if any of it is damaged. */
@@ -141,26 +150,29 @@ final class Records {
       lose(row, row.bodyAt(), true);
       return null;
     }
-    ByteString body = FrameCodec.viewOfBody(saved);
+    ByteString body = Frames.viewOfBody(saved);
     if (row.isOneFrame()) {
-      return FrameCodec.decode(saved, 0, body).entry();
+      return Frames.decode(saved, 0, body).entry();
     }
     ShardEntry amended = front(row);
     return amended == null ? null : withBody(amended, body);
   }
 
-  List<ShardEntry> headsOfDamaged() {
+  @Override
+  public List<ShardEntry> headsOfDamaged() {
     return state.index().damagedRows().stream().map(this::front).filter(Objects::nonNull).toList();
   }
 
-  List<Ruin> ruins() {
+  @Override
+  public List<Ruin> ruins() {
     return state.index().damagedRows().stream()
         .filter(row -> front(row) == null)
         .map(this::digest)
         .toList();
   }
 
-  List<Ruin> digestsOfDamaged() {
+  @Override
+  public List<Ruin> digestsOfDamaged() {
     return state.index().damagedRows().stream().map(this::digest).toList();
   }
 
@@ -173,7 +185,8 @@ final class Records {
         .build();
   }
 
-  List<Long> replacedBy(List<Ruin> ruins) {
+  @Override
+  public List<Long> replacedBy(List<Ruin> ruins) {
     var positions = new ArrayList<Long>();
     for (int number = 0; number < (ruins.isEmpty() ? 0 : state.index().size()); number++) {
       Row row = state.index().get(number);
@@ -189,7 +202,8 @@ final class Records {
     return positions;
   }
 
-  List<Ruin> stillMissing(List<Ruin> ruins) {
+  @Override
+  public List<Ruin> stillMissing(List<Ruin> ruins) {
     var missing = new ArrayList<>(ruins);
     for (int number = 0; number < state.index().size() && !missing.isEmpty(); number++) {
       Row row = state.index().get(number);
@@ -206,12 +220,15 @@ final class Records {
     return head.toBuilder().setKind(ShardEntry.Kind.PUT).setBody(body).build();
   }
 
-  Async<Done> fetchPage(long after, long through, int maxBytes) {
-    boolean empty = bookmark.next(after, Math.min(through, state.committed())) == null;
-    return empty ? Async.DONE : bookmark.readAhead(log, maxBytes);
+  @Override
+  public Async<Done> fetchPage(long after, long through, int maxBytes) {
+    return log.readsAreCold() && bookmark.next(after, Math.min(through, committed())) != null
+        ? bookmark.readAhead(log, maxBytes)
+        : Async.DONE;
   }
 
-  Store.Page copy(long after, long through, int maxBytes) {
+  @Override
+  public Store.Page copy(long after, long through, int maxBytes) {
     var page = new ArrayList<ShardEntry>();
     long limit = Math.min(through, state.committed());
     Row row = bookmark.next(after, limit);
@@ -229,7 +246,8 @@ final class Records {
     return new Store.Page(page, through);
   }
 
-  Store.Keys keys() {
+  @Override
+  public Store.Keys keys() {
     return new Store.Keys() {
       private final ReadAhead ahead = new ReadAhead(log);
       private int left = state.index().size();
@@ -285,8 +303,8 @@ final class Records {
   }
 
   private static void requireKey(ByteBuffer frame, ByteBuffer key, int length) {
-    int from = frame.arrayOffset() + FrameCodec.HEADER_BYTES;
-    int to = from + FrameCodec.keyBytes(frame, 0);
+    int from = frame.arrayOffset() + Frames.HEADER_BYTES;
+    int to = from + Frames.keyBytes(frame, 0);
     int keyAt = key.arrayOffset();
     if (!Arrays.equals(frame.array(), from, to, key.array(), keyAt, keyAt + length)) {
       throw new IllegalStateException("The index points at another key's record");

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * could be believed. That takes damage in two places: an {@link Echo} restores most frames, and for
  * the rest the {@link Ledger} tells which one record is damaged.
  */
-final class Recovery implements SegmentReader.Visitor {
+final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private final Probe probe;
@@ -157,8 +157,8 @@ final class Recovery implements SegmentReader.Visitor {
     return torn;
   }
 
-  @Override
-  public void frame(Frame frame, long address) {
+  /** Any but an {@code APPEND} or a {@code MOVED}. */
+  void frame(Frame frame, long address) {
     reach(address);
     switch (frame.op()) {
       case STAGE -> {
@@ -166,7 +166,7 @@ final class Recovery implements SegmentReader.Visitor {
         return;
       }
       case VOUCHES -> {
-        long frontEnd = address + FrameCodec.frontBytes(frame.entry());
+        long frontEnd = address + Frames.frontBytes(frame.entry());
         Vouches.read(frame, address).forEach(line -> vouch(line, frontEnd));
       }
       case ROLL_CALL -> {
@@ -183,15 +183,15 @@ final class Recovery implements SegmentReader.Visitor {
     staged.clear();
   }
 
-  @Override
-  public int entry(ByteBuffer in, int at, long address, boolean bodyIsSound) {
+  /** The {@code APPEND} in a buffer. Returns the slot of the replica that took it, if one did. */
+  int entry(ByteBuffer in, int at, long address, boolean bodyIsSound) {
     passed(address);
-    long previous = FrameCodec.previous(in, at);
-    ReplicaState state = follow(FrameCodec.replica(in, at), previous, address);
+    long previous = Frames.previous(in, at);
+    ReplicaState state = follow(Frames.shard(in, at), previous, address);
     if (state == null) {
       return States.NO_SLOT;
     }
-    state.commit(FrameCodec.committed(in, at));
+    state.commit(Frames.committed(in, at));
     int entry = state.append(in, at, address);
     if (!bodyIsSound) {
       state.setBodyLost(entry, true);
@@ -200,14 +200,14 @@ final class Recovery implements SegmentReader.Visitor {
     return state.slot;
   }
 
-  @Override
-  public void passed(long address) {
+  /** A frame that tells a replay nothing. */
+  void passed(long address) {
     reach(address);
     staged.clear();
   }
 
-  @Override
-  public void ruined(Listed frame) {
+  /** A frame cannot be read, and this is what the {@link Ledger} has of it. A gap follows. */
+  void ruined(Listed frame) {
     reach(frame.address());
     long id = frame.replica();
     ReplicaState state = states.get(id);
@@ -230,8 +230,8 @@ final class Recovery implements SegmentReader.Visitor {
     }
   }
 
-  @Override
-  public void gap(long address) {
+  /** Frames of unknown replicas are lost from here to the next one told. */
+  void gap(long address) {
     reach(address);
     LOG.warn(
         "The log is damaged in segment {} at offset {}",
@@ -244,27 +244,26 @@ final class Recovery implements SegmentReader.Visitor {
     states.keySet().forEach((long id) -> doubted.putIfAbsent(id, address));
   }
 
-  @Override
-  public void torn() {
+  /** The log ends in bad bytes that nothing shows to have synced. */
+  void torn() {
     probe.count("store_torn_write");
     torn = true;
   }
 
-  @Override
-  public void mended(Segment segment) {
+  void mended(Segment segment) {
     LOG.warn("The last write to {} was torn or damaged, and is mended", segment.name);
     probe.count("store_write_mended");
   }
 
-  @Override
-  public void corrected(long address) {
+  /** The frame that is told next had one wrong bit, and still has it on the disk. */
+  void corrected(long address) {
     LOG.warn("A wrong bit in segment {} of the log is corrected", Segment.numberOf(address));
     probe.count("store_bit_corrected");
     metDamage = true;
   }
 
-  @Override
-  public void restored(Segment segment) {
+  /** Some frames to come were taken from an {@link Echo}, and are still bad on the disk. */
+  void restored(Segment segment) {
     LOG.warn("Damaged frames in segment {} of the log are restored", segment.number());
     probe.count("store_frames_restored");
     metDamage = true;

@@ -43,7 +43,7 @@ public final class Redeal {
     for (int loop = 0; loop < old.count(); loop++) {
       sources.addAll(LogStore.soundReplicas(ports, reading, old, loop));
     }
-    long bothBytes = 2 * reading.memory().keptBytes();
+    long bothBytes = 2 * old.keptBytes.get();
     if (bothBytes > Memory.startableBytes(ports.heapBytes())) {
       throw refusal(Memory.tooSmall(ports.heapBytes(), bothBytes));
     }

@@ -51,6 +51,7 @@ final class ReplicaState {
     this.shared = shared;
     index = new Index(shared.segments, onDamage);
     slot = shared.states.add(this);
+    shared.segments.chargeReplicas(1);
   }
 
   /** How many staged entries a frame takes for its tail. */
@@ -177,17 +178,20 @@ final class ReplicaState {
   void apply(Frame frame, long address, List<Logged> staged) {
     chain(address, frame.committed());
     ShardEntry entry = frame.entry();
+    RowTable rows = index.table();
+    long position = entry.getPosition();
     switch (frame.op()) {
       case MERGE -> merge(entry(Logged.of(frame, address)));
       case META -> setMeta(entry.getHead());
-      case RESET -> reset(entry.getHead(), entry.getPosition(), staged);
+      case RESET -> reset(entry.getHead(), position, staged);
       case SNAPSHOT -> reset(entry.getHead(), frame.committed(), staged);
       case DISCARD -> {
         setMeta(entry.getHead());
-        index().removeThrough(entry.getPosition());
+        index().removeIf(row -> rows.position(row) <= position);
       }
-      case FORGET -> index().removeTombstonesThrough(entry.getPosition());
-      case FORGO -> index().removeAt(entry.getPosition());
+      case FORGET ->
+          index().removeIf(row -> rows.bodyAt(row) == Row.NONE && rows.position(row) <= position);
+      case FORGO -> index().removeIf(row -> rows.position(row) == position);
       case CREATE, ROWS, SNAPSHOT_END, DROP -> {}
       case APPEND, STAGE, MOVED, ROLL_CALL, VOUCHES ->
           throw new IllegalArgumentException(frame.op() + " is not applied here");
@@ -200,9 +204,9 @@ final class ReplicaState {
     if (frame.what().hasEntry()) {
       ShardEntry front =
           ShardEntry.newBuilder().setKind(frame.kind()).setPosition(frame.position()).build();
-      var ruin = new Logged(front, Row.LOST, FrameCodec.HEADER_BYTES, true);
+      var ruin = new Logged(front, Row.LOST, Frames.HEADER_BYTES, true);
       hash.take(frame.key());
-      int entry = shared.entries.add(FrameCodec.frontOf(ruin), 0, Row.LOST, hash);
+      int entry = shared.entries.add(Frames.frontOf(ruin), 0, Row.LOST, hash);
       if (frame.what() == Listed.What.APPEND) {
         addToTail(entry);
       } else {
@@ -235,8 +239,9 @@ final class ReplicaState {
   /** Gives back all that it has, its slot too. */
   void close() {
     reset(ByteString.EMPTY, committed, List.of());
-    index().removeThrough(Long.MAX_VALUE);
+    index().removeIf(_ -> true);
     shared.states.remove(slot);
+    shared.segments.chargeReplicas(-1);
   }
 
   private void applyCommits() {
@@ -286,11 +291,11 @@ final class ReplicaState {
   }
 
   private int entry(Logged logged) {
-    return entry(FrameCodec.frontOf(logged), 0, logged.address());
+    return entry(Frames.frontOf(logged), 0, logged.address());
   }
 
   private int entry(ByteBuffer in, int at, long address) {
-    hash.take(in, at + FrameCodec.HEADER_BYTES, FrameCodec.keyBytes(in, at));
+    hash.take(in, at + Frames.HEADER_BYTES, Frames.keyBytes(in, at));
     if (read) {
       shared.recent.update(hash, address, in, at);
     }

@@ -1,7 +1,10 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.wire.ShardEntry;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +34,8 @@ final class RollCall {
   private final Log log;
   private final MarkFiles marks;
 
-  private final LastFrames lastFrames = new LastFrames();
+  /** By replica, in the order of the log. */
+  private final Long2LongLinkedOpenHashMap lastFrames = new Long2LongLinkedOpenHashMap(2);
 
   private long last;
 
@@ -68,13 +72,13 @@ final class RollCall {
 
   /** Must be told in the order of the log. */
   void changed(ReplicaState state) {
-    if (lastFrames.add(state.slot, state.id, state.lastFrame()) <= last) {
+    if (lastFrames.putAndMoveToLast(state.id, state.lastFrame()) <= last) {
       changedSinceLast++;
     }
   }
 
   void dropped(ReplicaState state) {
-    lastFrames.remove(state.slot);
+    lastFrames.remove(state.id);
   }
 
   /** Whether the log has frames that too few calls have followed in batches of their own. */
@@ -90,7 +94,7 @@ final class RollCall {
       proofsOwed--;
       log.echoes.writeAll(log);
     }
-    ShardEntry arguments = lastFrames.call(beforeLast, Integer.MAX_VALUE);
+    ShardEntry arguments = call(beforeLast, Integer.MAX_VALUE);
     beforeLast = last;
     last = append(arguments, true);
     writeSecondCopies();
@@ -127,6 +131,27 @@ final class RollCall {
 
   /** A call at the log's present end, which reaches back as far as a mark has room for. */
   ShardEntry forMark() {
-    return lastFrames.call(0, NAMES_IN_MARK);
+    return call(0, NAMES_IN_MARK);
+  }
+
+  /** Names the last frames after an address, latest first. */
+  private ShardEntry call(long from, int mostNames) {
+    var names = ByteBuffer.allocate(Math.min(mostNames, lastFrames.size()) * 2 * Long.BYTES);
+    long since = from;
+    if (!lastFrames.isEmpty()) {
+      var all = lastFrames.long2LongEntrySet();
+      for (var each = all.fastIterator(all.last()); each.hasPrevious() && since == from; ) {
+        Long2LongMap.Entry frame = each.previous();
+        if (frame.getLongValue() <= from) {
+          break;
+        } else if (names.hasRemaining()) {
+          names.putLong(frame.getLongKey()).putLong(frame.getLongValue());
+        } else {
+          since = frame.getLongValue() + 1;
+        }
+      }
+    }
+    ByteString head = UnsafeByteOperations.unsafeWrap(names.array(), 0, names.position());
+    return Frame.arguments(since, ByteString.EMPTY, head);
   }
 }

@@ -55,7 +55,7 @@ final class Scrub {
         rowsLeft = Integer.MAX_VALUE;
       } else {
         Row row = replica.state.index().get(--rowsLeft);
-        Async<Done> fetched = replica.fetch(row);
+        Async<Done> fetched = replica.log.readsAreCold() ? replica.fetch(row) : Async.DONE;
         fetched.always(() -> check(replica, row));
         budget.spendOnRead(row.bodyBytes() + (fetched.isDone() ? 0 : FETCH_BYTES));
       }
@@ -65,7 +65,7 @@ final class Scrub {
 
   private static void check(LogReplica replica, Row row) {
     if (row.equals(replica.state.index().find(row.key()))) {
-      replica.records.whole(row);
+      replica.whole(row);
     }
   }
 }

@@ -69,7 +69,7 @@ final class Segment {
   /** In a buffer that holds the file: the next sound frame's offset, or one past every end. */
   int seek(ByteBuffer contents, int from) {
     for (int at = from; at < contents.limit(); at++) {
-      if (FrameCodec.startsAt(contents, at, tag(at))) {
+      if (Frames.startsAt(contents, at, tag(at))) {
         return at;
       }
     }

@@ -40,14 +40,14 @@ record SegmentHeader(long number, int salt, int previousEnd, long replayFrom) {
     for (int copy = 0; copy < 2; copy++) {
       int at = out.position();
       out.putInt(FORMAT).putLong(number).putInt(salt).putInt(previousEnd).putLong(replayFrom);
-      out.putInt(FrameCodec.checksum(out, at, COPY_BYTES - Integer.BYTES));
+      out.putInt(Frames.checksum(out, at, COPY_BYTES - Integer.BYTES));
     }
     return ByteString.copyFrom(out.flip());
   }
 
   static @Nullable SegmentHeader parse(String name, ByteBuffer in, int at) {
     int covered = COPY_BYTES - Integer.BYTES;
-    if (in.getInt(at + covered) != FrameCodec.checksum(in, at, covered)) {
+    if (in.getInt(at + covered) != Frames.checksum(in, at, covered)) {
       return null;
     }
     int format = in.position(at).getInt();

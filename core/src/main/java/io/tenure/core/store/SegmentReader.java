@@ -14,41 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Any others may be a torn write, which nobody was told of, and the log ends there.
  */
 final class SegmentReader {
-  /** Told of a segment's contents in order. */
-  interface Visitor {
-    /** Any but an {@code APPEND} or a {@code MOVED}. */
-    void frame(Frame frame, long address);
-
-    /** The {@code APPEND} in a buffer. Returns the slot of the replica that took it, if one did. */
-    int entry(ByteBuffer in, int at, long address, boolean bodyIsSound);
-
-    /** A frame that tells a replay nothing. */
-    void passed(long address);
-
-    /** A frame cannot be read, and this is what the {@link Ledger} has of it. A gap follows. */
-    void ruined(Listed frame);
-
-    /** Frames of unknown replicas are lost from here to the next one told. */
-    void gap(long address);
-
-    /** The log ends in bad bytes that nothing shows to have synced. */
-    void torn();
-
-    /** The frame that is told next had one wrong bit, and still has it on the disk. */
-    void corrected(long address);
-
-    /**
-     * Some of the frames to come were taken from an {@link Echo}, and are still bad on the disk.
-     */
-    void restored(Segment segment);
-
-    /** The segment's last write had bad bytes, which are now right. */
-    void mended(Segment segment);
-  }
-
   private final Segments segments;
   private final Echoes echoes;
-  private final Visitor visitor;
+  private final Recovery recovery;
   private final long markedEnd;
   private final boolean marksLost;
   private final @Nullable SegmentEnds markedEnds;
@@ -61,13 +29,13 @@ final class SegmentReader {
   SegmentReader(
       Segments segments,
       Echoes echoes,
-      Visitor visitor,
+      Recovery recovery,
       MarkFiles.@Nullable Mark mark,
       boolean marksLost) {
     this.marksLost = marksLost;
     this.segments = segments;
     this.echoes = echoes;
-    this.visitor = visitor;
+    this.recovery = recovery;
     markedEnd = mark == null ? 0 : mark.end();
     markedEnds = SegmentEnds.of(mark);
   }
@@ -88,15 +56,15 @@ final class SegmentReader {
     int lastFrame = 0;
     for (int at = segment.seek(in, syncedEnd); at < in.limit(); ) {
       lastFrame = at;
-      if (FrameCodec.opensBatch(in, at)) {
+      if (Frames.opensBatch(in, at)) {
         batches.add(at);
         // A batch whose first frame is lost goes uncounted, which can only prove less.
-        int firstUnsynced = batches.size() - 1 - FrameCodec.batchesBehind(in, at);
+        int firstUnsynced = batches.size() - 1 - Frames.batchesBehind(in, at);
         if (firstUnsynced >= 0) {
           syncedEnd = Math.max(syncedEnd, batches.getInt(firstUnsynced));
         }
       }
-      frameEnds.add(at + FrameCodec.bytesAt(in, at));
+      frameEnds.add(at + Frames.bytesAt(in, at));
       at = segment.seek(in, frameEnds.topInt());
     }
     int marked = markedOffset(segment);
@@ -114,7 +82,7 @@ final class SegmentReader {
     }
     boolean torn = end <= lastFrame || !isBlank(end);
     if (torn) {
-      visitor.torn();
+      recovery.torn();
     }
     endIsProven = !torn && Parity.isLastWrite(in, segment.header.salt(), end);
     return end;
@@ -127,7 +95,7 @@ final class SegmentReader {
 
   /** Whether no frame was begun here, not even one whose header is now bad. */
   private boolean isBlank(int from) {
-    int to = Math.min(in.limit(), from + FrameCodec.HEADER_BYTES);
+    int to = Math.min(in.limit(), from + Frames.HEADER_BYTES);
     return IntStream.range(from, to).allMatch(at -> in.get(at) == 0);
   }
 
@@ -144,29 +112,29 @@ final class SegmentReader {
     int at = SegmentHeader.BYTES;
     while (at < end) {
       long address = Segment.address(segment.number(), at);
-      boolean sound = FrameCodec.startsAt(in, at, segment.tag(at));
+      boolean sound = Frames.startsAt(in, at, segment.tag(at));
       if (!sound && at < syncedEnd && FlippedBit.soundOrCorrected(in, at, segment.tag(at))) {
-        visitor.corrected(address);
+        recovery.corrected(address);
         sound = true;
       }
-      boolean whole = sound && FrameCodec.hasSoundBody(in, at);
+      boolean whole = sound && Frames.hasSoundBody(in, at);
       if (!whole && at >= syncedEnd) {
         break;
       }
       if (sound) {
         echoes.addAgain(address, tell(at, address, whole), in, at, whole);
-        at += FrameCodec.bytesAt(in, at);
+        at += Frames.bytesAt(in, at);
       } else if (search == null) {
         search = new LedgerSearch(segments, segment, in);
         if (search.restoreBelow(syncedEnd)) {
-          visitor.restored(segment);
+          recovery.restored(segment);
         }
       } else {
         // The mark's roll call accounts only for what is lost below it, so a gap ends there.
         int marked = markedOffset(segment);
         int next = Math.min(segment.seek(in, at), at < marked ? marked : Integer.MAX_VALUE);
-        search.between(at, Math.min(next, end)).forEach(visitor::ruined);
-        visitor.gap(address);
+        search.between(at, Math.min(next, end)).forEach(recovery::ruined);
+        recovery.gap(address);
         at = next;
       }
     }
@@ -175,14 +143,14 @@ final class SegmentReader {
 
   /** Most of a log is entries and moved records, of which nothing is copied. */
   private int tell(int at, long address, boolean whole) {
-    switch (FrameCodec.op(in, at)) {
+    switch (Frames.op(in, at)) {
       case APPEND -> {
-        return visitor.entry(in, at, address, whole);
+        return recovery.entry(in, at, address, whole);
       }
-      case MOVED -> visitor.passed(address);
+      case MOVED -> recovery.passed(address);
       default -> {
-        ByteString body = whole ? FrameCodec.uncheckedBody(in, at) : null;
-        visitor.frame(FrameCodec.decode(in, at, body), address);
+        ByteString body = whole ? Frames.uncheckedBody(in, at) : null;
+        recovery.frame(Frames.decode(in, at, body), address);
       }
     }
     return States.NO_SLOT;
@@ -201,7 +169,7 @@ final class SegmentReader {
     segment.file.read(0, in.clear().limit(bytes));
     Arrays.fill(in.array(), in.position(), bytes, (byte) 0);
     if (segment.mend(in.rewind(), copies)) {
-      visitor.mended(segment);
+      recovery.mended(segment);
     }
   }
 }

@@ -1,12 +1,14 @@
 package io.tenure.core.store;
 
 import io.tenure.core.port.Disk;
+import io.tenure.core.work.Memory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The log's files, and how much of each is still needed. */
@@ -21,6 +23,7 @@ final class Segments {
   long damagedRows;
 
   private final Disk disk;
+  private final AtomicLong keptBytes;
   private final long baseBytes;
   private final Long2ObjectLinkedOpenHashMap<Segment> byNumber =
       new Long2ObjectLinkedOpenHashMap<>(4);
@@ -39,7 +42,8 @@ final class Segments {
   /**
    * @param marked what the latest mark has of the newest segment
    */
-  Segments(Disk disk, @Nullable SegmentEnds marked) {
+  Segments(Disk disk, @Nullable SegmentEnds marked, AtomicLong keptBytes) {
+    this.keptBytes = keptBytes;
     this.disk = disk;
     baseBytes = Math.clamp(disk.capacityBytes() / 1024, LEAST_BYTES, USUAL_BYTES);
     spares = new Spares(disk);
@@ -153,6 +157,11 @@ final class Segments {
   void chargeRows(int count) {
     rows += count;
     chargeCheckpoint(count * Row.BYTES);
+    keptBytes.addAndGet(count * Memory.RECORD_BYTES);
+  }
+
+  void chargeReplicas(int count) {
+    keptBytes.addAndGet(count * Memory.REPLICA_BYTES);
   }
 
   /** Counts a head that still shares its body's frame; if negative, one that no longer does. */

@@ -1,7 +1,6 @@
 package io.tenure.core.store;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -51,9 +50,7 @@ public interface Store {
   List<Replica> replicas();
 
   /** Whether a replica belongs here, and not with another of the host's loops. */
-  default boolean isPlaceOf(long id) {
-    return true;
-  }
+  boolean isPlaceOf(long id);
 
   /** The replica with that id; if there is none, an empty one that costs no disk until changed. */
   Replica replica(long id);
@@ -65,17 +62,13 @@ public interface Store {
   void sync(Runnable synced);
 
   /** As {@link #sync}, and tells for how many nanoseconds the changes waited after their write. */
-  default void timedSync(LongConsumer synced) {
-    sync(() -> synced.accept(0));
-  }
+  void timedSync(LongConsumer synced);
 
   /**
    * After a {@link #sync}, calls back once that holds even if its proof is damaged as well. It
    * takes one more write, which is shared.
    */
-  default void seal(Runnable sealed) {
-    sealed.run();
-  }
+  void seal(Runnable sealed);
 
   /** A {@link #sync} and then a {@link #seal}. */
   default void syncSealed(Runnable synced, Runnable sealed) {
@@ -90,9 +83,7 @@ public interface Store {
    * Calls back once no file has any state that was replaced or deleted by now. All records are
    * written anew for that, when the host has time and room. A restart forgets the wish.
    */
-  default void purge(Runnable purged) {
-    sync(purged);
-  }
+  void purge(Runnable purged);
 
   /**
    * Whether the log ended in bad bytes when this process started. A torn write leaves those, and so
@@ -104,19 +95,13 @@ public interface Store {
    * Whether this process found a mark unreadable, and nothing to show that the log was never
    * longer. Only then can a write that had synced be missing from its end.
    */
-  default boolean mayLackLastWrite() {
-    return false;
-  }
+  boolean mayLackLastWrite();
 
   /** For how long the disk has been over one write, of the log or a mark; 0 if it has none. */
-  default long stuckNanos() {
-    return 0;
-  }
+  long stuckNanos();
 
   /** What has been appended, and may not show in the disk's free space yet. */
-  default long unsyncedBytes() {
-    return 0;
-  }
+  long unsyncedBytes();
 
   /** Whether so much waits in the heap for the disk that other hosts' states had better not. */
   boolean isSwamped();
@@ -125,20 +110,16 @@ public interface Store {
   boolean hasRoom();
 
   /** Whether it has no room and has gone on growing. Take no new records then, however small. */
-  default boolean isOvergrown() {
-    return false;
-  }
+  boolean isOvergrown();
 
   /** What a copy should leave free, so that the store goes on having room. */
-  default long clearanceBytes() {
-    return 0;
-  }
+  long clearanceBytes();
 
   /**
    * A wish that garbage take none of so much of the disk. It is asked from time to time, and is
    * given what would be free with no garbage at all.
    */
-  default void keepFree(LongUnaryOperator wantedBytes) {}
+  void keepFree(LongUnaryOperator wantedBytes);
 
   /**
    * The room for writes that cannot be refused which the store has not yet taken from the disk.
@@ -146,9 +127,7 @@ public interface Store {
    *
    * @param moreBytes of records that it is taken to have besides its own
    */
-  default long owedBytes(long moreBytes) {
-    return 0;
-  }
+  long owedBytes(long moreBytes);
 
   /** Told, never from inside a call to the store, when a replica has a newly damaged record. */
   void onDamage(Consumer<Replica> listener);
@@ -169,14 +148,7 @@ public interface Store {
      * As {@link #setMeta}, of a {@link ReplicaMeta} in which only {@code unvouched_from} changes.
      * It takes a write even if that is no news.
      */
-    default void vouch(long unvouchedFrom) {
-      try {
-        var meta = ReplicaMeta.parseFrom(meta()).toBuilder();
-        setMeta(meta.setUnvouchedFrom(unvouchedFrom).build().toByteString());
-      } catch (InvalidProtocolBufferException e) {
-        throw new IllegalStateException("Replica " + id() + " has metadata of another kind", e);
-      }
-    }
+    void vouch(long unvouchedFrom);
 
     /** The position that the tail follows. */
     long committed();
@@ -191,9 +163,7 @@ public interface Store {
     void append(ShardEntry entry);
 
     /** The same for one of {@link Frames}, which is copied. */
-    default void append(ByteBuffer frames, int at) {
-      append(Frames.entry(frames, at));
-    }
+    void append(ByteBuffer frames, int at);
 
     /**
      * Applies the tail up to a position, which is at most {@link #last}; does nothing for one that
@@ -226,9 +196,7 @@ public interface Store {
     Page copy(long after, long through, int maxBytes);
 
     /** Completes once that {@link #copy} is unlikely to wait for the device. */
-    default Async<Done> fetchPage(long after, long through, int maxBytes) {
-      return Async.DONE;
-    }
+    Async<Done> fetchPage(long after, long through, int maxBytes);
 
     /** Frees the tombstones at or below a position. A crash may bring them back. */
     void forgetTombstones(long through);
@@ -240,9 +208,7 @@ public interface Store {
      * Completes once reading the key's record is unlikely to wait for the device; as a rule, at
      * once. Only a hint: the record may change meanwhile.
      */
-    default Async<Done> fetch(ByteString key) {
-      return Async.DONE;
-    }
+    Async<Done> fetch(ByteString key);
 
     /** Null if there is no committed record, or only a tombstone. */
     @Nullable ByteString head(ByteString key);
@@ -263,32 +229,22 @@ public interface Store {
     List<Long> damaged();
 
     /** Those damaged records that have lost only their body, without it. */
-    default List<ShardEntry> headsOfDamaged() {
-      return List.of();
-    }
+    List<ShardEntry> headsOfDamaged();
 
     /** The other damaged records, which have lost their key. */
-    default List<Ruin> ruins() {
-      return List.of();
-    }
+    List<Ruin> ruins();
 
     /** Every damaged record, as if it had lost its key. */
-    default List<Ruin> digestsOfDamaged() {
-      return List.of();
-    }
+    List<Ruin> digestsOfDamaged();
 
     /** Removes the record at a position, and leaves no tombstone. */
     void forgo(long position);
 
     /** The positions of the records that these had replaced, if it has any. It reads every key. */
-    default List<Long> replacedBy(List<Ruin> ruins) {
-      return List.of();
-    }
+    List<Long> replacedBy(List<Ruin> ruins);
 
     /** Those for which it has neither that record nor a later one. It may read every key. */
-    default List<Ruin> stillMissing(List<Ruin> ruins) {
-      return ruins;
-    }
+    List<Ruin> stillMissing(List<Ruin> ruins);
 
     /** About how much disk the records need. */
     long bytes();

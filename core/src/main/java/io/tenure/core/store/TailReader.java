@@ -12,17 +12,15 @@ final class TailReader implements Store.Tail {
   private final ReplicaState state;
   private final EntryPool pool;
   private final Records records;
-  private final Log log;
 
   /** Of the entries passed, the last that gave each record a body or removed it. */
   private final Object2IntMap<Digest> bodies = new Object2IntOpenHashMap<>(2);
 
   private int next;
 
-  TailReader(ReplicaState state, Records records, Log log) {
-    this.state = state;
+  TailReader(Records records) {
+    state = records.state;
     this.records = records;
-    this.log = log;
     pool = state.shared.entries;
     next = state.oldest();
   }
@@ -57,7 +55,7 @@ final class TailReader implements Store.Tail {
   private ShardEntry wholeOf(int entry) {
     ShardEntry front = pool.front(entry);
     int saved = saved(entry);
-    ByteString body = saved != EntryPool.NONE ? read(saved) : records.body(front.getKey());
+    ByteString body = saved != EntryPool.NONE ? read(saved) : records.findBody(front.getKey());
     if (body == null) {
       throw Store.damage();
     }
@@ -65,7 +63,7 @@ final class TailReader implements Store.Tail {
   }
 
   private @Nullable ByteString read(int saved) {
-    ByteString body = log.body(pool.logged(saved));
+    ByteString body = records.log.body(pool.logged(saved));
     state.setBodyLost(saved, body == null);
     return body;
   }

@@ -70,7 +70,7 @@ final class Vouches {
     }
     ShardEntry all = Frame.arguments(0, ByteString.EMPTY, lines.take());
     long address = log.append(Frame.loose(Frame.Op.VOUCHES, 0, all));
-    long frontEnd = address + FrameCodec.frontBytes(all);
+    long frontEnd = address + Frames.frontBytes(all);
     for (int i = 0; i < slots.size(); i++) {
       ReplicaState state = states.at(slots.getInt(i));
       long previous = state.lastFrame();

@@ -26,7 +26,7 @@ class FrameCodecTest {
           .setBody(ByteString.copyFromUtf8("body!"))
           .build();
   private static final Frame FRAME = new Frame(Frame.Op.APPEND, 6, 7, 8, ENTRY, false);
-  private static final int FRONT = FrameCodec.frontBytes(ENTRY);
+  private static final int FRONT = Frames.frontBytes(ENTRY);
 
   @ParameterizedTest
   @EnumSource(Frame.Op.class)
@@ -35,8 +35,8 @@ class FrameCodecTest {
       ShardEntry entry = ENTRY.toBuilder().setKindValue(kind).build();
       var frame = new Frame(op, -1, Long.MAX_VALUE, 1L << 40, entry, kind == 1);
       ByteBuffer bytes = encode(frame);
-      assertThat(FrameCodec.startsAt(bytes, AT, TAG)).isTrue();
-      assertThat(FrameCodec.bytesAt(bytes, AT)).isEqualTo(bytes.limit() - AT);
+      assertThat(Frames.startsAt(bytes, AT, TAG)).isTrue();
+      assertThat(Frames.bytesAt(bytes, AT)).isEqualTo(bytes.limit() - AT);
       assertThat(decode(bytes)).isEqualTo(frame);
     }
   }
@@ -53,11 +53,11 @@ class FrameCodecTest {
 
   @Test
   void anyFlippedBitOfTheFrontLosesTheFrameAndAnyOfTheBodyOnlyTheBody() {
-    for (int bit = 0; bit < 8 * FrameCodec.bytes(ENTRY); bit++) {
+    for (int bit = 0; bit < 8 * Frames.bytes(ENTRY); bit++) {
       ByteBuffer bytes = encode(FRAME);
       bytes.put(AT + bit / 8, (byte) (bytes.get(AT + bit / 8) ^ (1 << (bit % 8))));
       boolean inBody = bit / 8 >= FRONT;
-      assertThat(FrameCodec.startsAt(bytes, AT, TAG)).as("bit %d", bit).isEqualTo(inBody);
+      assertThat(Frames.startsAt(bytes, AT, TAG)).as("bit %d", bit).isEqualTo(inBody);
       if (inBody) {
         assertThat(decode(bytes))
             .isEqualTo(new Frame(FRAME.op(), 6, 7, 8, ENTRY.toBuilder().clearBody().build(), true));
@@ -67,30 +67,30 @@ class FrameCodecTest {
 
   @Test
   void aFrameThatIsCutShortIsNeverReadPastItsEnd() {
-    for (int length = 0; length < FrameCodec.bytes(ENTRY); length++) {
+    for (int length = 0; length < Frames.bytes(ENTRY); length++) {
       ByteBuffer bytes = encode(FRAME).limit(AT + length);
-      assertThat(FrameCodec.startsAt(bytes, AT, TAG)).isEqualTo(length >= FRONT);
+      assertThat(Frames.startsAt(bytes, AT, TAG)).isEqualTo(length >= FRONT);
       if (length >= FRONT) {
-        assertThat(FrameCodec.body(bytes, AT)).isNull();
+        assertThat(Frames.body(bytes, AT)).isNull();
       }
     }
   }
 
   @Test
   void aSoundFrameFromAnEarlierUseOfTheFileIsNotOne() {
-    assertThat(FrameCodec.startsAt(encode(FRAME), AT, TAG + 1)).isFalse();
-    assertThat(FrameCodec.startsAt(ByteBuffer.allocate(100), 0, 0)).isFalse();
+    assertThat(Frames.startsAt(encode(FRAME), AT, TAG + 1)).isFalse();
+    assertThat(Frames.startsAt(ByteBuffer.allocate(100), 0, 0)).isFalse();
   }
 
   @Test
   void openingABatchKeepsTheFrameAndTellsHowManyWereUnsynced() {
-    assertThat(FrameCodec.opensBatch(encode(FRAME), AT)).isFalse();
-    for (int behind = 0; behind <= FrameCodec.MOST_BEHIND; behind++) {
+    assertThat(Frames.opensBatch(encode(FRAME), AT)).isFalse();
+    for (int behind = 0; behind <= Frames.MOST_BEHIND; behind++) {
       ByteBuffer bytes = encode(FRAME);
-      FrameCodec.openBatch(bytes, AT, behind);
-      assertThat(FrameCodec.startsAt(bytes, AT, TAG)).isTrue();
-      assertThat(FrameCodec.opensBatch(bytes, AT)).isTrue();
-      assertThat(FrameCodec.batchesBehind(bytes, AT)).isEqualTo(behind);
+      Frames.openBatch(bytes, AT, behind);
+      assertThat(Frames.startsAt(bytes, AT, TAG)).isTrue();
+      assertThat(Frames.opensBatch(bytes, AT)).isTrue();
+      assertThat(Frames.batchesBehind(bytes, AT)).isEqualTo(behind);
       assertThat(decode(bytes)).isEqualTo(FRAME);
     }
   }
@@ -107,12 +107,12 @@ class FrameCodecTest {
   }
 
   private static ByteBuffer encode(Frame frame) {
-    var out = ByteBuffer.allocate(AT + FrameCodec.bytes(frame.entry())).position(AT);
-    FrameCodec.encode(frame, TAG, out);
+    var out = ByteBuffer.allocate(AT + Frames.bytes(frame.entry())).position(AT);
+    Frames.encode(frame, TAG, out);
     return out.flip();
   }
 
   private static Frame decode(ByteBuffer bytes) {
-    return FrameCodec.decode(bytes, AT, FrameCodec.body(bytes, AT));
+    return Frames.decode(bytes, AT, Frames.body(bytes, AT));
   }
 }

@@ -49,7 +49,7 @@ class FramesTest {
   @Test
   void norIsAFrameThatIsNoEntry() {
     var out = ByteBuffer.allocate(Frames.bytes(ENTRY));
-    FrameCodec.encode(Frame.loose(Frame.Op.DROP, 6, ENTRY), 0, out);
+    Frames.encode(Frame.loose(Frame.Op.DROP, 6, ENTRY), 0, out);
 
     assertThat(Frames.isSound(out, 0)).isFalse();
   }
