@@ -123,8 +123,8 @@ public final class LogStore implements Store {
     log.onNewSegment(
         () -> {
           ticksInSegment = 0;
-          publishUsage();
           compactor.consider();
+          publishUsage();
         });
     boolean marksLost = mark == null && (markFiles.areBothDamaged() || highWater.address() > 0);
     Recovery recovery = recover(mark, marksLost);

@@ -19,8 +19,12 @@ import java.util.LongSummaryStatistics;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three hosts, none of which can relieve another, are filled until they refuse. */
+@ParameterizedClass(name = "{0} shard loops")
+@ValueSource(ints = {1, 2})
 class DiskBoundTest {
   private static final long MIB = 1 << 20;
   private static final long BOUND = 20 * MIB;
@@ -28,11 +32,12 @@ class DiskBoundTest {
 
   private final LongSummaryStatistics free = new LongSummaryStatistics();
   private final List<String> refusals = new ArrayList<>();
-  private Rig rig;
-  private SimClient client;
+  private final Rig rig;
+  private final SimClient client;
 
-  private void start() {
+  DiskBoundTest(int loops) {
     var group = new SimGroup(new World(1), Settings.DEFAULTS);
+    group.giveLoops(_ -> loops);
     group.addCluster("use", 3, 3);
     group.init(8);
     group.found(List.of("use"), Rig.classes(BY_RACK, RULE));
@@ -47,7 +52,6 @@ class DiskBoundTest {
 
   @Test
   void writesUnderWayDoNotPassTheBound() {
-    start();
     int saved = fill(40, 100_000);
 
     assertThat(free.getMin()).isGreaterThan(BOUND);
@@ -56,7 +60,6 @@ class DiskBoundTest {
 
   @Test
   void norDoGrantsAndReleasesOfEveryObject() {
-    start();
     int saved = fill(200, 1_000);
     long compactions = rig.world.probe("store_swept");
     refusals.clear();

@@ -8,27 +8,40 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Settings;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.World;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three hosts has 24 MiB of room above its bound, and no other can relieve it. */
+@ParameterizedClass(name = "{0} shard loops")
+@ValueSource(ints = {1, 2})
 class DiskBurstTest {
   private static final long MIB = 1 << 20;
   private static final long BOUND = 232 * MIB;
   private static final String RULE = "freedisk > 232MiB";
 
-  private final Rig rig = Rig.of(3, 3, 24, BY_RACK, RULE);
+  private final int loops;
+  private final Rig rig;
   private final LongSummaryStatistics free = new LongSummaryStatistics();
+
+  DiskBurstTest(int loops) {
+    this.loops = loops;
+    rig = rigOf(3, 24, RULE);
+  }
 
   @Test
   void aBurstOfSavesStaysAboveTheBound() {
@@ -187,8 +200,8 @@ class DiskBurstTest {
   }
 
   /** Sixty objects are on the other three hosts. */
-  private static Rig withUnusedH4(int stateBytes) {
-    Rig spared = Rig.of(4, 4, 4, BY_RACK, RULE);
+  private Rig withUnusedH4(int stateBytes) {
+    Rig spared = rigOf(4, 4, RULE);
     var small = spared.host("h4");
     small.disk().capacity(512 * MIB);
     small.disk().fillUntilFree(BOUND / 2);
@@ -222,7 +235,7 @@ class DiskBurstTest {
   /** A tenth of this bound is less than one state, so no margin moves the replicas. */
   @Test
   void replicasLeaveAHostThatHasNoRoomForTheirStates() {
-    Rig spared = Rig.of(4, 4, 8, BY_RACK, "freedisk > 10MiB");
+    Rig spared = rigOf(4, 8, "freedisk > 10MiB");
     spared.host("h3").disk().capacity(24 * MIB);
     spared.host("h3").restart();
     spared.settle().populate(16, 10);
@@ -233,6 +246,16 @@ class DiskBurstTest {
     spared.holdAll(client).forEach(each -> spared.world.await(client.write(each, state)));
 
     assertThat(spared.settle().loads()).doesNotContainKey("h3");
+  }
+
+  /** Each host has a rack of its own. */
+  private Rig rigOf(int hosts, int shards, String rule) {
+    var group = new SimGroup(new World(1), Settings.DEFAULTS);
+    group.giveLoops(_ -> loops);
+    group.addCluster("use", hosts, hosts);
+    group.init(shards);
+    group.found(List.of("use"), Rig.classes(BY_RACK, rule));
+    return new Rig(group, "use").settle();
   }
 
   private SimClient clientOf(int objects) {

@@ -23,8 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host of three has a heap for some hundreds of records, and so is in every shard. */
+@ParameterizedClass(name = "{0} shard loops")
+@ValueSource(ints = {1, 3})
 class FullMemoryTest {
   private static final long SMALL_HEAP = 512 << 10;
 
@@ -33,7 +37,8 @@ class FullMemoryTest {
   private final Machine<Node> small;
   private final SimClient game;
 
-  FullMemoryTest() {
+  FullMemoryTest(int loops) {
+    group.giveLoops(_ -> loops);
     group.addCluster("use", 3, 3);
     small = group.host("use/h2");
     small.heap(SMALL_HEAP);
