@@ -47,7 +47,7 @@ final class Lender {
 
   private record Borrower(Peer process, int loop, int table) {}
 
-  private record Lent(long request, long bytes, long atNanos) {}
+  private record Lent(long request, long bytes, boolean wanting, long atNanos) {}
 
   private final Ports ports;
   private final Messenger messenger;
@@ -104,13 +104,16 @@ final class Lender {
     }
     // The borrower goes on spending its last loan until it has heard of this one.
     long held = Math.max(bytes, request.getUnderWayBytes() + request.getUnspentBytes());
-    loans.put(borrower, new Lent(request.getNumber(), held, ports.scheduler().nowNanos()));
+    boolean wanting = request.getWantedBytes() > 0;
+    loans.put(borrower, new Lent(request.getNumber(), held, wanting, ports.scheduler().nowNanos()));
 
     RoomLent.Builder lent = RoomLent.newBuilder().setBytes(bytes);
     Rule rule = disk.excluding(table, reserved + room + 1, 0);
-    if (rule != null && bytes < wanted && request.getWantedBytes() > room / 2) {
-      deny(table, request.getWantedBytes());
-      lent.setMostBytes(room / 2)
+    // A save needs a loan from each member, so rivals that each hold one could wait for ever.
+    long rivals = Math.max(1, loans.values().stream().filter(Lent::wanting).count());
+    if (rule != null && bytes < wanted && request.getWantedBytes() > room / 2 / rivals) {
+      deny(table, request.getWantedBytes() * rivals);
+      lent.setMostBytes(room / 2 / rivals)
           .setShortage(
               "%s is too near to breaking '%s' (%s)"
                   .formatted(ports.self(), rule, rule.reading(disk.site(reserved))));
@@ -147,7 +150,8 @@ final class Lender {
   }
 
   /**
-   * Those for which it has lately denied room, and still would. No reading of the disk shows that.
+   * Those for which it has lately denied room, until it has twice what it lacked: compactions make
+   * the room come and go. No reading of the disk shows that.
    */
   Set<Integer> shortTables() {
     long now = ports.scheduler().nowNanos();
@@ -156,7 +160,7 @@ final class Lender {
         .removeIf(
             each ->
                 now - each.getValue().atNanos() > SHORTAGE_NANOS
-                    || disk.roomBytes(each.getKey(), reservedBytes.getAsLong()) / 2
+                    || disk.roomBytes(each.getKey(), reservedBytes.getAsLong()) / 4
                         >= each.getValue().bytes());
     return denials.keySet();
   }
