@@ -15,6 +15,8 @@
 
 **Why that is enough.** Each change waits until the last is confirmed, so a record that was passed over took none. It gained one generation by the move, one if it was created, and one at each heir. A seat is retired only once, so `2 + seats` for each rebuild is more. The step also outranks the grants that an earlier rebuild forgot, which had a rule of their own. The reverse cannot happen: an arrival is let in only once the seats that it outranks have committed pointers to it.
 
-**What is left.** A record that release 0.4.1 kept still ties. Deletions and versions then decide, now before grants, so only a letter can lose there.
+**A record that 0.4.1 kept** still ties, and no field of the two heads tells a letter from an arrival. The configuration does. An arrival is passed over only once its holder is retired, so the holder that has changed the object since was retired later. That replaces the three guesses from the heads. With the step taken out, as in 0.4.1, every story passes by this rule alone.
 
-**Tests.** `UncopiedArrivalTest.ofTwoUnconfirmedRecords…`. The letter with b in the higher seat, and the update in both orders, failed before the fix.
+**What is left**, from reading. If 0.4.1 kept the record, and an heir had taken the arrival and then gone dark before a standby had its copy, the arrival is a generation ahead and wins. Ranking by retirement first was not built: a third seat may by then have inferred a pointer at the arrival's generation, which would outdate the kept record. It takes a rebuild under 0.4.1, two retirements with uncopied changes, and the loss of two standbys. In 0.4.1 itself the same start gives [two owners](uncopied-arrival-is-lost.md), with no standby lost.
+
+**Tests.** `UncopiedArrivalTest.ofTwoUnconfirmedRecords…`. The letter with b in the higher seat, and the update in both orders, failed before the fix. `aRebuiltSenderKeepsIt…` holds the step.

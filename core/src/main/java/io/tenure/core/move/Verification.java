@@ -33,14 +33,19 @@ import java.util.function.Predicate;
 public final class Verification implements Doubt.Judge {
   /**
    * Ranks the candidates that hold one object. What is kept after a rebuild {@linkplain #outranking
-   * outranks} an arrival that was passed over by its generation. Release 0.4.1 left the two tied,
-   * and then the one that has got further wins.
+   * outranks} an arrival that was passed over by its generation, but release 0.4.1 left the two
+   * tied. An arrival is passed over only once its holder is retired, so whoever has changed the
+   * object since was retired later.
    */
-  private static final Comparator<Head> PROGRESS =
-      Comparator.comparingLong(Head::getGeneration)
-          .thenComparing(head -> head.getKind() == Head.Kind.DELETED)
-          .thenComparingLong(Head::getVersion)
-          .thenComparing(head -> head.getGrant() == 0);
+  private static final Comparator<Rank> RANKING =
+      Comparator.comparingLong(Rank::generation)
+          .thenComparingLong(Rank::heldUntil)
+          .thenComparingInt(Rank::seat);
+
+  /**
+   * @param heldUntil the version that retired the holder which made its last change
+   */
+  private record Rank(long generation, long heldUntil, int seat) {}
 
   private final Probe probe;
   private final ConfigView configView;
@@ -84,7 +89,10 @@ public final class Verification implements Doubt.Judge {
   private void requireAsHeard(int era, Doubt met, Doubt found) {
     if (configView.group().configuration().getEra() != era
         || found.unconfirmed() != met.unconfirmed()
-        || PROGRESS.compare(found.candidate(), met.candidate()) != 0) {
+        || found.candidate().getKind() != met.candidate().getKind()
+        || found.candidate().getVersion() != met.candidate().getVersion()
+        || found.candidate().getList() != met.candidate().getList()
+        || found.candidate().getGeneration() != met.candidate().getGeneration()) {
       throw Refusals.superseded();
     }
   }
@@ -92,26 +100,33 @@ public final class Verification implements Doubt.Judge {
   /** Asks each such seat again, for its verdict. The ranking keeps two from awaiting each other. */
   private Async<Survey.Sightings> afterThoseOutranked(
       int table, int seat, String id, Doubt met, Survey.Sightings others) {
-    List<Integer> outranked = outranked(seat, met, others);
+    List<Integer> outranked = outranked(table, seat, met, others);
     return outranked.isEmpty()
         ? Async.of(others)
         : survey.ask(table, id, Peek.getDefaultInstance(), outranked::contains).map(others::with);
   }
 
   /** The seats whose verdicts an unconfirmed candidate awaits. */
-  static List<Integer> outranked(int seat, Doubt doubt, Survey.Sightings others) {
+  private List<Integer> outranked(int table, int seat, Doubt doubt, Survey.Sightings others) {
     if (!doubt.unconfirmed()) {
       return List.of();
     }
+    Rank own = rank(table, seat, doubt.candidate());
     return others.all().stream()
         .filter(each -> each.isCandidate() && holds(each.head()))
-        .filter(
-            each -> {
-              int order = PROGRESS.compare(each.head(), doubt.candidate());
-              return order == 0 ? each.seat() < seat : order < 0;
-            })
+        .filter(each -> RANKING.compare(rank(table, each.seat(), each.head()), own) < 0)
         .map(Survey.Sighting::seat)
         .toList();
+  }
+
+  private Rank rank(int table, int seat, Head candidate) {
+    long heldUntil =
+        configView.chain(table, seat).getListsList().stream()
+            .filter(list -> list.getIndex() >= candidate.getList())
+            .findFirst()
+            .map(list -> configView.seat(ConfigView.holder(list)).getRemovedVersion())
+            .orElse(0L);
+    return new Rank(candidate.getGeneration(), heldUntil == 0 ? Long.MAX_VALUE : heldUntil, seat);
   }
 
   private Async<Boolean> wasErased(int table, int seat, String id, Doubt met) {
