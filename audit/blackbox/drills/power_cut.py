@@ -49,6 +49,9 @@ class PowerCut(Stage):
         self._hosts = self.lab.of(HOME)
         self._lines_read: Counter[str] = Counter()
         restart(self.lab, self.record, self._hosts, self._preload)
+        # The hosts now name another machine, so this one start looks like a move.
+        say = partial(self.lab.refusal, self._hosts[0], "cluster", "recover", "--current")
+        self.service.demand("FULL_SERVICE", "after the move", say, now() + RECOVERY)
         self.service.full_service(now())
         stock.lay(self, HOME, stock.names("cold", 100))
         keys = stock.lay(self, HOME, stock.names("hot", SAVERS))
