@@ -2,7 +2,10 @@
 
 import json
 import math
+import random
+import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -18,8 +21,9 @@ from .service import RECOVERY
 
 
 class Archive:
-    def __init__(self, lab: Lab) -> None:
+    def __init__(self, lab: Lab, place: str = "") -> None:
         self.folder = lab.folder.with_name("archive")
+        self.place = place or str(self.folder)
         self._lab = lab
         self._wall = time.time() - now()  # The wall clock at the record's time 0.
 
@@ -28,18 +32,37 @@ class Archive:
         """From its first base on, which the first cluster's archiver takes."""
         log = self.folder.with_name(f"archive{cluster}.log")
         share = ("--cluster", cluster) if cluster else ()
-        line = self._lab.operators_line(self._lab.hosts[-1], "archive", str(self.folder), *share)
+        line = self._lab.operators_line(self._lab.hosts[-1], "archive", self.place, *share)
         with log.open("w") as file, subprocess.Popen(line, stdout=file, stderr=file) as archiver:
             try:
                 if cluster in ("", self._lab.clusters[0]) and until(
                     lambda: "" if "Took a base" in log.read_text() else "no", now() + RECOVERY
                 ):
                     raise LabError(f"the archiver took no base: {log.read_text()[-600:]}")
+                self._first = archiver
                 yield archiver
                 if archiver.poll() is not None:
                     raise LabError(f"the archiver ended: {log.read_text()[-600:]}")
             finally:
                 archiver.kill()
+
+    @contextmanager
+    def rivalled(self, dice: random.Random) -> Iterator[None]:
+        """A second archiver stands by. The first hangs until it may have taken over, and wakes."""
+        line = self._lab.operators_line(self._lab.hosts[-1], "archive", self.place)
+        with (
+            self.folder.with_name("rival.log").open("w") as file,
+            subprocess.Popen(line, stdout=file, stderr=file) as rival,
+        ):
+            hang = threading.Timer(dice.uniform(5, 10), self._first.send_signal, [signal.SIGSTOP])
+            wake = threading.Timer(45, self._first.send_signal, [signal.SIGCONT])
+            try:
+                hang.start()
+                wake.start()
+                yield
+                wake.join()
+            finally:
+                rival.kill()
 
     def feed(self, kind: str) -> Feed:
         done = self._history("tail", kind, "--once")
@@ -51,7 +74,7 @@ class Archive:
     def following(self, kind: str) -> Iterator[Callable[[], Feed]]:
         """Runs `history tail`, and gives what it has printed so far."""
         out = self.folder.with_name(f"{kind}.jsonl")
-        line = self._lab.line("history", "tail", kind, "--archive", str(self.folder))
+        line = self._lab.line("history", "tail", kind, "--archive", self.place)
         with out.open("w") as file, subprocess.Popen(line, stdout=file) as tail:
             try:
                 yield lambda: self._parse(kind, out.read_text().rpartition("\n")[0])
@@ -74,7 +97,7 @@ class Archive:
         return done.stderr if done.returncode else ""
 
     def _history(self, *words: str) -> subprocess.CompletedProcess[str]:
-        return self._lab.tenure("history", *words, "--archive", str(self.folder))
+        return self._lab.tenure("history", *words, "--archive", self.place)
 
     def _time(self, row: Json, key: str, otherwise: float) -> float:
         return (

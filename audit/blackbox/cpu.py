@@ -1,10 +1,11 @@
 """Starves hosts of CPU, by letting them run only in short bursts."""
 
+import os
 import random
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from .crew import Crew
@@ -28,3 +29,10 @@ def _stall(hosts: list[Host], longest: float, dice: random.Random) -> None:
     time.sleep(dice.uniform(0, longest))
     for host in hosts:
         host.signal(signal.SIGCONT)
+
+
+def pin(pid: int, cores: set[int]) -> None:
+    """All its threads."""
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), cores)

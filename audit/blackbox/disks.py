@@ -52,6 +52,10 @@ def _has(host: Host, needle: bytes, since: float) -> bool:
     return False
 
 
+def mentions(host: Host, needle: bytes) -> bool:
+    return _has(host, needle, 0)
+
+
 def survey(hosts: list[Host], writes: list[Call]) -> list[Search]:
     """Looks for many writes at once, on stopped hosts of one cluster."""
     copies = [(Copy(host.cluster, host.rack, host.name), _states(host)) for host in hosts]

@@ -59,6 +59,7 @@ class Lab:
         self.hosts: list[Host] = []
         self.tls = tls
         self.prefix: list[str] = []  # What its commands run under.
+        self.games_prefix: list[str] = []  # And the shipped clients.
 
     def up(self, topology: Json) -> None:
         file = self.folder.with_suffix(".yaml")

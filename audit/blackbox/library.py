@@ -39,10 +39,25 @@ def native(lab: Lab, *arguments: str) -> subprocess.Popen[str]:
     return _start(lab, [CSHARP / "dotnet", tools, "audit", *arguments])
 
 
+def cpp(lab: Lab, *arguments: str) -> subprocess.Popen[str]:
+    """The native library, through its C++ layer. It knows only the calls of `together`."""
+    native, program = ROOT / "native", lab.folder.with_name("game_server")
+    built = native / "target" / "plain"
+    line: list[Path | str] = ["c++", "-std=c++17", "-pthread", ROOT / "audit" / "game_server.cpp"]
+    line += [f"-I{native}/include", f"-I{native}/cpp/include", f"-L{built}", f"-Wl,-rpath,{built}"]
+    if not program.exists() and subprocess.call([*line, "-ltenure", "-lcrypto", "-o", program]):
+        raise LabError("the native client is not built; run native/csharp/check")
+    return _start(lab, [program, *arguments])
+
+
 def _start(lab: Lab, line: list[Path | str]) -> subprocess.Popen[str]:
     line += [lab.certificate("game-server")] if lab.tls else []
     return subprocess.Popen(
-        line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1
+        [*lab.games_prefix, *line],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        encoding="utf-8",
+        bufsize=1,
     )
 
 
@@ -101,7 +116,7 @@ class LibraryClient:
         return self._call(call, call.request, "activate", *key.split("/", 1), mode, wait, create)
 
     def activate_together(self, keys: list[str], mode: str, wait: int) -> tuple[list[Call], str]:
-        """In Java only. Gives the grants, each recorded as an activation, or the failure."""
+        """Gives the grants, each recorded as an activation, or the failure."""
         start, numbers = now(), [next(self._numbers) for _ in keys]
         members = (f"{number}/{key}" for number, key in zip(numbers, keys, strict=True))
         outcome, *values = self._ask(next(self._numbers), "together", mode, wait, True, *members)
@@ -115,6 +130,13 @@ class LibraryClient:
         ]
         self._record.calls.extend(grants)
         return grants, ""
+
+    def use(self, grants: list[Call]) -> list[Call]:
+        """Saves and releases each."""
+        saves = [self.write(grant, grant.version + 1) for grant in grants]
+        for grant in grants:
+            self.do("release", grant)
+        return saves
 
     def mint(self, kind: str, state: str) -> Call:
         call = Call("activate", 0, 0, key=kind, request=next(self._numbers), first_state=state)

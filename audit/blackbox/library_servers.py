@@ -31,9 +31,10 @@ def compete(client: LibraryClient, dice: random.Random, stopping: threading.Even
     if not grant.ok:
         return
     version = grant.version
+    sizes = dice.choice((SIZES, [states.ALIKE]))
     for _ in range(dice.randint(0, 3)):
         # An unknown write takes its version: the client repeats it before it sends another.
-        version += client.write(grant, version + 1, dice.choice(SIZES)).possible
+        version += client.write(grant, version + 1, dice.choice(sizes)).possible
         client.glance(grant)
         if dice.random() < 0.3:
             client.do("read", grant)

@@ -32,14 +32,14 @@ class Part:
 
 class MailSession(Session):
     def send(self, part: Part, letters: tuple[Letter, ...]) -> Call:
-        sent = [_named(letter.other) | {"body": states.encode(letter.body)} for letter in letters]
+        sent = [named(letter.other) | {"body": states.encode(letter.body)} for letter in letters]
         call = replace(part.call(), sends=letters)
         done = self._on_object(call, "/write", part.body() | {"send": sent})
         part.holding.version += done.ok
         return done
 
     def write_all(self, parts: list[Part]) -> Call:
-        writes = [_named(part.holding.key) | part.body() for part in parts]
+        writes = [named(part.holding.key) | part.body() for part in parts]
         body = {"session": self.id, "writes": writes}
         done, _ = self._send(Call("write-all", 0, 0), "/v1/write", body)
         atomic = tuple(part.state for part in parts)
@@ -61,5 +61,5 @@ class MailSession(Session):
         return self._send(call, path_of(key) + "/look", None, method="GET")[0]
 
 
-def _named(key: str) -> Json:
+def named(key: str) -> Json:
     return dict(zip(("class", "id"), key.split("/", 1), strict=True))

@@ -12,51 +12,57 @@ from pathlib import Path
 
 from . import side_by_side, wires
 from .drills.abandon import Abandon
+from .drills.added_back import AddedBack
 from .drills.backup import Backup
 from .drills.calls import Calls
 from .drills.cascade import Cascade
 from .drills.cloned import Cloned
 from .drills.cut import Cut
 from .drills.data import Data
-from .drills.directory import DamagedDirectory, Directory
+from .drills.directory import DamagedDirectory, Directory, LostDirectory
 from .drills.drain import Drain
 from .drills.erasures import Erasures
+from .drills.excluded import Excluded
 from .drills.forgotten_mints import ForgottenMints
 from .drills.forgotten_votes import ForgottenVotes
 from .drills.full_disk import FullDisk
 from .drills.give_up import GiveUp
 from .drills.handover import Handover
 from .drills.keeper import Keeper
-from .drills.kept_copies import KeptArrivals, KeptErasures
+from .drills.kept_copies import KeptArrivals, KeptErasures, KeptMints
 from .drills.last_write import LastWrite
 from .drills.late_claims import LateClaims
 from .drills.late_export import LateExport
 from .drills.late_restore import LateRestore
-from .drills.ledger import Ledger, LedgerOfRecovery
+from .drills.ledger import Ledger, LedgerOfRecovery, LedgerOnS3
 from .drills.libraries import Java, Native
 from .drills.log import Log
+from .drills.losing_vote import LosingVote, LosingVoteBesideASilentHost
 from .drills.market import Market
 from .drills.minute import Minute, MinuteStayingRetired, MinuteUnaided
 from .drills.network import Network
-from .drills.overload import Overload
+from .drills.older_backup import OlderBackup
+from .drills.outages import ClientPaths, HostPaths, Outages, Relapses
+from .drills.overload import DeepOverload, Overload
 from .drills.parcels import Parcels
 from .drills.parity import Parity
 from .drills.power_cut import PowerCut
 from .drills.recipes import Take, TradeLogin
 from .drills.recover import Recover
 from .drills.redealing import Redealing
+from .drills.refilling import RefillingSurvivor
 from .drills.refounded import Refounded
 from .drills.repair import Repair
 from .drills.repeated_erasures import RepeatedErasures
 from .drills.retirement import Retirement
-from .drills.returning_holder import ReturningHolder, ReturningPastAnAbandonment
+from .drills.returning_holder import ReturningHolder, ReturningPastAnAbandonment, TiedCandidates
 from .drills.roaming import Roaming
 from .drills.rolled_back import RolledBack
 from .drills.seal import Seal
 from .drills.second_cluster import SecondCluster, SecondClusterOfThree
 from .drills.sectors import Sectors
 from .drills.shortage import Shortage
-from .drills.sick import Sick
+from .drills.sick import Sick, SickRacks
 from .drills.sole_voter import SoleVoter
 from .drills.spread import Spread
 from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
@@ -108,6 +114,22 @@ PARTS: dict[str, type[Stage]] = {
     "upheaval": Upheaval,
     "wrong-clocks": WrongClocks,
     "forgotten-mints": ForgottenMints,
+    "losing-vote": LosingVote,
+    "losing-vote-silent": LosingVoteBesideASilentHost,
+    "refilling-survivor": RefillingSurvivor,
+    "excluded": Excluded,
+    "older-backup": OlderBackup,
+    "kept-mints": KeptMints,
+    "ledger-s3": LedgerOnS3,
+    "tied-candidates": TiedCandidates,
+    "client-paths": ClientPaths,
+    "host-paths": HostPaths,
+    "outages": Outages,
+    "deep-overload": DeepOverload,
+    "sick-racks": SickRacks,
+    "added-back": AddedBack,
+    "relapses": Relapses,
+    "lost-directory": LostDirectory,
     "rolled-back": RolledBack,
     "erasures": Erasures,
     "repeated-erasures": RepeatedErasures,
@@ -173,13 +195,16 @@ def main() -> int:
         "--older",
         type=Path,
         metavar="DIR",
-        help="begin on this release; `directory` and `stranded-untold` then upgrade the hosts",
+        help="begin on this release; some parts then upgrade the hosts",
     )
     options = parser.parse_args()
     if unknown := [part for part in options.parts if part not in PARTS]:
         parser.error(f"there is no part {unknown[0]}; choose from {', '.join(PARTS)}")
     signal.signal(signal.SIGTERM, _terminate)
-    parts = options.parts or list(PARTS)
+    possible = [part for part, stage in PARTS.items() if options.older or not stage.needs_older]
+    parts = options.parts or possible
+    if impossible := [part for part in parts if part not in possible]:
+        parser.error(f"the part {impossible[0]} needs --older")
     if len(parts) == 1:
         return 0 if _run(parts[0], options) else 1
     line = [sys.executable, sys.argv[0], f"--seed={options.seed}", f"--seconds={options.seconds}"]

@@ -39,8 +39,9 @@ class Operators:
         body = {"clusters": [cluster]} | ({"force": True} if force else {})
         return self._change(at, f"add {cluster}", "/v1/config/add", body)
 
-    def retire(self, at: str, cluster: str, heir: str = "") -> Answer:
+    def retire(self, at: str, cluster: str, heir: str = "", *, force: bool = False) -> Answer:
         body = {"clusters": [cluster], "strand": True} | ({"heir": heir} if heir else {})
+        body |= {"force": True} if force else {}
         return self._change(at, f"retire {cluster}", "/v1/config/retire", body)
 
     def abandon(self, at: str, cluster: str) -> Answer:

@@ -137,7 +137,7 @@ class Session:
         if host:
             answer = self._lab.game_server.call(host.url, method, path, body, timeout)
         call = replace(call, start=start, end=now(), session=self.label, host=str(host))
-        call = _answered(call, answer)
+        call = answered(call, answer)
         self._record.calls.append(call)
         if call.outcome == "SESSION_EXPIRED":
             self.go_silent()
@@ -148,7 +148,7 @@ def path_of(key: str) -> str:
     return "/v1/objects/" + "/".join(quote(part, safe="") for part in key.split("/", 1))
 
 
-def _answered(call: Call, answer: Answer) -> Call:
+def answered(call: Call, answer: Answer) -> Call:
     body = answer.body
     return replace(
         call,

@@ -29,6 +29,7 @@ class Stage:
     searches = False  # Whether residents look for their writes on the disks.
     one_group = True  # Whether the hosts stay in one group, whose configuration is then watched.
     own_network = False  # Whether it runs in a network namespace, whose traffic it may harm.
+    needs_older = False  # Whether it means nothing without `--older`.
 
     def __init__(self, lab: Lab, record: Record, seed: int, seconds: float) -> None:
         self.lab = lab

@@ -6,6 +6,9 @@ import itertools
 import re
 from collections.abc import Iterator
 
+ALIKE = 6001  # States of this size differ so little that they travel as patches.
+
+_COMMON = hashlib.shake_128().digest(ALIKE)
 _serial = itertools.count(1)
 
 
@@ -15,7 +18,11 @@ def fresh(size: int = 64) -> str:
 
 def content(name: str) -> bytes:
     size = int(name.rsplit("-", 1)[1])
-    return name.encode() + b":" + hashlib.shake_128(name.encode()).digest(size)
+    own = hashlib.shake_128(name.encode()).digest(size)
+    if size == ALIKE:
+        at = int.from_bytes(own[:4]) % size
+        own = _COMMON[:at] + own[:20] + _COMMON[at + own[4] % 3 * 10 :]
+    return name.encode() + b":" + own
 
 
 def within(data: bytes) -> Iterator[str]:

@@ -8,7 +8,7 @@ import copy
 import os
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
 from .crew import together
@@ -16,6 +16,8 @@ from .lab import Host, Lab, LabError
 
 INSIDE = "TENURE_AUDIT_HAS_OWN_NETWORK"
 MTU = 1500
+GAMES = "games"  # The one namespace of all the shipped clients.
+End = Host | str
 LOOPBACK = f"ip link set lo mtu {MTU} up; echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
 
 
@@ -30,7 +32,7 @@ def enter_own_network() -> None:
 class Wires:
     def __init__(self, lab: Lab) -> None:
         self._lab = lab
-        self._nets = {str(host): f"10.7.{n}" for n, host in enumerate(lab.hosts)}
+        self._nets = {str(end): f"10.7.{n}" for n, end in enumerate([*lab.hosts, GAMES])}
         self._entries: dict[str, list[str]] = {}
         self._generation = 0
 
@@ -41,6 +43,8 @@ class Wires:
         with ExitStack() as holders:
             for host in self._lab.hosts:
                 self._plug_in(host, holders)
+            self._plug_in(None, holders)
+            self._lab.games_prefix = self._entries[GAMES]
             _shell([], "nft -f -", self._translation(None))
             self.heal()
             together(self.start, self._lab.hosts)
@@ -51,15 +55,19 @@ class Wires:
         inside.prefix = self._entries[str(host)]
         inside.start(host)
 
-    def harm(self, side: list[Host], other: list[Host], rule: str = "drop") -> None:
+    def harm(
+        self, side: Sequence[End], other: Sequence[End], rule: str = "drop", back: bool = True
+    ) -> None:
         """Replaces the fault in force by an nftables statement for packets between two sides."""
         ways = ((self._set(side), self._set(other)), (self._set(other), self._set(side)))
-        self._enforce(f"ip saddr {source} ip daddr {target} {rule}" for source, target in ways)
+        self._enforce(
+            f"ip saddr {source} ip daddr {target} {rule}" for source, target in ways[: 1 + back]
+        )
 
-    def forget(self, hosts: list[Host]) -> None:
+    def forget(self, side: Sequence[End], other: Sequence[End], back: bool = True) -> None:
         """Drops the packets of all connections that are open between them now, and of no other."""
         self._generation += 1
-        self.harm(hosts, hosts, f"ct mark != {self._generation} drop")
+        self.harm(side, other, f"ct mark != {self._generation} drop", back)
 
     def heal(self) -> None:
         self._enforce([])
@@ -74,15 +82,16 @@ class Wires:
         ]
         _shell([], "nft -f -", "\n".join(lines))
 
-    def _plug_in(self, host: Host, holders: ExitStack) -> None:
+    def _plug_in(self, host: Host | None, holders: ExitStack) -> None:
         line = ["unshare", "--net", "sh", "-c", "echo; cat"]
         holder = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         holders.enter_context(holder)
         assert holder.stdout
         holder.stdout.readline()
-        net, entry = self._nets[str(host)], ["nsenter", "--net", f"--target={holder.pid}"]
-        self._entries[str(host)] = entry
-        port = f"{host.cluster}-{host.name}"
+        name = str(host or GAMES)
+        net, entry = self._nets[name], ["nsenter", "--net", f"--target={holder.pid}"]
+        self._entries[name] = entry
+        port = name.replace("/", "-")
         _shell(
             [],
             f"ip link add name {port} mtu {MTU} type veth peer name wire netns {holder.pid};"
@@ -119,12 +128,19 @@ class Wires:
             }}
         }}"""
 
-    def _set(self, hosts: list[Host]) -> str:
+    def _set(self, hosts: Sequence[End]) -> str:
         return "{ " + ", ".join(f"{self._nets[str(host)]}.2" for host in hosts) + " }"
 
 
-def _shell(entry: list[str], script: str, given: str = "") -> None:
+def nft(commands: str) -> str:
+    """Only in the audit's own network."""
+    assert os.environ.get(INSIDE)
+    return _shell([], "nft -f -", commands)
+
+
+def _shell(entry: list[str], script: str, given: str = "") -> str:
     line = [*entry, "sh", "-ec", script]
     done = subprocess.run(line, input=given, capture_output=True, text=True, check=False)
     if done.returncode:
         raise LabError(f"`{script}` failed; is there `ip` and `nft`? {done.stderr.strip()[-400:]}")
+    return done.stdout

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
-from .. import disks, group, power, states, steps, stock
+from .. import disks, group, machines, power, states, steps, stock
 from ..crew import Crew, together, until
 from ..faults import restart
 from ..lab import Host
@@ -189,6 +189,64 @@ class DamagedDirectory(Directory):
             time.sleep(8)
         self.expect("DAMAGE_IS_MET", not all(refusals), *refusals)
         self._find_all(FIRST)
+
+
+class LostDirectory(Directory):
+    """After erasures, one keeper is put back and gives up its shards, and another is abandoned."""
+
+    topology = group.plain(dict.fromkeys((FIRST, LEAVING, THIRD, LATE, "uks"), 1), replicas=1) | {
+        "shards": 2,
+        "settings": {"standing": "8s", "isolation-limit": "8s", "host-lease": "3s"},
+    }
+    one_group = False
+    promises: ClassVar = {
+        "A directory that has lost pages finds the rest, and keeps its erasures": [
+            "RECOVERY_PROCEEDS",
+            "NAME_IS_FOUND",
+            "NAME_IS_NOT_MADE_AGAIN",
+            "ERASED_STAYS_ERASED",
+        ]
+    }
+
+    def play(self) -> None:
+        lab, (older,), (sound,) = self.lab, self.lab.of(LEAVING), self.lab.of(FIRST)
+        self._saved = {}
+        self._import([LEAVING, THIRD])
+        doomed = set(self._saved)
+        time.sleep(PACKING)
+        machines.snapshot([older])
+        self._import([FIRST, LATE])
+        backup = str(lab.folder.with_name("backup"))
+        steps.require(self, sound, "backup", backup)
+        erased = self.dice("erased").sample(sorted(self._saved), 120)
+        self._erase(erased[:60])
+        time.sleep(PACKING)
+        self._erase(erased[60:])
+        lab.kill([older, *lab.of(THIRD)])
+        machines.put_back([older])
+        lab.start(older)
+
+        def obey(host: Host, *words: str) -> None:
+            attempt = partial(lab.refusal, host, *words)
+            self.service.demand("RECOVERY_PROCEEDS", " ".join(words), attempt, now() + 2 * RECOVERY)
+
+        obey(sound, "config", "retire", THIRD, "--strand")
+        obey(sound, "config", "abandon", THIRD)
+        obey(older, "cluster", "recover", "--put-back")
+        obey(older, "config", "give-up", LEAVING, "--force", "--wait")
+        game = steps.opened(self, "uks", record=Record())
+        for look in together(partial(_look, game), self._saved):
+            right = look.state == self._saved[look.key]
+            self.expect(
+                "NAME_IS_FOUND", right or (look.key in doomed and look.outcome == "LOST"), look
+            )
+        obey(sound, "restore", backup, "--overwrite")
+        for look in together(partial(_look, game), erased):
+            self.expect("ERASED_STAYS_ERASED", look.outcome in ("NOT_FOUND", "LOST"), look)
+        game = steps.opened(self, "uks", record=Record())
+        for claim in together(partial(steps.claim, game, seconds=10, create=True), self._saved):
+            self.expect("NAME_IS_NOT_MADE_AGAIN", claim.state == self._saved[claim.key], claim)
+        game.close()
 
 
 def _look(game: MailSession, key: str) -> Call:

@@ -40,7 +40,7 @@ class Erasures(Stage):
             self._erase_and_abandon()
 
     def _kill_an_erasure(self, keys: list[str], seconds: float) -> None:
-        words = ("history", "erase", *keys, "--archive", str(self._archive.folder))
+        words = ("history", "erase", *keys, "--archive", self._archive.place)
         line = self.lab.operators_line(self.lab.hosts[0], *words)
         with subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as erase:
             time.sleep(seconds)
@@ -75,7 +75,7 @@ class Erasures(Stage):
         self.change(partial(self.operators.retire, HOME, DOOMED))
         self.change(partial(self.operators.abandon, HOME, DOOMED))
         self.await_handover("after the abandonment")
-        words = ("restore", backup, "--overwrite", "--archive", str(self._archive.folder))
+        words = ("restore", backup, "--overwrite", "--archive", self._archive.place)
         attempt = partial(lab.refusal, host, *words)
         self.service.demand("THE_REST_IS_RESTORED", "restore", attempt, now() + RECOVERY)
         looks = together(steps.opened(self, HOME, record=Record()).look, keys)

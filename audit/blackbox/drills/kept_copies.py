@@ -12,34 +12,34 @@ from ..service import RECOVERY
 from ..session import PASSING, held, path_of
 from ..stage import Stage
 
-OLDER, SOUND, DOOMED = "use", "usc", "can"
+OLDER, SOUND, DOOMED, RETIRED, REWOUND = CLUSTERS = "use", "usc", "can", "usw", "uks"
 MINTS = ("inventory", "escrow")
 
 
 class KeptCopies(Stage):
-    topology = group.plain(dict.fromkeys((OLDER, SOUND, DOOMED, "usw", "uks"), 1), replicas=1) | {
+    topology = group.plain(dict.fromkeys(CLUSTERS, 1), replicas=1) | {
         "shards": 2,
         "settings": {"standing": "8s", "isolation-limit": "8s", "host-lease": "3s"},
     }
     one_group = False
 
-    def put_back(self, snapshot: str) -> None:
-        hosts = self.lab.of(OLDER)
+    def put_back(self, snapshot: str, cluster: str = OLDER) -> None:
+        hosts = self.lab.of(cluster)
         self.lab.kill(hosts)
         machines.put_back(hosts, snapshot)
         together(self.lab.start, hosts)
         time.sleep(4)
-        self.say("--put-back")
+        self.say("--put-back", cluster)
 
         def unlisted() -> str:
             said = self.lab.operate(hosts[0], "status")[1]
             return "" if "LOST" in said else said
 
         self.service.demand("RECOVERY_PROCEEDS", "lost shards", unlisted, now() + RECOVERY)
-        self.say("--keep-older")
+        self.say("--keep-older", cluster)
 
-    def say(self, word: str) -> None:
-        attempt = partial(self.lab.refusal, self.lab.of(OLDER)[0], "cluster", "recover", word)
+    def say(self, word: str, cluster: str = OLDER) -> None:
+        attempt = partial(self.lab.refusal, self.lab.of(cluster)[0], "cluster", "recover", word)
         self.service.demand("RECOVERY_PROCEEDS", word, attempt, now() + RECOVERY)
 
     def abandon(self) -> None:
@@ -175,3 +175,56 @@ class KeptArrivals(KeptCopies):
         for cluster in (SOUND, OLDER):
             for claim in self.visit(cluster, list(saved)):
                 self.expect("THE_REST_IS_KEPT", claim.state == saved[claim.key], claim)
+
+
+class KeptMints(KeptCopies):
+    """The first homes of a snapshot's mints are retired, abandoned, put back or silent."""
+
+    promises: ClassVar = {
+        "A kept minted object is found from everywhere, or from nowhere": [
+            "RECOVERY_PROCEEDS",
+            "THE_REST_IS_KEPT",
+            "CLUSTERS_AGREE",
+            "PROTECTED_STAYS_DELETED",
+        ]
+    }
+
+    def play(self) -> None:
+        lab = self.lab
+        machines.snapshot(lab.of(REWOUND), "unminted")
+        kept: dict[str, str] = {}
+        deleted: dict[str, list[str]] = {}
+        for born in (SOUND, DOOMED, RETIRED, REWOUND):
+            kept |= self.lay(OLDER, list(self.lay(born, [*MINTS] * 3)))
+            deleted[born] = list(self.lay(OLDER, list(self.lay(born, [*MINTS] * 2))))
+        time.sleep(3)
+        machines.snapshot(lab.of(OLDER))
+        kept |= self.lay(SOUND, list(kept)[::3])
+        game = steps.opened(self, SOUND, record=Record())
+        for key in (key for keys in deleted.values() for key in keys):
+            self.expect("FULL_SERVICE", game.do("delete", held(steps.claim(game, key, 10))).ok, key)
+        game.close()
+        time.sleep(70)  # Until they are forgotten.
+        steps.require(
+            self, lab.of(SOUND)[0], "config", "retire", RETIRED, "--heir", SOUND, "--wait"
+        )
+        self.put_back("unminted", REWOUND)
+        self.put_back("snapshot")
+        # Both standbys are still sound.
+        for claim in self.visit(OLDER, [keys[-1] for keys in deleted.values()]):
+            self.expect("PROTECTED_STAYS_DELETED", claim.outcome in ("NOT_FOUND", "LOST"), claim)
+        lab.kill(lab.of(SOUND))
+        self.visit(OLDER, list(kept), 5)
+        together(lab.start, lab.of(SOUND))
+        self.abandon()
+        for cluster in (OLDER, REWOUND):
+            self.say("--keep-older", cluster)
+
+        for cluster in (REWOUND, SOUND, OLDER):
+            for claim in self.visit(cluster, list(kept)):
+                self.expect("THE_REST_IS_KEPT", claim.state == kept[claim.key], claim)
+        for born, keys in deleted.items():
+            visits = [self.visit(cluster, keys) for cluster in (SOUND, REWOUND, OLDER, SOUND)]
+            self.record.note(f"minted in {born}, and deleted: {stock.outcomes(visits[-1])}")
+            for claims in zip(*visits, strict=True):
+                self.expect("CLUSTERS_AGREE", len({claim.ok for claim in claims}) == 1, *claims)

@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import ClassVar
 
-from .. import group, steps, stock
+from .. import bucket, group, steps, stock
 from ..archiver import Archive
 from ..clerk import Clerk
 from ..crew import Crew, together
@@ -54,7 +54,10 @@ class Ledger(Stage):
     }
 
     def play(self) -> None:
-        archive, host = Archive(self.lab), self.lab.hosts[-1]
+        self.keep(Archive(self.lab))
+
+    def keep(self, archive: Archive) -> None:
+        host = self.lab.hosts[-1]
         backup, built = map(self.lab.folder.with_name, ("backup", "moment"))
         clerks = [
             Clerk(self.lab, self.record, cluster, self.dice(f"{cluster} {n}"), KEYS)
@@ -96,7 +99,7 @@ class Ledger(Stage):
 
     def _restore(self, archive: Archive, folder: Path, start: float, end: float) -> None:
         """A restore breaks the order of the record, so the calls after it have their own."""
-        words = ("restore", str(folder), "--overwrite", "--archive", str(archive.folder))
+        words = ("restore", str(folder), "--overwrite", "--archive", archive.place)
         steps.require(self, self.lab.hosts[-1], *words)
         time.sleep(DELIVERY)
         self._sweep(after := Record())
@@ -137,3 +140,42 @@ class LedgerOfRecovery(Ledger):
         steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
         steps.replace(self, lost)
         self.await_handover("after the rebuild")
+
+
+class LedgerOnS3(Ledger):
+    """The archive is in a store that refuses, delays and forgets to answer. Its archiver hangs."""
+
+    own_network = True
+    promises: ClassVar = Ledger.promises | {
+        "An erasure reaches the store": ["ERASURE_PROCEEDS", "ERASED_STAYS_ERASED"]
+    }
+
+    def play(self) -> None:
+        self._bucket = bucket.Bucket(self.lab, self.dice("store"))
+        self._archive = Archive(self.lab, bucket.PLACE)
+        with self._bucket.serving():
+            self.keep(self._archive)
+            self._erase(self.lab.folder.with_name("backup"))
+        self.record.note(f"the store dealt {dict(self._bucket.dealt)}")
+
+    def _do_harm(self) -> None:
+        self._bucket.share = 0.15
+        with self._archive.rivalled(self.dice("archivers")):
+            super()._do_harm()
+        self._bucket.share = 0
+        time.sleep(40)  # An archiver that stands by takes over within 30 s.
+
+    def _erase(self, backup: Path) -> None:
+        host, erased = self.lab.hosts[-1], KEYS[::8]
+        place = ("--archive", self._archive.place)
+        self._bucket.share = 0.05
+        attempt = partial(self.lab.refusal, host, "history", "erase", *erased, *place)
+        self.service.demand("ERASURE_PROCEEDS", "history erase", attempt, now() + 4 * RECOVERY)
+        self._bucket.share = 0
+        time.sleep(bucket.LATE)
+        for feed in map(self._archive.feed, KINDS):
+            left = [fed for fed in feed.changes if fed.line.key in erased and fed.line.state]
+            self.expect("ERASED_STAYS_ERASED", not left, *left[:3])
+        steps.require(self, host, "restore", str(backup), "--overwrite", *place)
+        for look in together(steps.opened(self, "can", record=Record()).look, erased):
+            self.expect("ERASED_STAYS_ERASED", look.outcome == "NOT_FOUND", look)

@@ -67,7 +67,7 @@ class Network(Stage):
     def _silence_connections(self) -> None:
         for _ in range(2):
             with self._saves_go_on("FORGETTING_IS_RIDDEN_OUT", "connections are forgotten"):
-                self._wires.forget(self.lab.hosts)
+                self._wires.forget(self.lab.hosts, self.lab.hosts)
                 time.sleep(6)
         hosts = self.lab.of(HOME)
         self._wires.harm(hosts, hosts)

@@ -54,7 +54,7 @@ class Redealing(Stage):
             mended = partial(self.service.unmended, host)
             self.service.demand("FULL_SERVICE", str(host), mended, now() + RECOVERY)
         self.expect("ERASURE_PROCEEDS", self._holders(secrets), "no disk had the states")
-        words = ("history", "erase", *secrets, "--archive", str(archive.folder))
+        words = ("history", "erase", *secrets, "--archive", archive.place)
         erase = partial(lab.refusal, lab.hosts[0], *words)
         self.service.demand("ERASURE_PROCEEDS", "history erase", erase, now() + RECOVERY)
         left = self._holders(secrets)

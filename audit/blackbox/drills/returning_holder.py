@@ -8,10 +8,11 @@ import time
 from functools import partial
 from typing import ClassVar
 
-from .. import group, steps, stock
+from .. import group, states, steps, stock
 from ..crew import together
 from ..lab import Host
-from ..record import Call, now
+from ..mail import MailSession
+from ..record import Call, Letter, now
 from ..session import Holding, Session, held
 from ..stage import Stage
 
@@ -36,9 +37,27 @@ class ReturningHolder(Stage):
     }
 
     def play(self) -> None:
+        keys = stock.lay(self, SENDER, self.movers)
+        owner, absent = self.pass_over(keys)
+        grants = together(lambda key: steps.claim(owner, key, 10), keys)
+        saves = [owner.save(held(grant)) for grant in grants if grant.ok]
+        self.record.note(f"the sender saves {sum(s.ok for s in saves)}; {stock.outcomes(grants)}")
+
+        self.bring_back(absent, owner, [held(save) for save in saves if save.ok])
+        self.await_handover("after the receiver's return")
+        rival = steps.opened(self, HEIR)
+        for grant in (grant for grant in grants if grant.ok):
+            self.expect(
+                "HELD_IS_REFUSED", not (claim := rival.activate(grant.key)).ok, grant, claim
+            )
+        for session in (owner, rival):
+            session.close()
+        self.service.full_service(now())
+
+    def pass_over(self, keys: list[str]) -> tuple[MailSession, Host]:
+        """Gives a session at the rebuilt sender, and the host that the heir lacks."""
         lab = self.lab
         *lost, survivor = lab.of(SENDER)
-        keys = stock.lay(self, SENDER, self.movers)
         self.dice("order").shuffle(keys)
         stock.lay(self, RECEIVER, stock.names("native", 40, ["escrow"]))
         time.sleep(3)
@@ -61,20 +80,7 @@ class ReturningHolder(Stage):
         lab.kill([absent])
         time.sleep(2)
         lab.command("heal")
-        grants = together(lambda key: steps.claim(owner, key, 10), keys)
-        saves = [owner.save(held(grant)) for grant in grants if grant.ok]
-        self.record.note(f"the sender saves {sum(s.ok for s in saves)}; {stock.outcomes(grants)}")
-
-        self.bring_back(absent, owner, [held(save) for save in saves if save.ok])
-        self.await_handover("after the receiver's return")
-        rival = steps.opened(self, HEIR)
-        for grant in (grant for grant in grants if grant.ok):
-            self.expect(
-                "HELD_IS_REFUSED", not (claim := rival.activate(grant.key)).ok, grant, claim
-            )
-        for session in (owner, rival):
-            session.close()
-        self.service.full_service(now())
+        return owner, absent
 
     def move_into_the_dark(self, keys: list[str]) -> None:
         """Answers still reach the receiver for a while, but nothing leaves it."""
@@ -87,13 +93,16 @@ class ReturningHolder(Stage):
             time.sleep(turn * SPACING)
             if turn == len(keys) - 1:
                 together(lambda host: self.lab.cut_at(host, (hosts, rest)), hosts)
-            return player.activate(keys[turn])
+            return self.fetch(player, keys[turn])
 
         claims = [claim for claim in together(act, range(len(keys))) if claim]
         player.go_silent()
         self.lab.kill(hosts)
         self.record.note(f"the receiver goes dark; {stock.outcomes(claims)}")
         self.expect("ARRIVALS_ARE_UNCOPIED", not all(claim.ok for claim in claims))
+
+    def fetch(self, player: Session, key: str) -> Call:
+        return player.activate(key)
 
     def rebuild(self, survivor: Host, lost: list[Host]) -> None:
         steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
@@ -130,3 +139,69 @@ class ReturningPastAnAbandonment(ReturningHolder):
             if "/~" in holding.key:
                 owner.do("delete", holding)
         time.sleep(45)
+
+
+class TiedCandidates(ReturningHolder):
+    """The sender's records lose their standby too. It is retired, and both return at once."""
+
+    movers: ClassVar = [
+        key
+        for story in ("deleted", "written", "mailed")
+        for key in stock.names(story, 10, ["escrow"])
+    ]
+    promises: ClassVar = {
+        "Of two records that no standby has, the one with acknowledged changes is kept": [
+            "ARRIVALS_ARE_UNCOPIED",
+            "CANDIDATES_ARE_JUDGED",
+            "GRANT_SEES_EVERYTHING",
+            "POST_IS_KEPT",
+            "FULL_SERVICE",
+        ]
+    }
+
+    def play(self) -> None:
+        lab = self.lab
+        keys = stock.lay(self, SENDER, self.movers)
+        stock.lay(self, SENDER, [key for key in keys if "deleted" in key], "delete")
+        owner, absent = self.pass_over(keys)
+
+        def change(key: str) -> Call:
+            if "mailed" in key:
+                letter, end = Letter(states.fresh(), key), now() + 10
+                issued = int(time.time() * 1000)
+                while not (post := owner.post(letter, issued)).ok and now() < end:
+                    time.sleep(0.2)
+                return post
+            grant = steps.claim(owner, key, 10, create=True)
+            return owner.save(held(grant), release=True) if grant.ok else grant
+
+        changes = together(change, keys)
+        self.record.note(f"at the sender: {stock.outcomes(changes)}")
+        owner.close()
+        lab.switch_off(lab.of(STANDBY))
+        self.change(partial(self.operators.retire, SENDER, STANDBY, HEIR))
+        time.sleep(18)
+        self.change(partial(self.operators.abandon, SENDER, STANDBY))
+        self.change(partial(self.operators.retire, HEIR, SENDER, HEIR, force=True))
+        lab.kill(lab.of(SENDER))
+        if lab.release != lab.newest:
+            lab.kill(lab.of(HEIR))
+            lab.release = lab.newest
+            together(lab.start, [host for host in lab.of(HEIR) if host is not absent])
+        lab.start(absent)
+        time.sleep(20)
+        together(lab.start, lab.of(SENDER) + lab.of(RECEIVER))
+        self.await_handover("after both return")
+        judged = lab.count("handover_unconfirmed_in_doubt")
+        self.record.note(f"{judged} unconfirmed records were judged")
+        self.expect("CANDIDATES_ARE_JUDGED", judged)
+        reader = steps.opened(self, HEIR)
+        for post in (each for each in changes if each.op == "post" and each.ok):
+            grant = steps.claim(reader, post.key, 10)
+            inbox = reader.do("inbox", held(grant))
+            self.expect("POST_IS_KEPT", len(inbox.inbox) == 1, post, grant, inbox)
+        reader.close()
+        self.service.full_service(now())
+
+    def fetch(self, player: Session, key: str) -> Call:
+        return player.prefetch(key) if "mailed" in key else player.activate(key, create=True)

@@ -5,6 +5,7 @@ from functools import partial
 from typing import ClassVar
 
 from .. import group, stock
+from ..crew import together
 from ..faults import SICKNESSES, sicken, terminate
 from ..lab import Host
 from ..library import LibraryClient
@@ -48,10 +49,7 @@ class Sick(Stage):
         time.sleep(5)
         sicken(self.lab, self.record, host, sickness)
         what = f"{host} {sickness}"
-
-        def unnoticed() -> str:
-            return "" if self._verdict(host) else "it is not listed"
-
+        unnoticed = partial(self._unnoticed, host)
         self.service.demand("SICK_IS_SET_ASIDE", what, unnoticed, now() + VERDICT)
         self.record.note(self._verdict(host))
         time.sleep(3)
@@ -59,6 +57,9 @@ class Sick(Stage):
         self.service.demand(
             "WELL_IS_TAKEN_BACK", what, partial(self._verdict, host), now() + RETURN
         )
+
+    def _unnoticed(self, host: Host) -> str:
+        return "" if self._verdict(host) else f"{host} is not listed"
 
     def _verdict(self, host: Host) -> str:
         witness = next(other for other in self.lab.of(HOME) if other is not host)
@@ -71,3 +72,43 @@ class Sick(Stage):
         terminate(self.lab, self.record, [host])
         self.lab.start(host)
         demand(f"{host} is back", partial(self.service.inactive, host), now() + RECOVERY)
+
+
+class SickRacks(Sick):
+    """Busy spells spend the budget of verdicts. Whole racks then fall sick, one after another."""
+
+    topology = group.plain({HOME: 12}) | {"clusters": {HOME: {"hosts": 12, "racks": 4}}}
+    del topology["classes"]["escrow"]
+    promises: ClassVar = {
+        "A sick rack is set aside whatever the budget": [
+            "SICK_IS_SET_ASIDE",
+            "WELL_IS_TAKEN_BACK",
+            "OWNERS_KEEP_THEIR_OBJECTS",
+        ]
+    }
+
+    def play(self) -> None:
+        dice, hosts = self.dice("sick"), self.lab.hosts
+        with (
+            LibraryClient(self.lab, self.record, HOME, "java-owner") as owner,
+            keeping(self, owner, stock.names("kept", 96, ["inventory"])),
+        ):
+            time.sleep(20)
+            for host in dice.sample(hosts, 8):
+                sicken(self.lab, self.record, host, SICKNESSES[0])
+                sicken(self.lab, self.record, host, "")
+            for n, sickness in enumerate(SICKNESSES):
+                rack = [host for host in hosts if host.rack == f"r{n + 1}"]
+                together(partial(sicken, self.lab, self.record, sickness=sickness), rack)
+                start = now()
+                for host in rack:
+                    unnoticed = partial(self._unnoticed, host)
+                    self.service.demand("SICK_IS_SET_ASIDE", sickness, unnoticed, start + VERDICT)
+                self.record.note(f"{sickness}: aside after {now() - start:.1f} s")
+                time.sleep(5)
+                together(partial(sicken, self.lab, self.record, sickness=""), rack)
+                for host in rack:
+                    aside = partial(self._verdict, host)
+                    self.service.demand("WELL_IS_TAKEN_BACK", sickness, aside, now() + RETURN)
+                time.sleep(5)
+        self.service.full_service(now())

@@ -1,4 +1,4 @@
-"""Java game servers in three clusters vie for overlapping sets of objects, all or none."""
+"""Servers on Java, C++, C# and HTTP, in three clusters, vie for overlapping sets of objects."""
 
 import random
 import time
@@ -9,7 +9,8 @@ from typing import ClassVar
 from .. import group, steps
 from ..crew import Crew, together
 from ..faults import restart
-from ..library import LibraryClient
+from ..joint import JointSession
+from ..library import LibraryClient, cpp, java, native
 from ..record import now
 from ..service import RECOVERY
 from ..session import held
@@ -20,6 +21,8 @@ KEYS = [
     f"{kind}/{name}" for kind in ("inventory", "escrow") for name in ("a", "\uff21", "\U0001f600")
 ]
 PATIENT_MS = 60_000
+CLIENTS = [("use", java), ("use", cpp), ("usc", native), ("can", java), ("can", cpp)]
+Player = LibraryClient | JointSession
 
 
 class Together(Stage):
@@ -39,15 +42,19 @@ class Together(Stage):
         self._failures = 0
         with ExitStack() as stack:
             servers = [
-                stack.enter_context(LibraryClient(lab, self.record, cluster, f"joint{n}"))
-                for n, cluster in enumerate(["use", *lab.clusters])
+                stack.enter_context(LibraryClient(lab, self.record, cluster, f"joint{n}", library))
+                for n, (cluster, library) in enumerate(CLIENTS)
             ]
+            plain = JointSession(lab, self.record, "usc", "joint")
+            plain.open()
+            stack.callback(plain.close)
+            players: list[Player] = [*servers, *servers, plain]
             with Crew() as crew:
-                for server in servers * 2:
+                for server in players:
                     crew.repeat(partial(self._calmly, server, random.Random(dice.random())), 0.02)
                 time.sleep(20)
             with Crew() as crew:
-                for server in servers * 2:
+                for server in players:
                     crew.repeat(partial(self._hastily, server, random.Random(dice.random())), 0.02)
                 end = now() + self.seconds / 2
                 while now() < end:
@@ -62,25 +69,20 @@ class Together(Stage):
                 rival.do("release", held(claim))
             rival.close()
 
-    def _calmly(self, server: LibraryClient, dice: random.Random) -> None:
+    def _calmly(self, server: Player, dice: random.Random) -> None:
         failure = self._visit(server, dice, "wait", PATIENT_MS, calm=True)
         self.expect("RIVALS_DO_NOT_DEADLOCK", not failure, server.label, failure)
 
-    def _hastily(self, server: LibraryClient, dice: random.Random) -> None:
+    def _hastily(self, server: Player, dice: random.Random) -> None:
         mode, wait = dice.choice(("fail", "wait", "take")), dice.choice((1, 30, 300, 6000))
         self._failures += bool(self._visit(server, dice, mode, wait, calm=False))
 
-    def _visit(
-        self, server: LibraryClient, dice: random.Random, mode: str, wait: int, calm: bool
-    ) -> str:
+    def _visit(self, server: Player, dice: random.Random, mode: str, wait: int, calm: bool) -> str:
         keys = dice.sample(KEYS, dice.randint(2, 4))
         grants, failure = server.activate_together(keys, mode, wait)
         if grants:
             self.expect("ALL_ARE_HELD", [grant.key for grant in grants] == keys, keys, *grants)
-        for grant in grants:
-            save = server.write(grant, grant.version + 1)
+        for save in server.use(grants):
             if calm:
                 self.expect("ALL_ARE_HELD", save.ok, save)
-        for grant in grants:
-            server.do("release", grant)
         return failure

@@ -5,6 +5,8 @@ from itertools import pairwise
 from ..record import OK, UNCHANGED, UNKNOWN, Configuration, Record
 from .tally import Tally, grouped
 
+LEAST_SKIP = 1_000_000  # After a rebuild that may have forgotten some, numbers jump by this much.
+
 
 def judge(record: Record, tally: Tally) -> None:
     _judge_hosts(record, tally)
@@ -38,8 +40,8 @@ def _judge_hosts(record: Record, tally: Tally) -> None:
     appeared = {s.configuration.version: s for s in reversed(sightings)}
     for sighting in sightings:
         if sighting.active:
-            past = sighting.configuration.version + 1
-            ahead = [
-                s for version, s in appeared.items() if version > past and s.end < sighting.start
-            ]
+            version = sighting.configuration.version
+            later = min((each for each in appeared if each > version), default=0)
+            past = later if later >= version + LEAST_SKIP else version + 1
+            ahead = [s for each, s in appeared.items() if each > past and s.end < sighting.start]
             tally.check("NO_CHANGE_PAST_AN_ACTIVE_HOST", not ahead, *ahead[:1], sighting)

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import hashlib
 import struct
 from collections import defaultdict
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from .lab import Lab, now, short, succeeded
 from .terms import UPDATER, Json, key_of, tag
 
 AGAIN = ("UNKNOWN", "NOCONN", "UNAVAILABLE", "OVERLOADED", "RULES_UNMET")
+PADDING = hashlib.shake_128().digest(6000)  # Makes states so alike that they travel as patches.
 PAUSE = 0.15  # Between a player's visits, on average.
 
 
@@ -42,12 +44,18 @@ class Games:
         self.keys: set[str] = set()
         self.minted: list[str] = []
         self.secrets: defaultdict[str, set[bytes]] = defaultdict(set)  # Of names to be erased.
+        self._padded: set[str] = set()
 
     def state(self, parent: str) -> bytes:
         dice = self.lab.dice
         most = dice.choices([40, 9000, 200000], [970, 29, 1])[0]
-        head = f"{self.lab.fresh()}<{parent.split('<')[0]}|"
-        return head.encode() + dice.randbytes(dice.randrange(most))
+        number, before = str(self.lab.fresh()), parent.split("<")[0]
+        state = f"{number}<{before}|".encode() + dice.randbytes(dice.randrange(most))
+        if dice.random() < (0.9 if before in self._padded else 0.04):
+            self._padded.add(number)
+            cut = dice.randrange(len(PADDING))
+            state += PADDING[:cut] + dice.randbytes(8) + PADDING[cut + dice.choice([0, 8, 50]) :]
+        return state
 
     def pick(self, cluster: str, kind: str | None = None) -> str:
         dice = self.lab.dice

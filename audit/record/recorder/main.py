@@ -45,6 +45,11 @@ PARTS = {
         [*LOCAL, *OF_SEVERAL, "unsynced", "loops", "unarchived"],
         {"use": 48, "usc": 3, "usw": 3},
     ),
+    "cells": (
+        240,
+        ["kill", "pause", "cut", "lodge", "wipe", *OF_SEVERAL, "unsynced", "unarchived"],
+        {"use": 30, "usc": 3, "usw": 3},
+    ),
     "losses": (
         35,
         ["kill", "pause", "abandon", "putback", "loops"],

@@ -68,9 +68,17 @@ internal sealed class AuditServer(Client client)
         [_, "prefetch", var type, var id] => $"{await client.PrefetchAsync(type, id)}",
         [var number, "activate", var type, var id, var mode, var waitMs, var create] =>
             Keep(number, await client.ActivateAsync(type, id, ClaimOf(mode, waitMs, create))),
+        [_, "together", var mode, var waitMs, var create, .. var members] => await Together(ClaimOf(mode, waitMs, create), members),
         [_, "close"] => await Close(),
         _ => await Use(grants[words[2]], words),
     };
+
+    private async Task<string> Together(Claim claim, string[] members)
+    {
+        var parts = members.Select(member => member.Split('/', 3)).ToList();
+        var set = await client.ActivateTogetherAsync(parts.Select(part => (part[1], part[2])), claim);
+        return string.Join('\t', parts.Zip(set.All, (part, owned) => Keep(part[0], owned)));
+    }
 
     private async Task<string> Close()
     {
