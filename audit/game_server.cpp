@@ -47,8 +47,11 @@ std::string show(const tenure::Owned& owned) {
 
 template <typename Value>
 void answer(const std::string& number, const tenure::Result<Value>& result, std::string values) {
-  if (result) std::cout << number << "\tOK" << values << std::endl;
-  else std::cout << number << "\t" << result.error().name() << "\t" << result.error().message << std::endl;
+  if (result)
+    std::cout << number << "\tOK" << values << std::endl;
+  else
+    std::cout << number << "\t" << result.error().name() << "\t" << result.error().message
+              << std::endl;
 }
 
 void together(tenure::Client& client, const Words& words) {
@@ -72,9 +75,13 @@ void obey(tenure::Client& client, const Words& words) {
   if (words[1] == "connected") return answer(words[0], tenure::Result<>(std::monostate()), "");
   if (words[1] == "together") return together(client, words);
   tenure::Owned& owned = grants.at(words[2]);
-  const auto done = [number = words[0], &owned](auto result) { answer(number, result, show(owned)); };
-  if (words[1] == "write") owned.write(decode(words[3]), done);
-  else owned.release(done);
+  const auto done = [number = words[0], &owned](auto result) {
+    answer(number, result, show(owned));
+  };
+  if (words[1] == "write")
+    owned.write(decode(words[3]), done);
+  else
+    owned.release(done);
 }
 
 }  // namespace
