@@ -64,11 +64,12 @@ class HttpClient:
                 grants = self.activate_together(names, how)
                 self.held |= {name[1]: (name, grants[name]) for name in names}
                 return " ".join(str(grants[name]["version"]) for name in names)
-            case ["write-and-release", name, state]:
-                held, grant = self.held.pop(name)
-                write = {"version": grant["version"] + 1, "state": encoded(state), "release": True}
-                saved = self.call("POST", path(held, "write"), self.proof(grant) | write)
-                return str(saved["version"])
+            case ["write" | "write-and-release" as verb, name, state]:
+                held, grant = self.held[name]
+                grant["version"] += 1
+                write = {"version": grant["version"], "state": encoded(state)}
+                write |= self.proof(grant) | {"release": verb != "write"}
+                return str(self.call("POST", path(held, "write"), write)["version"])
             case ["release", name]:
                 self.release(*self.held.pop(name))
                 return ""

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, contextmanager
 from itertools import cycle, groupby
 from pathlib import Path
 
-from calls import together, updates
+from calls import patches, together, updates
 from calls.clients import LANGUAGES, ROOT, connect, hosts_of, java
 
 CLASSES = (
@@ -91,7 +91,23 @@ def migration(_: list[str]) -> None:
         subprocess.run([*java(), source, "100000", *seeds], check=True, cwd=ROOT)
 
 
+def large_states(languages: list[str]) -> None:
+    with lab_of(THREE_REGIONS) as lab:
+        for language in languages:
+            with closing(connect(language, lab, "use")) as client:
+                for kind, size, count, alike in (
+                    ("bank", 200_000, 40, True),
+                    ("bank", 4 << 20, 4, True),
+                    ("bank", 200_000, 40, False),
+                    ("inventory", 200_000, 200, True),
+                    ("inventory", 200_000, 200, False),
+                ):
+                    result = patches.saves(lab, client, kind, size, count, alike)
+                    print(f"{language}, {kind}, {8 if alike else 'all'} of {size} B: {result}")
+
+
 SECTIONS = {
+    "patches": large_states,
     "together": joint_claims,
     "together-far": distant_joint_claims,
     "update-far": distant_updates,

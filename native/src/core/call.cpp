@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/failures.h"
+#include "core/patch.h"
 #include "core/saves.h"
 
 namespace tenure::core {
@@ -91,6 +92,9 @@ Urgency Call::urgency() const {
 void Call::attempt() {
   Router& router = context().router;
   std::shared_ptr<Request> next = request();
+  // A host could not tell whether a patch repeats what it has.
+  const auto base = std::exchange(base_, nullptr);
+  if (base && !unsure_ && session_->api_level() >= kLevelOf05) next = shrunk(next, *base);
   kind_ = next->call_case();
   next->set_unsure(urgency() == Urgency::kUnsureWrite);
   next->set_routes_position(router.position());
@@ -106,7 +110,7 @@ void Call::attempt() {
                              "group runs release 0.4.0; `tenure status` shows which do not"));
     return;
   }
-  if (session_->api_level() < kUpdatesLevel && kind_ == Request::kUpdate) {
+  if (session_->api_level() < kLevelOf05 && kind_ == Request::kUpdate) {
     attempt->answered(failed(UNAVAILABLE,
                              "this call begins once every host of the group runs release 0.5.0; "
                              "`tenure status` shows which do not"));

@@ -18,6 +18,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void start_again();
   /// Ends the call now, as unknown. Whatever its attempts are still told is ignored.
   void abandon(std::string why);
+  /// For a save: the state that it follows, so that its first attempt may be a patch.
+  void set_base(std::shared_ptr<const std::string> base) { base_ = std::move(base); }
   /// The latest attempt's failure, which the verdict hides if an earlier one was unknown.
   const Failure& last_failure() const { return last_; }
 
@@ -55,6 +57,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
   const std::shared_ptr<Session> session_;
   const ObjectName name_;
+  std::shared_ptr<const std::string> base_;
   Failure last_;
   Request::CallCase kind_ = Request::CALL_NOT_SET;
   int attempts_ = 0;

@@ -245,6 +245,7 @@ void Holding::use(const std::shared_ptr<Request>& request, Then then) {
   };
   const auto call = slot_->call(request, context().deadline(), std::move(finish),
                                 [this] { return check_cover(); });
+  call->set_base(ownership_.saved().state);
   if (request == unsettled_) {
     call->start_again();
   } else {
@@ -268,7 +269,9 @@ void Holding::part(Order order) {
     // A grant that has ended is all that a release asks for. It proves no write or delete.
     end_call(order.reply, freed && order.request->has_release() ? succeeded() : std::move(verdict));
   };
-  slot_->call(request, context().deadline(), std::move(finish))->start();
+  const auto call = slot_->call(request, context().deadline(), std::move(finish));
+  call->set_base(ownership_.saved().state);
+  call->start();
 }
 
 Holding::Then Holding::telling(Reply reply) {

@@ -44,7 +44,8 @@ struct Outgoing {
     if (request->has_transact()) return request->transact().ByteSizeLong();
     if (request->has_post()) return request->post().ByteSizeLong();
     if (request->has_update()) return request->update().state().size();
-    return request->mint().state().size() + request->write().state().size();
+    return request->mint().state().size() + request->write().state().size() +
+           request->write().patch().ops().size();
   }
 };
 

@@ -23,8 +23,8 @@ inline bool needs_transfers_level(Request::CallCase kind) {
          kind == Request::kLook;
 }
 
-/// The same for updates.
-constexpr uint32_t kUpdatesLevel = 4;
+/// The same for updates and patches.
+constexpr uint32_t kLevelOf05 = 4;
 
 /// The object of a post, look or update.
 inline const ObjectRef& addressee(const Request& request) {

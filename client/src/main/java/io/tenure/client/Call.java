@@ -1,6 +1,8 @@
 package io.tenure.client;
 
+import com.google.protobuf.ByteString;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
@@ -50,6 +52,11 @@ abstract class Call {
 
   /** The verdict: an answer, a refusal of every attempt, or {@code UNKNOWN}. */
   abstract void finish(Response verdict);
+
+  /** For a write: the state that it follows. */
+  ByteString base() {
+    return ByteString.EMPTY;
+  }
 
   /** Whether there is still any point in the call. */
   boolean needed() {
@@ -106,7 +113,10 @@ abstract class Call {
   }
 
   final void attempt() {
-    Request.Builder request = request();
+    // A host could not tell whether a patch repeats what it has.
+    boolean first = kind == Request.CallCase.CALL_NOT_SET && !unsure;
+    Request.Builder request =
+        first && session.hasCallsOf05() ? Patches.shrink(request(), base()) : request();
     kind = request.getCallCase();
     request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
     request.setRoutesPosition(context.router().position());
@@ -123,7 +133,7 @@ abstract class Call {
       attempt.accept(Failures.response(Failures.NO_TRANSFERS_YET));
       return;
     }
-    if (request.hasUpdate() && !session.hasUpdates()) {
+    if (request.hasUpdate() && !session.hasCallsOf05()) {
       attempt.accept(Failures.response(ErrorCode.UNAVAILABLE, Requests.NOT_YET_0_5));
       return;
     }

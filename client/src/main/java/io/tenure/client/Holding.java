@@ -558,6 +558,11 @@ public final class Holding {
     }
 
     @Override
+    ByteString base() {
+      return contents.getState();
+    }
+
+    @Override
     boolean needed() {
       return stillGood();
     }
@@ -644,6 +649,11 @@ public final class Holding {
     @Override
     Request.Builder request() {
       return request;
+    }
+
+    @Override
+    ByteString base() {
+      return contents.getState();
     }
 
     @Override

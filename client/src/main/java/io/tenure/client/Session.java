@@ -83,7 +83,7 @@ final class Session {
     return apiLevel >= Requests.TRANSFERS_LEVEL;
   }
 
-  boolean hasUpdates() {
+  boolean hasCallsOf05() {
     return apiLevel >= Requests.LEVEL_OF_0_5;
   }
 

@@ -28,8 +28,15 @@ public final class Requests {
       case TRANSACT -> request.getTransact().getSerializedSize();
       case UPDATE -> request.getUpdate().getState().size();
       case POST -> request.getPost().getBody().size();
-      default -> request.getWrite().getState().size();
+      default ->
+          request.getWrite().getState().size() + request.getWrite().getPatch().getOps().size();
     };
+  }
+
+  /** The same, with the state that a patch will make. That counts no further than the limit. */
+  public static int expandedBytes(RequestOrBuilder request) {
+    long length = Integer.toUnsignedLong(Patches.writeIn(request).getPatch().getLength());
+    return stateBytes(request) + (int) Math.min(length, Limits.STATE_BYTES);
   }
 
   /** Whether the call asks for a state or for letters, and changes nothing. */

@@ -2,12 +2,14 @@ package io.tenure.cli.conformance;
 
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -26,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -309,9 +312,49 @@ abstract class TransferConformance extends Conformance {
   @Case
   void sendsNoUpdateToAClusterWithOlderHosts() throws IOException {
     String tag = tagOfSaved("1");
+    reconnectAtLevel3(new CopyOnWriteArrayList<>());
+    assertThat(client.ask(update(tag, "2"))).isEqualTo("error UNAVAILABLE");
+    assertThat(client.ask("look inventory", id)).isEqualTo("ok 1 1");
+  }
+
+  @Case
+  void patchesALargeStateInItsFirstAttemptOnly() {
+    create();
+    String large = IntStream.range(0, 5000).mapToObj(Integer::toString).collect(joining("-"));
+    assertThat(client.ask("write", id, large)).isEqualTo("ok 1");
+    var sent = new CopyOnWriteArrayList<Request>();
+    tap.filter(
+        call ->
+            call.response().hasWritten() && sent.add(call.request()) && sent.size() == 2
+                ? refuse(call, ErrorCode.UNKNOWN)
+                : call.response());
+    assertThat(client.ask("write", id, "new" + large.replace("-777-", "!"))).isEqualTo("ok 2");
+    assertThat(client.ask("write", id, large)).isEqualTo("ok 3");
+    assertThat(client.ask("send", id, large + "!", "inventory", id, "x")).isEqualTo("ok 4");
+    assertThat(client.ask("write-and-release", id, "!" + large)).isEqualTo("ok 5");
+
+    assertThat(sent)
+        .extracting(request -> request.getSerializedSize() < 1000)
+        .containsExactly(true, true, false, true, true);
+    assertThat(activate("fail")).isEqualTo("ok 5 !" + large);
+  }
+
+  @Case
+  void sendsNoPatchToAClusterWithOlderHosts() throws IOException {
+    var sent = new CopyOnWriteArrayList<Request>();
+    reconnectAtLevel3(sent);
+    create();
+    String large = "x".repeat(10_000);
+    assertThat(client.ask("write", id, large)).isEqualTo("ok 1");
+    assertThat(client.ask("write", id, large + "!")).isEqualTo("ok 2");
+    assertThat(sent).noneMatch(Patches::isIn);
+  }
+
+  private void reconnectAtLevel3(List<Request> sent) throws IOException {
     client.close();
     tap.filter(
         call -> {
+          sent.add(call.request());
           var answer = call.response().toBuilder();
           if (answer.hasLease()) {
             answer.getLeaseBuilder().setApiLevel(3);
@@ -319,8 +362,6 @@ abstract class TransferConformance extends Conformance {
           return answer.build();
         });
     client = new Candidate(command, tap.addresses());
-    assertThat(client.ask(update(tag, "2"))).isEqualTo("error UNAVAILABLE");
-    assertThat(client.ask("look inventory", id)).isEqualTo("ok 1 1");
   }
 
   private String tagOfSaved(String state) {

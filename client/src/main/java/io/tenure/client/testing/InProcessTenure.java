@@ -3,6 +3,7 @@ package io.tenure.client.testing;
 import io.tenure.client.Options;
 import io.tenure.client.Tenure;
 import io.tenure.client.TenureException;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
@@ -143,6 +144,8 @@ public final class InProcessTenure implements AutoCloseable {
     try {
       if (request.hasActivate()) {
         claims.activate(request.getActivate(), connection, reply);
+      } else if (Patches.isIn(request)) {
+        reply.accept(change(shelves.expand(request), connection));
       } else {
         reply.accept(changes(request) ? change(request, connection) : answer(request, connection));
       }

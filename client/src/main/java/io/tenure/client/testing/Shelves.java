@@ -3,6 +3,7 @@ package io.tenure.client.testing;
 import com.google.protobuf.ByteString;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Contents;
@@ -15,6 +16,7 @@ import io.tenure.protocol.wire.Outgoing;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Posted;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Write;
@@ -107,6 +109,20 @@ final class Shelves {
     var written =
         Written.newBuilder().setVersion(decider.version).setLetters(decider.letters.size());
     return (first.getConsumeCount() > 0 ? written.setInbox(decider.inbox()) : written).build();
+  }
+
+  Request expand(Request request) {
+    Write write = Patches.writeIn(request);
+    Stored object = granted(write.getHold());
+    return Patches.expand(request, object.state)
+        .filter(whole -> write.getVersion() == object.version + 1)
+        .orElseThrow(
+            () ->
+                refusal(
+                    write.getVersion() == object.version
+                        ? ErrorCode.UNKNOWN
+                        : ErrorCode.UNAVAILABLE,
+                    "the patch does not fit; send the whole state"));
   }
 
   void delete(Hold hold) {

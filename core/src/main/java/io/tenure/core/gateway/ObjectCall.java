@@ -14,6 +14,7 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Job;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Grant;
@@ -39,8 +40,8 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   private final Router router;
   private final ObjectCalls calls;
   private final Caller caller;
-  private final Request request;
   private final Reply reply;
+  private Request request;
   private Awaited awaited = Awaited.NOTHING;
 
   // Each is set by its stage.
@@ -54,7 +55,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   private long untilServedNanos = Long.MAX_VALUE;
 
   ObjectCall(Router router, ObjectCalls calls, Caller caller, Request request, Reply reply) {
-    super(Requests.stateBytes(request), Intake.patienceNanos(request));
+    super(Requests.expandedBytes(request), Intake.patienceNanos(request));
     this.router = router;
     this.calls = calls;
     this.caller = caller;
@@ -140,7 +141,14 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     served = here;
     untilServedNanos = ageNanos();
     session = calls.authorize(caller, to);
-    return calls.perform(request, to, here, session);
+    return Patches.isIn(request)
+        ? calls.transfers().expand(here, request).then(whole -> performInstead(whole, here, to))
+        : calls.perform(request, to, here, session);
+  }
+
+  private Async<Object> performInstead(Request whole, ServedShard here, Target to) {
+    request = whole;
+    return perform(here, to).map(value -> value);
   }
 
   private void await(Async<?> result) {

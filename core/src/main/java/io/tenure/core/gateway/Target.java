@@ -6,6 +6,7 @@ import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
@@ -24,15 +25,16 @@ record Target(String className, String id, long session) {
   }
 
   static Target of(Request request, ConfigView configView) {
+    // Before the call is passed on, as an older primary would see a plain claim or an empty state.
+    if ((request.getActivate().getErase() || Patches.isIn(request))
+        && !configView.groupRuns(Release.V0_5)) {
+      throw Refusals.unavailable(Requests.NOT_YET_0_5);
+    }
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
         Activate call = request.getActivate();
         if (call.getIfOwned() == IfOwned.UNRECOGNIZED) {
           throw new Refusal(ErrorCode.INVALID, "ifOwned is one of fail, wait and take");
-        }
-        // Before the call is passed on, as an older primary would take it for a plain claim.
-        if (call.getErase() && !configView.groupRuns(Release.V0_5)) {
-          throw Refusals.unavailable(Requests.NOT_YET_0_5);
         }
         yield new Target(call.getClassName(), call.getId(), call.getSession());
       }

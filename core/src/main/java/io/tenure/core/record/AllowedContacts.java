@@ -154,6 +154,7 @@ final class AllowedContacts {
     TransferStep step = request.getStep();
     return !request.getCopy().getBody().isEmpty()
         || request.getParcel().getItemsList().stream().anyMatch(item -> !item.getBody().isEmpty())
+        || request.getCopy().hasPatch()
         || request.hasRestore()
         || request.getRewrite().hasObject()
         || step.hasPrepare()

@@ -8,6 +8,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.StandbyCopy;
+import io.tenure.protocol.wire.Patch;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stored what the shard commits
  * @param copied the body for the standbys; null if they need not hear of the change
+ * @param patch which may go in place of that body
  */
 record RecordChange(
-    SeatRecord record, Head next, Change.Single stored, @Nullable ByteString copied) {
+    SeatRecord record,
+    Head next,
+    Change.Single stored,
+    @Nullable ByteString copied,
+    @Nullable Patch patch) {
   RecordChange {
     record.requireSound(next);
   }
@@ -74,7 +80,12 @@ record RecordChange(
 
   private Function<Integer, Async<Set<String>>> alone() {
     ClusterRequest.Builder request = record.copy(next, body()).setList(next.getList());
-    return seat -> record.rpc().ask(seat, request).map(_ -> Set.of());
+    ClusterRpc rpc = record.rpc();
+    return seat ->
+        (patch == null
+                ? rpc.ask(seat, request)
+                : CopyPatches.send(rpc, seat, request.build(), patch))
+            .map(_ -> Set.of());
   }
 
   private static Function<Integer, Async<Set<String>>> parcel(List<RecordChange> copies) {

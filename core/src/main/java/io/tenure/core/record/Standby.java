@@ -15,6 +15,7 @@ import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.SendStamp;
 import io.tenure.core.wire.ShardMark;
 import io.tenure.core.wire.StandbyCopy;
+import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -42,7 +43,16 @@ public final class Standby {
   }
 
   public void serve(ClusterRpc rpc) {
-    rpc.serve(ClusterRequest.KindCase.COPY, this::keep);
+    rpc.serve(
+        ClusterRequest.KindCase.COPY,
+        (served, request) ->
+            request.getCopy().hasPatch()
+                ? rpc.memory()
+                    .hold(
+                        Memory.Use.REQUESTS,
+                        request.getCopy().getPatch().getLength(),
+                        () -> keep(served, request))
+                : keep(served, request));
     rpc.serveParcels(ClusterRequest.KindCase.COPY, this::keepAll);
     rpc.serve(ClusterRequest.KindCase.PURGE, this::purge);
     rpc.serve(
@@ -69,8 +79,11 @@ public final class Standby {
         key,
         () -> {
           requireOpen(served, request);
-          Change.Single change =
-              keeping(served, request, request.getId(), copy.getHead(), copy.getBody());
+          ByteString body = copy.hasPatch() ? CopyPatches.apply(served, key, copy) : copy.getBody();
+          if (body == null) {
+            return Async.of(CopyPatches.SEND_WHOLE);
+          }
+          Change.Single change = keeping(served, request, request.getId(), copy.getHead(), body);
           Async<Done> saved =
               change == null ? served.confirm() : served.commit(change, request.getPatient());
           // A seal that was under way commits first, and whoever made it may have missed this copy.

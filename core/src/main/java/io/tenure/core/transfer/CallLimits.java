@@ -94,6 +94,15 @@ final class CallLimits {
         "an update's key, caller and writer are at most 256 bytes of UTF-8 each");
   }
 
+  static void checkPatch(Write write) {
+    require(
+        write.hasPatch() && write.getState().isEmpty(),
+        ErrorCode.INVALID,
+        "a patch stands in place of the state, and not in an atomic write");
+    int length = write.getPatch().getLength();
+    Refusals.checkState(length < 0 ? Integer.MAX_VALUE : length);
+  }
+
   static Tag tagOf(Update update) {
     return Tag.parse(update.getTag())
         .orElseThrow(() -> new Refusal(ErrorCode.INVALID, Tag.MALFORMED));

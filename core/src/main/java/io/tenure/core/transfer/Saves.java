@@ -19,6 +19,7 @@ import io.tenure.core.wire.PreparedWrite;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
@@ -26,6 +27,7 @@ import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Inbox;
 import io.tenure.protocol.wire.Part;
+import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
 import java.util.function.Function;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's calls on an object that has an envelope, or is about to get one. */
 record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier courier) {
+  private static final String UNFIT_PATCH = "the patch does not fit; send the whole state";
+
   /**
    * @param digest of the whole transaction
    * @param decision if this write decides others
@@ -69,6 +73,31 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
                     return (part.getConsumeCount() > 0 ? written.setInbox(inbox(draft)) : written)
                         .build();
                   });
+        });
+  }
+
+  /**
+   * The call with the state that its patch makes, which is then a write like any other. Its client
+   * repeats it whole after any doubt, and that gets the true answer.
+   */
+  Async<Request> expand(ServedShard served, Request request) {
+    Write write = Patches.writeIn(request);
+    CallLimits.checkPatch(write);
+    mail.ports().probe().count("write_patched");
+    return ownerCalls.atEpoch(
+        served,
+        write.getHold(),
+        Access.Owner.RELEASE,
+        record -> {
+          long behind = write.getVersion() - record.head().getVersion();
+          var code = behind == 0 ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE;
+          return Async.attempt(() -> Async.of(new Draft(record).state()))
+              .recover(_ -> Async.of(ByteString.EMPTY))
+              .map(
+                  base ->
+                      Patches.expand(request, base)
+                          .filter(_ -> behind == 1)
+                          .orElseThrow(() -> new Refusal(code, UNFIT_PATCH)));
         });
   }
 

@@ -100,6 +100,11 @@ public final class Transfers {
     };
   }
 
+  /** For a write that has a patch. */
+  public Async<Request> expand(ServedShard served, Request request) {
+    return saves.expand(served, request);
+  }
+
   /** For an object that has an envelope. Gives the tombstone. */
   public Async<Head> delete(ServedShard served, Hold hold) {
     return saves.delete(served, hold);

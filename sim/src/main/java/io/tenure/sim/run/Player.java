@@ -5,6 +5,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.client.ObjectName;
 import io.tenure.core.rpc.Async;
+import io.tenure.protocol.Patches;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
@@ -185,7 +186,10 @@ final class Player {
 
   private Async<?> save(
       Holding holding, int padding, BiFunction<Holding, ByteString, Async<Written>> call) {
-    ByteString state = load.copies().stamp(padding);
+    // A large state mostly stays so, and is then saved by a patch.
+    int last = holding.contents().getState().size();
+    boolean edits = last >= Patches.LEAST_STATE_BYTES && !dice.oneIn(3);
+    ByteString state = load.copies().stamp(edits ? last - CopyWatch.STAMP_BYTES : padding);
     return call.apply(holding, state)
         .map(
             written -> {
