@@ -106,7 +106,16 @@ def large_states(languages: list[str]) -> None:
                     print(f"{language}, {kind}, {8 if alike else 'all'} of {size} B: {result}")
 
 
+def cost_of_saves(_: list[str]) -> None:
+    with lab_of(THREE_REGIONS.replace("rtt: azure\n", "")) as lab:
+        seeds = ",".join(host["address"] for host in hosts_of(lab) if host["cluster"] == "use")
+        pids = [str(host["pid"]) for host in hosts_of(lab)]
+        source = "bench/tools/src/main/java/io/tenure/bench/SaveBench.java"
+        subprocess.run([*java(), source, seeds, *pids], check=True, cwd=ROOT)
+
+
 SECTIONS = {
+    "saves": cost_of_saves,
     "patches": large_states,
     "together": joint_claims,
     "together-far": distant_joint_claims,
