@@ -14,13 +14,16 @@ import java.util.random.RandomGenerator;
  */
 final class States {
   static final int HEADER_BYTES = 20;
-  private static final int OFFSETS = 4 << 20;
+  private static final int SPREAD = 1 << 20;
+  private static final int OFFSETS = 2 * SPREAD + Limits.STATE_BYTES;
   private static final byte[] NOISE = noise();
 
   private States() {}
 
   static ByteString make(String id, long version, int bytes, RandomGenerator random) {
-    int offset = random.nextInt(OFFSETS);
+    // A version shares no bytes with the one before, or it would be sent as a small patch.
+    int gap = version % 2 == 0 ? 0 : SPREAD + Math.max(bytes, 2 * SPREAD);
+    int offset = gap + random.nextInt(SPREAD);
     return UnsafeByteOperations.unsafeWrap(header(id, version, bytes, offset))
         .concat(UnsafeByteOperations.unsafeWrap(NOISE, offset, bytes - HEADER_BYTES));
   }
