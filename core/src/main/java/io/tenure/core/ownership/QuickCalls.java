@@ -76,7 +76,8 @@ public record QuickCalls(
       return null;
     }
     Ownership last = turn.ownership();
-    if (write.getVersion() != last.version() + 1 || !isDrawn()) {
+    boolean owesHint = turn.needsHint() && configView.minted(write.getHold().getId()).isEmpty();
+    if (write.getVersion() != last.version() + 1 || owesHint || !isDrawn()) {
       return leave(turn);
     }
     turn.countersign(served.isCrowded());

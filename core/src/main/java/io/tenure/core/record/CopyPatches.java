@@ -20,15 +20,26 @@ final class CopyPatches {
   /** It bounds the search, for which the shard loop waits. */
   private static final int MOST_BYTES = 64 << 10;
 
-  private CopyPatches() {}
+  /** A try reads the old body. So after a few in vain, a shard tries only one save in so many. */
+  private static final int TRIES_IN_VAIN = 4;
+
+  private static final int RARELY = 16;
+
+  private int savesSincePatch;
 
   /** Before the change commits. Null if the body is to go whole. */
-  static @Nullable Patch make(SeatRecord record, Head next, ByteString body) {
-    return body.size() >= Patches.LEAST_STATE_BYTES
-            && follows(record.head(), next)
-            && record.configView().groupRuns(Release.V0_5)
-        ? Patches.between(stored(record.served(), record.keyBytes()), body, MOST_BYTES).orElse(null)
-        : null;
+  @Nullable Patch make(SeatRecord record, Head next, ByteString body) {
+    if (body.size() < Patches.LEAST_STATE_BYTES
+        || record.bodyBytes() < Patches.LEAST_STATE_BYTES
+        || !follows(record.head(), next)
+        || !record.configView().groupRuns(Release.V0_5)
+        || (++savesSincePatch > TRIES_IN_VAIN && savesSincePatch % RARELY != 0)) {
+      return null;
+    }
+    ByteString base = stored(record.served(), record.keyBytes());
+    Patch patch = Patches.between(base, body, MOST_BYTES).orElse(null);
+    savesSincePatch = patch != null ? 0 : Math.min(savesSincePatch, RARELY);
+    return patch;
   }
 
   /** With no room to keep the whole for a second try, that goes at once. */

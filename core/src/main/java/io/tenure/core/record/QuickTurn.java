@@ -91,6 +91,11 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
     return head.ownership();
   }
 
+  /** See {@link Heads#needsHint}. A save the full way reminds the host of that. */
+  public boolean needsHint() {
+    return !head.hinted() && ownership().generation() > 1;
+  }
+
   public ByteString stamp() {
     return head.stamp();
   }

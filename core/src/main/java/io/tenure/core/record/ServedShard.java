@@ -43,6 +43,7 @@ public final class ServedShard {
   private final Map<Integer, ShardMark> seatMarks = new HashMap<>();
 
   private final Confirmations confirmations = new Confirmations();
+  private final CopyPatches patches = new CopyPatches();
   private final Set<Async<?>> waits = new LinkedHashSet<>();
   private final int table;
   private final long leastVersion;
@@ -243,6 +244,10 @@ public final class ServedShard {
     return head.getKind() == Head.Kind.HELD || !body.isEmpty()
         ? new Change.Save(key, head.toByteString(), body)
         : new Change.SaveHead(key, head.toByteString());
+  }
+
+  CopyPatches patches() {
+    return patches;
   }
 
   Confirmations confirmations() {

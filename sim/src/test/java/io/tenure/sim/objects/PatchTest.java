@@ -54,6 +54,24 @@ class PatchTest {
   }
 
   @Test
+  void aShardThatMeetsOnlyUnlikeStatesTriesRarelyButNeverStops() {
+    start(Stage.of("a", "b", "c"), CLUSTER);
+    for (int i = 0; i < 20; i++) {
+      random.nextBytes(state);
+      stage.await(saveChange());
+    }
+    stage.run(1);
+    toStandbys.clear();
+    for (int i = 0; i < 20; i++) {
+      stage.await(saveChange());
+    }
+
+    assertThat(toStandbys.subList(0, 2 * 11)).allMatch(bytes -> bytes > BYTES);
+    assertThat(toStandbys.subList(2 * 11, 2 * 20)).allMatch(bytes -> bytes < 300);
+    assertTheStandbysHaveIt();
+  }
+
+  @Test
   void aLetterBetweenTwoPatchesSpoilsNeither() {
     start(Stage.of("a", "b", "c"), CLUSTER);
     var story = new Exchanges(stage);
