@@ -1,7 +1,7 @@
 # Small changes to large states
 
 Eight changed bytes of a 200 kB state sent 201 kB from the client, and 401 kB more between regions (a tester, a model, on
-0.4.1). The work is in [`experiments/unfinished/patches.patch`](../experiments/unfinished/patches.patch), and not in the product.
+0.4.1).
 
 ## Options
 
@@ -36,16 +36,35 @@ one bad frame would spoil later versions. So only the wire is patched.
 | `rack`, 8 B of 200 kB | 0.11 kB | | 12.1 ms |
 | `rack`, all of 200 kB | 200.09 kB | | 8.8 ms |
 
-The bytes meet the goal of 5 kB. **The patched saves were slower.** They ran first, on hosts that were still warming up, which
-may be all of it, but that is not shown. Alone, in Java, for 200 kB of noise: one edit makes 22 B in 78 to 90 µs, 16 edits make
-128 B in about 100 µs, an unlike state is given up in 78 to 94 µs, and applying takes about 120 µs.
+The bytes meet the goal of 5 kB. The patched saves were slower there, but they ran first, on hosts that were still warming up.
+Alone, in Java, for 200 kB of noise: one edit makes 22 B in 78 to 90 µs, 16 edits make 128 B in about 100 µs, an unlike state
+is given up in 78 to 94 µs, and applying takes about 120 µs.
 
-## What it lacks
+### Against the code without patches
 
-It has the Java, C, C++ and C# clients, the test double, a recipe, and tests of its seams. They pass, as do 36 seeds.
+`bench/calls/run saves`: nine warm hosts on a quiet machine of 32 cores, with no delay between regions, so that nothing hides the
+cost. Four owners, the cases in turn. Three runs of each build, alternately: 80979e11, and then the patches as first built.
 
-- An alternating comparison with the product, for the waits above and for the goal that random states cost under 5% more.
-- The bytes through C++, C# and HTTP on real hosts. The conformance cases show only that the first two send under 1 kB.
-- Error Prone beyond `protocol`, the whole suites, and a run of its two planted bugs.
-- A look at the tests and benchmarks that save large, alike states to load a link. They may now send little.
-- A place in the audit's record.
+| Each save | Median wait before, ms | After | CPU of all processes before, ms | After |
+|---|---|---|---|---|
+| `rack`, all of 8 kB | 3.19, 3.64, 3.22 | 3.26, 3.31, 3.45 | 3.01, 3.19, 2.93 | 2.97, 3.05, 3.31 |
+| `rack`, all of 200 kB | 6.38, 6.61, 6.27 | 6.89, 5.82, 6.32 | 4.87, 4.87, 4.58 | 4.60, 3.86, 4.50 |
+| `rack`, 8 B of 200 kB | 6.06, 6.32, 6.08 | 6.46, 5.88, 6.53 | 4.31, 4.27, 4.20 | 4.42, 4.15, 5.13 |
+| `cluster`, all of 8 kB | 9.02, 10.94, 9.54 | 9.84, 9.93, 9.94 | 13.8, 18.1, 16.4 | 14.8, 16.9, 16.6 |
+| `cluster`, all of 200 kB | 15.1, 16.7, 16.2 | **17.3, 16.8, 18.5** | 15.9, 19.6, 17.7 | **19.7, 19.2, 21.9** |
+| `cluster`, 8 B of 200 kB | 16.1, 16.1, 16.4 | 16.5, 16.1, 16.9 | 19.5, 17.9, 18.5 | 18.4, 16.0, 17.3 |
+
+- **A patch saves bytes, and no time,** where the network is free. The disks still take the whole state nine times.
+- The client's search does not show. The home's does: random states cost 12% more CPU and waited 6% longer, against a goal of
+  5%, though the noise is as large. The home must read the old body before it can find it unlike.
+- So after four tries in vain a shard tries only one save in 16, and a success starts it again. By arithmetic that leaves under
+  1%. Its price: in a class whose states are mostly random, the few alike ones mostly go whole.
+
+## What else it changed
+
+- `tenure load` cut each state from one pool of noise at a random place. Two states of 4 MiB then overlapped by half three times
+  in four, and would have gone as patches, which would have flattered every figure for large states. Successive versions now
+  come from different parts of the pool.
+- The changed seeds showed that a quick save did not remind the host of a hint that the object was owed, as a full one does. The
+  hint came later, from the sweep. Such a save now goes the full way.
+- `PatchesTest` damages 50,000 patches, and counts the thread's allocations against the limit for each.
