@@ -29,27 +29,12 @@ import io.tenure.protocol.wire.IfOwned;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a session the owner of an object at this cluster's own seat. */
-public final class Grants {
-
-  private final ConfigView configView;
-  private final ClosableSessions sessions;
-  private final SeatRecords records;
-  private final Owners owners;
-  private final EndedActivations endedActivations;
-
-  public Grants(
-      ConfigView configView,
-      ClosableSessions sessions,
-      SeatRecords records,
-      Owners owners,
-      EndedActivations endedActivations) {
-
-    this.configView = configView;
-    this.sessions = sessions;
-    this.records = records;
-    this.owners = owners;
-    this.endedActivations = endedActivations;
-  }
+public record Grants(
+    ConfigView configView,
+    ClosableSessions sessions,
+    SeatRecords records,
+    Owners owners,
+    EndedActivations endedActivations) {
 
   /** Why a claim may not start an object afresh at this tombstone or blank, or null if it may. */
   public @Nullable Refusal barToCreating(Head tombstone, Activate claim) {

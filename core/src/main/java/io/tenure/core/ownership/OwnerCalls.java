@@ -27,18 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner may do with its object. Each call proves its epoch against the record. */
-public final class OwnerCalls {
-
-  private final ClosableSessions sessions;
-  private final SeatRecords records;
-  private final Waiters waiters;
-
-  public OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters) {
-
-    this.sessions = sessions;
-    this.records = records;
-    this.waiters = waiters;
-  }
+public record OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters waiters) {
 
   public Async<Written.Builder> write(ServedShard served, Write write) {
     return atEpoch(

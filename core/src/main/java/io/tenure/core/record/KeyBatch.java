@@ -9,7 +9,6 @@ import io.tenure.core.shard.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Changes to many keys of one shard that share a commit. A batch waits for no lock, since it holds
@@ -41,15 +40,6 @@ public final class KeyBatch {
     } catch (Refusal notNow) {
       // Alone, it meets the same refusal and holds up no other.
       return false;
-    }
-  }
-
-  /** Takes the key and reads its head. Null if it is in use, or damaged. */
-  public <M extends Message> @Nullable M takeAndRead(ByteString key, M absent) {
-    try {
-      return take(key) ? served.read(key, absent) : null;
-    } catch (Refusal unreadable) {
-      return null;
     }
   }
 

@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.Scheduler;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,20 +18,18 @@ final class KeyLocks {
 
   private final Scheduler scheduler;
 
-  /** By {@link #slot}, so that a look-up reads no other key. */
-  private final Long2ObjectOpenHashMap<Lock> taken = new Long2ObjectOpenHashMap<>(256);
+  private final Map<Lock, Lock> taken = new HashMap<>();
 
   private int spaces;
 
   /** A key that is taken, and the work that waits for it. */
   static final class Lock {
-    private final long slot;
+    private final int space;
     private final ByteString key;
-    private @Nullable Lock sameSlot;
     private @Nullable ArrayDeque<Runnable> line;
 
-    private Lock(long slot, ByteString key) {
-      this.slot = slot;
+    private Lock(int space, ByteString key) {
+      this.space = space;
       this.key = key;
     }
 
@@ -42,6 +41,16 @@ final class KeyLocks {
     boolean join(Runnable work) {
       line = line == null ? new ArrayDeque<>(1) : line;
       return line.size() < MOST_WAITING && line.add(work);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Lock lock && space == lock.space && key.equals(lock.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return key.hashCode() + space;
     }
   }
 
@@ -56,56 +65,20 @@ final class KeyLocks {
 
   /** Null if the key is in use. */
   @Nullable Lock tryLock(int space, ByteString key) {
-    var lock = new Lock(slot(space, key), key);
-    Lock first = taken.putIfAbsent(lock.slot, lock);
-    if (first == null) {
-      return lock;
-    }
-    if (find(first, key) != null) {
-      return null;
-    }
-    lock.sameSlot = first;
-    taken.put(lock.slot, lock);
-    return lock;
+    var lock = new Lock(space, key);
+    return taken.putIfAbsent(lock, lock) == null ? lock : null;
   }
 
   /** Of a key that is in use. */
   Lock held(int space, ByteString key) {
-    return requireNonNull(find(taken.get(slot(space, key)), key));
+    return requireNonNull(taken.get(new Lock(space, key)));
   }
 
   void unlock(Lock lock) {
-    if (lock.line != null && !lock.line.isEmpty()) {
-      scheduler.soon(lock.line.remove());
-      return;
+    if (lock.isWanted()) {
+      scheduler.soon(requireNonNull(lock.line).remove());
+    } else {
+      taken.remove(lock);
     }
-    Lock rest = without(taken.remove(lock.slot), lock);
-    if (rest != null) {
-      taken.put(lock.slot, rest);
-    }
-  }
-
-  private static @Nullable Lock find(@Nullable Lock first, ByteString key) {
-    Lock each = first;
-    while (each != null && !each.key.equals(key)) {
-      each = each.sameSlot;
-    }
-    return each;
-  }
-
-  private static @Nullable Lock without(Lock first, Lock gone) {
-    if (first == gone) {
-      return gone.sameSlot;
-    }
-    Lock before = first;
-    while (before.sameSlot != gone) {
-      before = requireNonNull(before.sameSlot);
-    }
-    before.sameSlot = gone.sameSlot;
-    return first;
-  }
-
-  private static long slot(int space, ByteString key) {
-    return (long) space << 32 | Integer.toUnsignedLong(key.hashCode());
   }
 }

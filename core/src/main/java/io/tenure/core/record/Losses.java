@@ -24,12 +24,7 @@ import java.util.stream.Stream;
  * Which records may be missing, because an operator gave up a cluster or some of its shards. A
  * shard that was given up reopens empty, and its silence about a name proves nothing.
  */
-public final class Losses {
-  private final ConfigView configView;
-
-  Losses(ConfigView configView) {
-    this.configView = configView;
-  }
+public record Losses(ConfigView configView) {
 
   /** What it proves, under the present configuration, that the seat has no record of the id. */
   public MissingRecord missing(int table, int seat, String id) {

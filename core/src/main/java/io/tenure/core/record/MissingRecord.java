@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The seat's loss is never less than that of any of its lists. Safety rests on that: an heir
  * leaves a record missing where a list may have lost it, and the seat must then not call it new.
  */
-public final class MissingRecord {
+public record MissingRecord(Configuration configuration, ListChain chain, long hash, KeyTest keys) {
   /** Says whether a damaged record is the id's, of that kind and under that list. */
   interface KeyTest {
     boolean matches(Ruin ruin, Key.Kind kind, int list);
@@ -51,18 +51,6 @@ public final class MissingRecord {
     boolean wasJudgedCoarsely() {
       return ruined != null && !ruined.getJudgedByName();
     }
-  }
-
-  private final Configuration configuration;
-  private final ListChain chain;
-  private final long hash;
-  private final KeyTest keys;
-
-  MissingRecord(Configuration configuration, ListChain chain, long hash, KeyTest keys) {
-    this.configuration = configuration;
-    this.chain = chain;
-    this.hash = hash;
-    this.keys = keys;
   }
 
   /** The chain is that of the id's class at the seat. */

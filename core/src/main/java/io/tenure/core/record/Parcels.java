@@ -22,22 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Parcels travel in {@link Bundles}, like all background requests.
  */
-public final class Parcels {
+public record Parcels(Probe probe, Memory memory, ServedShards servedShards, Bundles bundles) {
   /** Takes what it can of a parcel, and gives the ids of the rest. */
   public interface Handler {
     Async<Set<String>> open(ServedShard served, ClusterRequest request);
-  }
-
-  private final Probe probe;
-  private final Memory memory;
-  private final ServedShards servedShards;
-  private final Bundles bundles;
-
-  Parcels(Probe probe, Memory memory, ServedShards servedShards, Bundles bundles) {
-    this.probe = probe;
-    this.memory = memory;
-    this.servedShards = servedShards;
-    this.bundles = bundles;
   }
 
   /** The ids that are in any of the sets. */

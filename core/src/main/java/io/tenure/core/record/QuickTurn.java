@@ -28,13 +28,10 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
   private final ByteString key;
   private final FlatHead head;
   private final int list;
-  private KeyLocks.@Nullable Lock lock;
+  private final KeyLocks.Lock lock;
   private Signature signature = Signature.NEEDLESS;
   private @Nullable T answer;
   private @Nullable Async<Done> commit;
-
-  /** The commit, or a success if a grant may be told of before that. */
-  private @Nullable Async<Done> outcome;
 
   private QuickTurn(
       Countersigns countersigns,
@@ -112,8 +109,7 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
 
   /** Frees the key. */
   public void leave() {
-    served.unlock(requireNonNull(lock));
-    lock = null;
+    served.unlock(lock);
   }
 
   /** Has the answer wait for the voters, as {@link SeatRecords#countersign} does. */
@@ -158,26 +154,17 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
     begun.always(this);
   }
 
-  /** When a grant has overtaken a save, when the commit has an outcome, and when the round has. */
+  /** When a grant has overtaken a save, and when the commit has an outcome. */
   @Override
   public void run() {
-    boolean committed = requireNonNull(commit).isDone();
-    if (committed && lock != null) {
+    Refusal refusal = requireNonNull(commit).refusal();
+    if (commit.isDone()) {
       leave();
     }
-    boolean first = outcome == null;
-    if (outcome == null) {
-      outcome = committed ? commit : Async.DONE;
-    }
-    if (signature.isSettledFor(outcome)) {
-      Refusal refusal = signature.applyTo(outcome).refusal();
-      if (refusal == null) {
-        complete(requireNonNull(answer));
-      } else {
-        refuse(refusal);
-      }
-    } else if (first) {
-      signature.await(countersigns, this);
+    T told = answer;
+    answer = null;
+    if (told != null) {
+      signature.tell(countersigns, refusal == null ? Async.of(told) : Async.refused(refusal), this);
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -17,25 +16,16 @@ import java.util.function.Predicate;
  * in one commit, and then on a standby, in one parcel.
  */
 public final class RecordBatch {
-  private final ConfigView configView;
-  private final ClusterRpc rpc;
+  private final SeatRecords records;
   private final ServedShard served;
   private final KeyBatch keys;
-  private final Consumer<SeatRecord> changeListener;
   private final List<RecordChange> changes = new ArrayList<>();
   private final Set<String> left = new HashSet<>();
 
-  RecordBatch(
-      ConfigView configView,
-      ClusterRpc rpc,
-      ServedShard served,
-      KeyBatch keys,
-      Consumer<SeatRecord> changeListener) {
-    this.configView = configView;
-    this.rpc = rpc;
+  RecordBatch(SeatRecords records, ServedShard served, KeyBatch keys) {
+    this.records = records;
     this.served = served;
     this.keys = keys;
-    this.changeListener = changeListener;
   }
 
   /**
@@ -46,7 +36,7 @@ public final class RecordBatch {
     ByteString bytes = key.bytes();
     BooleanSupplier look =
         () -> {
-          var record = new SeatRecord(configView, rpc, served, key, bytes, Access.Sweep.ORDINARY);
+          SeatRecord record = records.read(served, key, bytes, Access.Sweep.ORDINARY);
           keys.onRelease(record::dropBody);
           return step.test(record);
         };
@@ -95,7 +85,7 @@ public final class RecordBatch {
         .then(
             _ -> {
               Async<Set<String>> copied = Async.attempt(() -> RecordChange.finish(changes, true));
-              changes.forEach(change -> changeListener.accept(change.record()));
+              changes.forEach(change -> records.changed(change.record()));
               return copied;
             })
         .then(this::storeConfirmations)

@@ -133,8 +133,7 @@ public final class SeatRecords {
 
   /** One turn on many records of a seat, just as they lie here. */
   public <T> Async<T> inBatch(ServedShard served, Function<RecordBatch, Async<T>> work) {
-    return served.withFreeKeys(
-        keys -> work.apply(new RecordBatch(configView, rpc, served, keys, changeListener)));
+    return served.withFreeKeys(keys -> work.apply(new RecordBatch(this, served, keys)));
   }
 
   /**

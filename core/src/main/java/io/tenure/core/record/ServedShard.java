@@ -210,12 +210,7 @@ public final class ServedShard {
       return held.join(() -> work.accept(held));
     }
     // A record that must come from the device makes only its own key wait.
-    Async<Done> fetched = primary.fetch(key);
-    if (fetched.isDone()) {
-      work.accept(free);
-    } else {
-      fetched.always(() -> work.accept(free));
-    }
+    primary.fetch(key).always(() -> work.accept(free));
     return true;
   }
 

@@ -24,34 +24,26 @@ record Signature(Async<Done> voters, Async<Done> round, ErrorCode ifUnsigned) {
         patient ? countersigns.patientSignature() : countersigns.signature(), ifUnsigned);
   }
 
-  /** Whether the outcome need wait no longer. */
-  boolean isSettledFor(Async<?> outcome) {
-    return round.isDone() || !isNeededFor(outcome);
-  }
-
-  /** An answer waits for the round alone, which is therefore hurried. */
-  void await(Countersigns countersigns, Runnable then) {
-    countersigns.hurry(voters);
-    round.always(then);
-  }
-
   Signature and(Async<?> standby) {
     return new Signature(voters, round.then(_ -> standby).map(_ -> Done.DONE), ifUnsigned);
   }
 
-  /** Whether the outcome says what the object is. Other refusals are as true from a lost host. */
-  private static boolean isNeededFor(Async<?> outcome) {
+  /** Gives the outcome to the answer, as soon as it may be told. */
+  <T> void tell(Countersigns countersigns, Async<T> outcome, Async<T> answer) {
+    // Other refusals say nothing of the object, and are as true from a lost host.
     Refusal refusal = outcome.refusal();
-    return refusal == null || refusal.code() == ErrorCode.NOT_FOUND;
-  }
-
-  /** The outcome as it may be told, once the round is over or is not needed. */
-  <T> Async<T> applyTo(Async<T> outcome) {
-    Refusal unsigned = round.refusal();
-    if (unsigned == null || !isNeededFor(outcome)) {
-      return outcome;
+    if (round.succeeded() || (refusal != null && refusal.code() != ErrorCode.NOT_FOUND)) {
+      outcome.forwardTo(answer);
+      return;
     }
-    return Async.refused(
-        new Refusal(outcome.succeeded() ? ifUnsigned : ErrorCode.UNAVAILABLE, unsigned.reason()));
+    Refusal unsigned = round.refusal();
+    if (unsigned != null) {
+      answer.refuse(
+          new Refusal(refusal == null ? ifUnsigned : ErrorCode.UNAVAILABLE, unsigned.reason()));
+    } else {
+      // The answer now waits for the round alone.
+      countersigns.hurry(voters);
+      round.always(() -> tell(countersigns, outcome, answer));
+    }
   }
 }

@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This cluster as the keeper of other clusters' {@code survive: cluster} records. */
-public final class Standby {
+public record Standby(ConfigView configView) {
   /**
    * The order of one record's copies. The sequence begins again when a restore brings back a
    * forgotten id, and the generation is then above all earlier ones.
@@ -35,12 +35,6 @@ public final class Standby {
 
   private static final Comparator<SendStamp> SEND_ORDER =
       Comparator.comparingLong(SendStamp::getTerm).thenComparingLong(SendStamp::getCount);
-
-  private final ConfigView configView;
-
-  public Standby(ConfigView configView) {
-    this.configView = configView;
-  }
 
   public void serve(ClusterRpc rpc) {
     rpc.serve(

@@ -3,7 +3,6 @@ package io.tenure.core.record;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -100,7 +99,7 @@ public final class StateRepair {
     if (served == null || (key.kind() != Key.Kind.HOME && key.kind() != Key.Kind.COPY)) {
       return Async.DONE;
     }
-    Head head = parse(damaged.getHead());
+    Head head = ServedShard.parse(damaged.getHead(), Head.getDefaultInstance());
     KeeperList list =
         ConfigView.list(configView.chain(served.table(), key.subject()), head.getList());
     if (list == null || ConfigView.standbys(list).isEmpty()) {
@@ -134,7 +133,8 @@ public final class StateRepair {
     }
     ports.probe().count("record_mended_from_standby");
     boolean isCopy = Key.parse(damaged.getKey()).kind() == Key.Kind.COPY;
-    Head head = isCopy ? copy.getHead() : parse(damaged.getHead());
+    Head head =
+        isCopy ? copy.getHead() : ServedShard.parse(damaged.getHead(), Head.getDefaultInstance());
     return served.commit(ServedShard.saving(damaged.getKey(), head, copy.getBody()));
   }
 
@@ -155,13 +155,5 @@ public final class StateRepair {
             .setHead(served.read(key, Head.getDefaultInstance()))
             .setBody(served.primary().body(key, Permit.WITHIN_STEP))
             .build());
-  }
-
-  private static Head parse(ByteString head) {
-    try {
-      return Head.parseFrom(head);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a record passed its checksum but does not parse", e);
-    }
   }
 }

@@ -63,7 +63,7 @@ public final class Backup {
     this.placementCheck = placementCheck;
 
     this.onJoined = onJoined;
-    answers = new Answers(ports, messenger, store, placementCheck, primaries.outbox()::shareSync);
+    answers = new Answers(ports, messenger, store, placementCheck, primaries.outbox.syncs::begin);
     messenger.onFlat(this::receive);
     // Release 0.4.1 opens each link with these.
     messenger.on(

@@ -54,6 +54,15 @@ final class BackupProgress {
 
   final ShardMember member;
   final Primary primary;
+
+  // What the member last said of itself.
+  private boolean complete;
+  boolean newcomer;
+  String objection = "";
+  MemoryState memory = MemoryState.MEMORY_ROOMY;
+
+  boolean retired;
+
   private final CommitMachine machine;
   private final int number;
   private final Link link;
@@ -76,13 +85,8 @@ final class BackupProgress {
   private boolean owesHorizon;
   private long toldUnvouched;
   private long latestBatch;
-  private boolean complete;
-  private boolean newcomer;
-  private String objection = "";
-  private MemoryState memory = MemoryState.MEMORY_ROOMY;
   private boolean queued;
   private boolean held;
-  private boolean retired;
 
   /**
    * @param number its place among the term's members
@@ -117,30 +121,14 @@ final class BackupProgress {
     return complete;
   }
 
-  boolean isNewcomer() {
-    return newcomer;
-  }
-
-  String objection() {
-    return objection;
-  }
-
-  MemoryState memory() {
-    return memory;
-  }
-
-  boolean retired() {
-    return retired;
-  }
-
   void retire() {
     retired = true;
-    link.arrears().forgive(unsentWork);
+    link.arrears.forgive(unsentWork);
     link.release(primary.shard);
   }
 
   long waitNanos() {
-    return link.arrears().waitNanos();
+    return link.arrears.waitNanos();
   }
 
   long stuckNanos() {
@@ -150,7 +138,7 @@ final class BackupProgress {
   /** The tail has a new entry. */
   void owe(long work) {
     unsentWork += work;
-    link.arrears().owe(work);
+    link.arrears.owe(work);
   }
 
   /** Has a run sent; if it is patient, by the next pulse. */

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Need;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,9 +191,9 @@ final class CommitMachine {
     if (open && isAlone()) {
       return Async.DONE;
     }
-    var result = new Async<Done>();
-    ask(Pending.read(result));
-    return result;
+    Pending read = Pending.read();
+    ask(read);
+    return read;
   }
 
   /** Takes every step that the members' words allow. */
@@ -209,7 +210,7 @@ final class CommitMachine {
       tail.at(lookedForGrants).overtake();
     }
     while (open && firstAsked != null && questions - unconfirmed < least(ANSWERED)) {
-      takeAsked(firstAsked).answer();
+      takeAsked(firstAsked).complete(Done.DONE);
     }
   }
 
@@ -218,17 +219,14 @@ final class CommitMachine {
    * yet commit.
    */
   Runnable abandon(String why) {
-    var results = new ArrayList<>(tail.takeResults());
-    var asked = new ArrayList<Pending>();
+    List<Async<Done>> changes = tail.takeResults();
+    var reads = new ArrayList<Async<Done>>();
     while (firstAsked != null) {
-      asked.add(takeAsked(firstAsked));
+      (firstAsked.need == null ? reads : changes).add(takeAsked(firstAsked));
     }
     return () -> {
-      results.forEach(result -> result.refuse(new Refusal(ErrorCode.UNKNOWN, why, 20)));
-      asked.forEach(
-          each ->
-              each.refuse(
-                  new Refusal(each.isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN, why, 20)));
+      changes.forEach(each -> each.refuse(new Refusal(ErrorCode.UNKNOWN, why, 20)));
+      reads.forEach(each -> each.refuse(new Refusal(ErrorCode.UNAVAILABLE, why, 20)));
     };
   }
 
@@ -236,9 +234,10 @@ final class CommitMachine {
     Pending entry = tail.at(tail.committed() + 1);
     effects.commit(tail.committed() + 1, entry);
     tail.removeFirst();
-    if (entry.awaited() == Need.MEMBERS || isAlone()) {
-      entry.answer();
-    } else {
+
+    if (entry.need == Need.MEMBERS || (entry.need != null && isAlone())) {
+      entry.complete(Done.DONE);
+    } else if (entry.need != null) {
       ask(entry);
     }
   }

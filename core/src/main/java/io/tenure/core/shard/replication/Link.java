@@ -1,12 +1,9 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Address;
-import io.tenure.core.port.Ports;
 import io.tenure.core.port.Prefetcher;
 import io.tenure.core.port.Probe;
-import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.health.PeerTimer;
-import io.tenure.core.view.Views;
 import io.tenure.core.wire.RunRemark;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardBatchAck;
@@ -17,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,31 +38,6 @@ final class Link {
   /** A larger batch is more likely queued than lost, and repeating it would lengthen the queue. */
   private static final int CHEAP_BYTES = 16 << 10;
 
-  /** Tells the probe of long waits for a peer. One batch holds up all the shards that it backs. */
-  record Lateness(Ports ports, Views views, String host) {
-    void awaited(long sinceNanos) {
-      report(sinceNanos, call -> isIn(views.current().shard(call.shard())));
-    }
-
-    void leftBy(long shard, long sinceNanos) {
-      report(sinceNanos, call -> call.shard() == shard);
-    }
-
-    private boolean isIn(@Nullable ShardState shard) {
-      return shard != null
-          && shard.getOpen().getMembersList().stream()
-              .anyMatch(member -> member.getHost().equals(host));
-    }
-
-    private void report(long sinceNanos, Predicate<Probe.Call> concerns) {
-      if (ports.scheduler().nowNanos() - sinceNanos >= Probe.LONG_NANOS) {
-        ports
-            .probe()
-            .waitedLong(new Probe.Wait(Probe.Awaited.REPLICA, host, sinceNanos, 0, concerns));
-      }
-    }
-  }
-
   private static final class Flight {
     final long id;
     final int bytes;
@@ -90,17 +61,13 @@ final class Link {
     }
   }
 
+  final Arrears arrears;
+
+  private final Outbox outbox;
   private final ShardMember peer;
   private final @Nullable Address address;
-  private final Lateness lateness;
-  private final Messenger messenger;
   private final BatchWriter batch;
-  private final ShardLookahead lookahead;
-  private final Arrears arrears;
   private final PeerTimer timer;
-  private final Consumer<Link> onReady;
-  private final Consumer<Link> onHolding;
-
   private final List<Flight> flights = new ArrayList<>(WINDOW);
 
   /** Made anew once it is empty: the collector charges for each store into an old array. */
@@ -116,36 +83,16 @@ final class Link {
 
   /**
    * @param address null for a host that has left the roster, and will be replaced
-   * @param lastBatch far from the id of any batch that the peer may yet answer
-   * @param batch shared with the other links
    */
-  Link(
-      ShardMember peer,
-      @Nullable Address address,
-      long lastBatch,
-      Lateness lateness,
-      Messenger messenger,
-      BatchWriter batch,
-      ShardLookahead lookahead,
-      Arrears arrears,
-      PeerTimer timer,
-      Consumer<Link> onReady,
-      Consumer<Link> onHolding) {
+  Link(Outbox outbox, ShardMember peer, @Nullable Address address, PeerTimer timer) {
+    this.outbox = outbox;
     this.peer = peer;
     this.address = address;
-    this.lastBatch = lastBatch;
-    this.lateness = lateness;
-    this.messenger = messenger;
-    this.batch = batch;
-    this.lookahead = lookahead;
-    this.arrears = arrears;
     this.timer = timer;
-    this.onReady = onReady;
-    this.onHolding = onHolding;
-  }
-
-  Arrears arrears() {
-    return arrears;
+    batch = outbox.batch;
+    arrears = new Arrears(outbox.ports.scheduler());
+    // A late answer to an earlier link, or to an earlier process here, must prove nothing.
+    lastBatch = outbox.ports.random().nextLong(1L << 62);
   }
 
   void retain() {
@@ -155,7 +102,7 @@ final class Link {
   /** The shard's calls go on without this peer, and will have ended before it answers. */
   void release(long shard) {
     if (busy()) {
-      lateness.leftBy(shard, flights.getFirst().timed.atNanos());
+      tellIfLate(flights.getFirst(), call -> call.shard() == shard);
     }
     users--;
   }
@@ -193,7 +140,7 @@ final class Link {
 
   void hold(BackupProgress backup) {
     if (held.isEmpty()) {
-      onHolding.accept(this);
+      outbox.holding(this);
     }
     held.add(backup);
   }
@@ -218,15 +165,23 @@ final class Link {
 
   void acknowledge(ShardBatchAck ack) {
 
-    Flight flight = find(ack.getId());
-    if (flight == null) {
-      repeatOvertaken(ack.getId());
-      return;
+    for (Flight flight : flights) {
+      if (flight.id == ack.getId()) {
+        answered(flight, ack);
+        return;
+      }
+      if (flight.chaser == ack.getId()) {
+        // It was overtaken, and so lost.
+        transmit(flight);
+      }
     }
-    lateness.awaited(flight.timed.atNanos());
+  }
+
+  private void answered(Flight flight, ShardBatchAck ack) {
+    tellIfLate(flight, this::holdsUp);
     flight.early = false;
     int remarks = 0;
-    lookahead.forAnswers(flight.runs);
+    outbox.lookahead.forAnswers(flight.runs);
     var due = new ArrayList<Primary>();
     for (int run = 0; run < flight.runs.size(); run++) {
       RunRemark remark =
@@ -240,7 +195,7 @@ final class Link {
         due.add(sent.backup().primary);
       }
     }
-    Prefetcher.inGroups(due, lookahead::forAdvancing, Primary::advance);
+    Prefetcher.inGroups(due, outbox.lookahead::forAdvancing, Primary::advance);
     if (!flight.early) {
       timer.answered(flight.timed, flights.indexOf(flight) == 0, ack.getMarkingNanos());
       land(flight);
@@ -256,10 +211,10 @@ final class Link {
   void tick() {
     dropRetired();
     if (busy()) {
-      lateness.awaited(flights.getFirst().timed.atNanos());
+      tellIfLate(flights.getFirst(), this::holdsUp);
     }
     if (address != null) {
-      messenger.noteSilence(address, ShardBatch.class, timer.stuckNanos());
+      outbox.messenger.noteSilence(address, ShardBatch.class, timer.stuckNanos());
     }
     for (Flight flight : flights) {
       int ticks = ++flight.ticks;
@@ -272,6 +227,22 @@ final class Link {
       }
     }
     checkReady();
+  }
+
+  private void tellIfLate(Flight flight, Predicate<Probe.Call> concerns) {
+    long sinceNanos = flight.timed.atNanos();
+    if (outbox.ports.scheduler().nowNanos() - sinceNanos >= Probe.LONG_NANOS) {
+      var wait = new Probe.Wait(Probe.Awaited.REPLICA, peer.getHost(), sinceNanos, 0, concerns);
+      outbox.ports.probe().waitedLong(wait);
+    }
+  }
+
+  /** One batch holds up all the shards that the peer backs. */
+  private boolean holdsUp(Probe.Call call) {
+    ShardState shard = outbox.views.current().shard(call.shard());
+    return shard != null
+        && shard.getOpen().getMembersList().stream()
+            .anyMatch(member -> member.getHost().equals(peer.getHost()));
   }
 
   private void dropRetired() {
@@ -301,14 +272,6 @@ final class Link {
     }
   }
 
-  private void repeatOvertaken(long id) {
-    for (Flight flight : flights) {
-      if (flight.chaser == id) {
-        transmit(flight);
-      }
-    }
-  }
-
   private void sendBatch() {
     batch.begin(++lastBatch, peer.getIncarnation());
     var runs = new ArrayList<BackupProgress.Sent>(waiting.size());
@@ -316,7 +279,7 @@ final class Link {
     boolean syncs = false;
     while (batch.size() < BATCH_BYTES && !waiting.isEmpty()) {
       BackupProgress backup = waiting.remove();
-      if (!backup.retired()) {
+      if (!backup.retired) {
         BackupProgress.Sent sent = backup.write(batch, BATCH_BYTES);
         runs.add(sent);
         work += sent.work();
@@ -350,17 +313,8 @@ final class Link {
 
   private void send() {
     if (address != null) {
-      messenger.sendFlat(address, batch.array(), 0, batch.size());
+      outbox.messenger.sendFlat(address, batch.array(), 0, batch.size());
     }
-  }
-
-  private @Nullable Flight find(long id) {
-    for (Flight flight : flights) {
-      if (flight.id == id) {
-        return flight;
-      }
-    }
-    return null;
   }
 
   private boolean hasRoom() {
@@ -373,7 +327,7 @@ final class Link {
   private void checkReady() {
     if (!ready && !waiting.isEmpty() && hasRoom()) {
       ready = true;
-      onReady.accept(this);
+      outbox.ready(this);
     }
   }
 }

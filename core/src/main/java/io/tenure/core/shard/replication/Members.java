@@ -48,7 +48,7 @@ final class Members {
   }
 
   /** Why a change that committed now would not count; null if it would. */
-  @Nullable Refusal whyCannotMeet(Need need) {
+  @Nullable Refusal whyCannotMeet(@Nullable Need need) {
     boolean mayFallShort = need == Need.RULES || (need == Need.REPLICAS && shortHanded);
     return mayFallShort ? whyCannotSave() : null;
   }
@@ -81,8 +81,8 @@ final class Members {
       return objected(term.getMembers(0), own);
     }
     for (BackupProgress backup : backups) {
-      if (!backup.objection().isEmpty() && !backup.member.getLeaving()) {
-        return objected(backup.member, backup.objection());
+      if (!backup.objection.isEmpty() && !backup.member.getLeaving()) {
+        return objected(backup.member, backup.objection);
       }
     }
     return null;
@@ -100,11 +100,11 @@ final class Members {
       return objected(term.getMembers(0), PlacementCheck.NO_ROOM_FOR_RECORDS);
     }
     for (BackupProgress backup : backups) {
-      if (backup.memory().compareTo(limit) >= 0) {
+      if (backup.memory.compareTo(limit) >= 0) {
         return outOfMemory(backup.member);
       }
-      if (backup.objection().equals(PlacementCheck.NO_ROOM_FOR_RECORDS)) {
-        return objected(backup.member, backup.objection());
+      if (backup.objection.equals(PlacementCheck.NO_ROOM_FOR_RECORDS)) {
+        return objected(backup.member, backup.objection);
       }
     }
     return null;

@@ -3,6 +3,7 @@ package io.tenure.core.shard.replication;
 import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Sends what all of this host's primaries appended, and syncs it here at the same time. What is
@@ -38,23 +40,26 @@ public final class Outbox {
     }
   }
 
-  private final Ports ports;
-  private final Messenger messenger;
-  private final Views views;
-  private final Store store;
-  private final ShardLookahead lookahead = new ShardLookahead();
+  final Ports ports;
+  final Messenger messenger;
+  final Views views;
+  final Store store;
+  final OwnSyncs syncs;
+  final ShardLookahead lookahead = new ShardLookahead();
+
+  /** All links write into it in turn. */
+  final BatchWriter batch = new BatchWriter();
+
   private final Lookout lookout;
   private final Map<PeerKey, Link> links = new LinkedHashMap<>();
   private final List<Link> ready = new ArrayList<>();
-
-  private final BatchWriter batch = new BatchWriter();
   private final List<Link> holding = new ArrayList<>();
-  private final OwnSyncs syncs;
   private final Crowd crowd;
+  private final Coalesced ticks;
+
   private final Pulse pulse;
   private boolean syncDue;
   private boolean flushDue;
-  private boolean ticking;
 
   public Outbox(Ports ports, Messenger messenger, Views views, Store store, Lookout lookout) {
     this.ports = ports;
@@ -64,9 +69,11 @@ public final class Outbox {
     pulse = new Pulse(ports.scheduler(), Pulse.PERIOD_NANOS, this::sendHeld);
     syncs = new OwnSyncs(ports.scheduler(), store, lookahead, pulse::request);
     crowd = new Crowd(ports.scheduler());
+    ticks = new Coalesced(ports.scheduler(), TICK_NANOS, this::tick);
+
     this.lookout = lookout;
-    messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, this::acknowledge);
-    messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, this::hear);
+    messenger.on(ShardBatchAck.class, Messenger.Scope.CLUSTER, toLink(Link::acknowledge));
+    messenger.on(StillSyncing.class, Messenger.Scope.CLUSTER, toLink(Link::hear));
     lookout.watchOwnDisk(store::stuckNanos);
   }
 
@@ -77,21 +84,7 @@ public final class Outbox {
     return links.computeIfAbsent(
         new PeerKey(
             member.getHost(), member.getIncarnation(), address == null ? 0 : address.loop()),
-        process -> {
-          // A late answer to an earlier link, or to an earlier process here, must prove nothing.
-          return new Link(
-              member,
-              address,
-              ports.random().nextLong(1L << 62),
-              new Link.Lateness(ports, views, process.host()),
-              messenger,
-              batch,
-              lookahead,
-              new Arrears(ports.scheduler()),
-              lookout.timer(member),
-              this::ready,
-              this::holding);
-        });
+        _ -> new Link(this, member, address, lookout.timer(member)));
   }
 
   boolean isCrowded() {
@@ -103,11 +96,6 @@ public final class Outbox {
     return crowd.join(links.size());
   }
 
-  /** The primary has a part in the next sync. */
-  void include(Primary primary) {
-    syncs.add(primary);
-  }
-
   void sync(boolean patient) {
     if (patient) {
       pulse.request();
@@ -117,43 +105,18 @@ public final class Outbox {
     }
   }
 
-  /** The store is about to sync anyway. */
-  void shareSync() {
-    syncs.begin();
-  }
-
-  /** Something waits for the sync that has been asked for to be sealed too. */
-  void seal(boolean patient) {
-    syncs.awaitSeal(patient);
-  }
-
-  /** A primary has a new entry, and has asked for a sync. */
-  void owe(long work) {
-    syncs.owe(work);
-  }
-
-  /** How long a further change would wait for this host's own disk. */
-  long waitNanos() {
-    return syncs.waitNanos();
-  }
-
-  /** For how long this host's own disk has been over one write. */
-  long stuckNanos() {
-    return store.stuckNanos();
-  }
-
   /** Gives back what has not been needed for a while. */
   void tidy() {
     batch.trim();
     links.values().removeIf(Link::closeIfUnused);
   }
 
-  private void ready(Link link) {
+  void ready(Link link) {
     ready.add(link);
     flushSoon();
   }
 
-  private void holding(Link link) {
+  void holding(Link link) {
     holding.add(link);
     pulse.request();
   }
@@ -173,10 +136,11 @@ public final class Outbox {
 
   private void flush() {
     flushDue = false;
+
     if (!ready.isEmpty()) {
       ready.forEach(Link::flush);
       ready.clear();
-      tickSoon();
+      ticks.request();
     }
     if (syncDue) {
       syncDue = false;
@@ -184,33 +148,21 @@ public final class Outbox {
     }
   }
 
-  private void acknowledge(Peer from, ShardBatchAck ack) {
-    Link link = links.get(new PeerKey(from));
-    if (link != null) {
-      link.acknowledge(ack);
-    }
-  }
-
-  private void hear(Peer from, StillSyncing word) {
-    Link link = links.get(new PeerKey(from));
-    if (link != null) {
-      link.hear(word);
-    }
-  }
-
-  private void tickSoon() {
-    if (!ticking) {
-      ticking = true;
-      ports.scheduler().after(TICK_NANOS, this::tick);
-    }
+  private <M> BiConsumer<Peer, M> toLink(BiConsumer<Link, M> handler) {
+    return (from, message) -> {
+      Link link = links.get(new PeerKey(from));
+      if (link != null) {
+        handler.accept(link, message);
+      }
+    };
   }
 
   private void tick() {
-    ticking = false;
+
     for (Link link : links.values()) {
       if (link.busy()) {
         link.tick();
-        tickSoon();
+        ticks.request();
       }
     }
   }

@@ -2,7 +2,6 @@ package io.tenure.core.shard.replication;
 
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.Need;
 import io.tenure.core.store.Frames;
@@ -11,8 +10,8 @@ import io.tenure.core.wire.ShardEntry;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** An entry or a read on its way through a {@link CommitMachine}, with whoever waits for it. */
-final class Pending {
+/** An entry or a read on its way through a {@link CommitMachine}, and its result. */
+final class Pending extends Async<Done> {
   /**
    * A larger state is framed as it is sent, since its caller's copy is all that the heap allows.
    */
@@ -37,8 +36,9 @@ final class Pending {
   @Nullable Pending next;
 
   private @Nullable Runnable onSynced;
-  private @Nullable Need need;
-  private @Nullable Async<Done> result;
+
+  /** What a caller waits to hear that it has committed on; null if none does, and for a read. */
+  @Nullable Need need;
 
   private Pending(boolean needsBody, boolean mayBeWhole, boolean isHead) {
     this.needsBody = needsBody;
@@ -77,10 +77,8 @@ final class Pending {
     return new Pending(true, true, false);
   }
 
-  static Pending read(Async<Done> result) {
-    var read = new Pending(false, false, false);
-    read.result = result;
-    return read;
+  static Pending read() {
+    return new Pending(false, false, false);
   }
 
   void appendTo(Store.Replica disk) {
@@ -126,44 +124,6 @@ final class Pending {
     onSynced = null;
     if (listener != null) {
       listener.run();
-    }
-  }
-
-  Async<Done> await(Need wanted) {
-    var awaited = new Async<Done>();
-    need = wanted;
-    result = awaited;
-    return awaited;
-  }
-
-  boolean isRead() {
-    return need == null;
-  }
-
-  boolean isAwaited() {
-    return result != null;
-  }
-
-  /** What a caller waits to hear that it has committed on. */
-  Need awaited() {
-    return result == null || need == null ? Need.MEMBERS : need;
-  }
-
-  @Nullable Async<Done> takeResult() {
-    Async<Done> taken = result;
-    result = null;
-    return taken;
-  }
-
-  void answer() {
-    if (result != null) {
-      result.complete(Done.DONE);
-    }
-  }
-
-  void refuse(Refusal why) {
-    if (result != null) {
-      result.refuse(why);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.tenure.core.shard.replication;
 
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Probe;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -43,18 +42,18 @@ public final class Primaries {
   private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
   private static final long UNREADABLE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Ports ports;
+  final Ports ports;
 
   private final Views views;
   private final Replicas replicas;
-  private final Outbox outbox;
-  private final PlacementCheck placementCheck;
+  final Outbox outbox;
+  final PlacementCheck placementCheck;
   private final Long2ObjectMap<Primary> byShard = new Long2ObjectLinkedOpenHashMap<>();
-  private final Tail.Budget budget = Tail.Budget.forHost();
+  private final Tail.Budget budget = new Tail.Budget();
   private final Reports reports;
-  private final Declines declines;
-  private final Loans loans;
-  private final LateGrants lateGrants;
+  final Declines declines;
+  final Loans loans;
+  final LateGrants lateGrants;
   private final Preparation gathering;
   private final Map<ShardId, Gathered> gathered = new HashMap<>();
   private final List<Consumer<PrimaryHandle>> listeners = new ArrayList<>();
@@ -202,37 +201,13 @@ public final class Primaries {
     return budget.entries();
   }
 
-  Outbox outbox() {
-    return outbox;
-  }
-
-  PlacementCheck placementCheck() {
-    return placementCheck;
-  }
-
-  Declines declines() {
-    return declines;
-  }
-
-  Loans loans() {
-    return loans;
-  }
-
   Reports reports() {
     return reports;
-  }
-
-  LateGrants lateGrants() {
-    return lateGrants;
   }
 
   List<LodgedGrant> lodged(long shard) {
     ShardState state = views.current().shard(shard);
     return state == null ? List.of() : state.getLodgedList();
-  }
-
-  Probe probe() {
-    return ports.probe();
   }
 
   /** Whether the shard has former members, for whose copies this term cannot make up. */

@@ -65,7 +65,7 @@ final class ShardLoans {
       return null;
     }
     return backups.stream()
-        .filter(BackupProgress::isNewcomer)
+        .filter(each -> each.newcomer)
         .flatMap(each -> Stream.ofNullable(shared.from(each.member, table).whyCannotCover(bytes)))
         .findFirst()
         .orElse(null);

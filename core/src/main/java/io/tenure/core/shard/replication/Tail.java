@@ -15,10 +15,6 @@ final class Tail {
     private int entries;
     private long bytes;
 
-    static Budget forHost() {
-      return new Budget();
-    }
-
     int entries() {
       return entries;
     }
@@ -90,7 +86,8 @@ final class Tail {
     entry.bytes = size;
     bytes += size;
     charge(1, entry);
-    return entry.await(need);
+    entry.need = need;
+    return entry;
   }
 
   /** Makes room for entries that are only on the disk. */
@@ -111,7 +108,7 @@ final class Tail {
     ring[slot(committed, ring)] = null;
     first.leaveToDisk();
     bytes -= first.bytes;
-    if (first.isAwaited()) {
+    if (first.need != null) {
       charge(-1, first);
     }
     if (committed == last && ring.length > LARGE_RING) {
@@ -128,10 +125,10 @@ final class Tail {
     for (long position = committed + 1; position <= last; position++) {
       Pending change = at(position);
       change.leaveToDisk();
-      Async<Done> result = change.takeResult();
-      if (result != null) {
+      if (change.need != null) {
+        change.need = null;
         charge(-1, change);
-        results.add(result);
+        results.add(change);
       }
     }
     return results;

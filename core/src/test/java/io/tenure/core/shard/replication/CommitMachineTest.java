@@ -261,7 +261,7 @@ class CommitMachineTest {
   /** A machine, with a record of what it has had its shard do. */
   private static final class Shard implements CommitMachine.Effects {
     final List<String> told = new ArrayList<>();
-    final Tail tail = new Tail(Tail.Budget.forHost(), 0);
+    final Tail tail = new Tail(new Tail.Budget(), 0);
     final CommitMachine machine = new CommitMachine(tail, this);
 
     void openTerm(int members) {
