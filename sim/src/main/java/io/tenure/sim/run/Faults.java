@@ -37,6 +37,7 @@ final class Faults {
   private final Map<String, Machine<Node>> forgetful = new HashMap<>();
   private final List<Runnable> cures = new ArrayList<>();
   private @Nullable Stranger stranger;
+  private @Nullable Machine<Node> lastStruck;
   private boolean inOutage;
   private boolean healed;
 
@@ -105,6 +106,7 @@ final class Faults {
     if (healed) {
       return;
     }
+    lastStruck = host;
     Trouble kind = dice.pick(kinds);
     world.count("fault_" + kind.name().toLowerCase(Locale.ROOT));
     Runnable cure = inflict(kind, host.cluster(), host);
@@ -183,6 +185,7 @@ final class Faults {
           TRANSFERS,
           HISTORY,
           LOOPS,
+          CELLS,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };
@@ -275,7 +278,10 @@ final class Faults {
   /** The controller's leader is the most interesting host to lose. */
   private Machine<Node> victim(String cluster) {
     List<Machine<Node>> hosts = group.hosts(cluster);
-    Machine<Node> any = dice.pick(hosts);
+    Machine<Node> any =
+        plan.allows(Trouble.CELLS) && lastStruck != null && hosts.contains(lastStruck)
+            ? dice.pick(LargeSite.around(group, lastStruck))
+            : dice.pick(hosts);
     return dice.oneIn(3)
         ? hosts.stream()
             .filter(host -> host.running() && host.get().controller().leading())

@@ -75,6 +75,10 @@ record Plan(
   private static final Set<Trouble> NOT_BESIDE_REBUILD =
       EnumSet.of(Trouble.CORRUPTION, Trouble.WIPE, Trouble.ROLL_BACK, Trouble.CLONE);
 
+  /** These cannot be kept to some clusters. */
+  private static final Set<Trouble> EVERYWHERE =
+      EnumSet.of(Trouble.LOSS, Trouble.DUPLICATION, Trouble.REORDERING);
+
   record Site(String name, int hosts, int racks) {
     @Override
     public String toString() {
@@ -114,7 +118,7 @@ record Plan(
     List<String> exposed = all;
     if (dice.oneIn(4) && all.size() > 1 && !turnover) {
       exposed = List.of(dice.pick(all));
-      troubles.removeAll(EnumSet.of(Trouble.LOSS, Trouble.DUPLICATION, Trouble.REORDERING));
+      troubles.removeAll(EVERYWHERE);
     }
     var inventory =
         new ClassSpec(
@@ -148,6 +152,23 @@ record Plan(
         SimDisk.USUAL_LATENCY.multipliedBy(dice.pick(List.of(1, 1, 8, 40))));
   }
 
+  /** The same, with a first cluster that has cells, or soon gets them, and most of the faults. */
+  Plan withCells(Dice dice) {
+    String large = sites.getFirst().name();
+    int hosts = LargeSite.HOSTS + (dice.oneIn(3) ? -1 : dice.between(0, 4));
+    var grown = new ArrayList<>(sites);
+    grown.set(0, new Site(large, hosts, allows(Trouble.DISASTER) ? 3 : dice.between(3, 7)));
+    var more = EnumSet.of(Trouble.CELLS);
+    more.addAll(troubles);
+    List<String> struck =
+        exposed.size() > 1 && dice.oneIn(2) ? exposed : List.of(large);
+    if (!struck.equals(exposed)) {
+      more.removeAll(EVERYWHERE);
+    }
+    return new Plan(
+        grown, joined, shards, classes, settings, more, struck, faultGapMs, span, 30, haste, largestState, diskLatency);
+  }
+
   /** Whether anything but a disaster may take a host out of touch. */
   boolean disturbsHosts() {
     return troubles.stream()
@@ -163,7 +184,8 @@ record Plan(
                 Trouble.LOST_SHARDS,
                 Trouble.TRANSFERS,
                 Trouble.HISTORY,
-                Trouble.LOOPS))) {
+                Trouble.LOOPS,
+ Trouble.CELLS))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }

@@ -34,6 +34,7 @@ public final class SeededRun {
   private static final int MARKETS_ONE_IN = 4;
   private static final int LOOPS_ONE_IN = 4;
   private static final int MOST_LOOPS = 4;
+  private static final int CELLS_ONE_IN = 80;
   private static final int HISTORY_ONE_IN = 5;
 
   /** Most past bugs lay where two features met, so a market has more of both. */
@@ -53,6 +54,7 @@ public final class SeededRun {
   private final @Nullable Archivist archivist;
   private final @Nullable Market market;
   private final @Nullable FeedCheck feeds;
+  private final @Nullable LargeSite large;
 
   /**
    * Prepares a run.
@@ -62,7 +64,12 @@ public final class SeededRun {
   public SeededRun(long seed, Set<Trouble> allowed) {
     this.seed = seed;
     dice = new Dice(new SplittableRandom(~seed));
-    plan = Plan.roll(dice, allowed);
+    Plan usual = Plan.roll(dice, allowed);
+    var builders = new Dice(new SplittableRandom(seed * 47));
+    plan =
+        allowed.contains(Trouble.CELLS) && builders.oneIn(CELLS_ONE_IN)
+            ? usual.withCells(builders)
+            : usual;
     world = new World(seed);
     world.limitEvents(MAX_EVENTS);
     group = new SimGroup(world, plan.settings());
@@ -70,6 +77,7 @@ public final class SeededRun {
         && new Dice(new SplittableRandom(seed * 43)).oneIn(LOOPS_ONE_IN)) {
       group.giveLoops(_ -> group.drawLoops(MOST_LOOPS));
     }
+    large = plan.allows(Trouble.CELLS) ? new LargeSite(group, plan.sites().getFirst()) : null;
     group.checkDrops();
     if (seed % 4 == 3) {
       group.keepIdFromClients();
@@ -162,6 +170,9 @@ public final class SeededRun {
     if (market != null) {
       market.start();
     }
+    if (large != null) {
+ large.growIntoCells();
+ }
     faults.start();
     operators.start();
     if (shardLosses != null) {
@@ -198,6 +209,9 @@ public final class SeededRun {
     world.runFor(RECOVERY.dividedBy(2));
     world.trace().note("full service is due");
     new Audit(group, load).run();
+    if (large != null) {
+ large.requireRest();
+ }
     if (market != null) {
       market.count();
     }
@@ -233,6 +247,9 @@ public final class SeededRun {
     if (blankMeetsStranger) {
       group.seedWidely();
     }
+    if (large != null) {
+ large.init();
+ }
     group.init(plan.shards());
     if (plan.sites().size() > 1 && dice.oneIn(25)) {
       FalseStart.make(group, dice);

@@ -68,6 +68,9 @@ final class ShardLosses {
 
   private void strike() {
     var hosts = new ArrayList<>(group.hosts(dice.pick(plan.exposed())));
+    if (plan.allows(Trouble.CELLS)) {
+      hosts.retainAll(LargeSite.around(group, dice.pick(hosts)));
+    }
     while (hosts.size() > 3 || (hosts.size() == 3 && dice.oneIn(4))) {
       hosts.remove(dice.pick(hosts));
     }

@@ -40,7 +40,8 @@ public enum Trouble {
   LOST_SHARDS,
   TRANSFERS,
   HISTORY,
-  LOOPS;
+  LOOPS,
+  CELLS;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {
