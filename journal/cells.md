@@ -94,6 +94,5 @@ With the wait of 10 s and the default throttle, that holds up to about 4 GB on a
 
 ## What is left
 
-- Hosts with much data should repair across the cluster and come home afterwards. The planner knows no sizes, so that is not built.
+- [Repair](repair-in-cells.md) has since been made quicker for hosts with much data.
 - A drained or long dead host keeps its place in its cell, whose other hosts carry its share until it is removed.
-- No random seed has 30 hosts, so none has cells. `CellsTest` and `MovingIntoCellsTest` are their only tests.

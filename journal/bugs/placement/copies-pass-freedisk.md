@@ -31,5 +31,9 @@ A member with an earlier copy, and one whose leader does not answer, still give 
 **Tried for those.** The primary asked the loan of every incomplete member. The open test then ended with its grants refused, and so did `andOneOfGrantsWhileASubstituteIsIncomplete`, in which they must go on.
 A delete needs a grant, so such a disk could never be freed.
 
-**Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as was `evenIfItsShardHasOnlyOneCompleteCopy`. `orWhileAMemberThatNoneCanReplaceCatchesUp` still is.
+**A member that has missed saves, in 0.5.0.** It now leaves as a new one does, though no host can replace it. It needs room for states that it never had, which no delete of its own copies would give.
+One that has missed only grants stays, so a full cluster of three still takes deletes. Its states replace equal ones, and in a burst of 60 MiB with 30 MiB of room, compaction kept it 17 MiB above the bound.
+What is left is a member that the leader does not hear, or that its shard needs for a second copy. It gives in after 2 s, since the other choice is an outage.
+
+**Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as was `evenIfItsShardHasOnlyOneCompleteCopy`. `aMemberThatMissedSaves…` was too. `aSubstituteThatTheLeaderDoesNotHear…` still is.
 On real hosts, a substitute with 30 MiB of room stayed 5 MiB above its bound, while 60 objects of 1 MiB were granted in 0.8 s.

@@ -1,5 +1,6 @@
 package io.tenure.core.layout;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
@@ -11,6 +12,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.HostAbsences;
 import io.tenure.core.wire.Verdict;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,13 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   /** A host that is lost again within this has not been back, so its shards wait no more. */
   private static final long BACK_NANOS = SECONDS.toNanos(20);
 
+  /**
+   * A host that is stopping loses its work over so long. Calls wait while their shard changes its
+   * term, and a few shards do that much sooner than hundreds together.
+   */
+  private static final long STOPPING_NANOS = MILLISECONDS.toNanos(1_500);
+
+  private static final long STOPPING_STEP_NANOS = MILLISECONDS.toNanos(50);
   private static final long LOG_EVERY_NANOS = SECONDS.toNanos(4);
   private static final HostAbsences NONE = HostAbsences.getDefaultInstance();
 
@@ -46,9 +55,21 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
    * @param awaited those for which copying waits
    * @param keeping those that keep their copies
    * @param gradual those that leave only a few shards at a time
+   * @param stoppingNanos for how long each has been stopping, of those that may keep some work
    */
-  record Outlook(Set<String> awaited, Set<String> keeping, Set<String> gradual) {
-    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of());
+  record Outlook(
+      Set<String> awaited,
+      Set<String> keeping,
+      Set<String> gradual,
+      Map<String, Long> stoppingNanos) {
+    static final Outlook NOBODY = new Outlook(Set.of(), Set.of(), Set.of(), Map.of());
+
+    /** Whether it is stopping, and keeps for now the shard that is so far through its table. */
+    boolean stillKeeps(String host, double fraction) {
+      double elapsed = (double) stoppingNanos.getOrDefault(host, STOPPING_NANOS) / STOPPING_NANOS;
+      // Slowly at first, since the other hosts may not have compiled this path yet.
+      return fraction >= elapsed * elapsed;
+    }
 
     boolean mayReturn(String host) {
       return awaited.contains(host) || keeping.contains(host);
@@ -94,7 +115,7 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
   }
 
   Outlook outlook() {
-    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    var outlook = new Outlook(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
     long now = scheduler.nowNanos();
     byHost.forEach(
         (host, absence) -> {
@@ -108,12 +129,19 @@ final class Absences implements StateMachine<HostAbsences, HostAbsences, HostAbs
           if (verdict != null && verdict.getGradual()) {
             outlook.gradual.add(host);
           }
+          boolean stopping = verdict != null && verdict.getKind() == Verdict.Kind.STOPPING;
+          if (stopping && health.usable(host) && now - absence.changedNanos < STOPPING_NANOS) {
+            outlook.stoppingNanos.put(host, now - absence.changedNanos);
+          }
         });
     return outlook;
   }
 
   /** How long until the {@link #outlook} may change by itself; {@link Long#MAX_VALUE} if never. */
   long steadyNanos() {
+    if (!outlook().stoppingNanos.isEmpty()) {
+      return STOPPING_STEP_NANOS;
+    }
     long now = scheduler.nowNanos();
     return byHost.entrySet().stream()
         .filter(entry -> entry.getValue().away)

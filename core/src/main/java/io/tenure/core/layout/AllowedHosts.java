@@ -18,9 +18,7 @@ public final class AllowedHosts {
 
   public AllowedHosts(Views views) {
     this.views = views;
-    tables =
-        new Tables(() -> views.current().group().configuration(), () -> views.current().hosts());
-    views.onHostsChange(tables::hostsChanged);
+    tables = Tables.of(views);
   }
 
   /** Whether a rule of the table could exclude a host, in this cluster or in another. */

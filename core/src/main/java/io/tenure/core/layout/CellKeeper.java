@@ -1,11 +1,8 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Release;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Delays;
 import io.tenure.placement.Cells;
 import io.tenure.placement.Domain;
 import io.tenure.placement.Site;
@@ -13,41 +10,32 @@ import java.util.List;
 
 /** On the controller's leader: keeps the {@link Cells} in step with the hosts and their tags. */
 final class CellKeeper {
-  private final Scheduler scheduler;
-  private final Controller controller;
-  private final Roster roster;
-  private final Tables tables;
-  private final Orders orders;
+  private final Premises known;
   private long adjustedEdition;
 
-  CellKeeper(
-      Scheduler scheduler, Controller controller, Roster roster, Tables tables, Orders orders) {
-    this.scheduler = scheduler;
-    this.controller = controller;
-    this.roster = roster;
-    this.tables = tables;
-    this.orders = orders;
+  CellKeeper(Premises known) {
+    this.known = known;
   }
 
   boolean mayBeOutdated() {
-    return adjustedEdition != tables.edition()
-        && controller.clusterRuns(Release.V0_5)
-        && orders.cells().mayChangeWith(roster.hosts().size());
+    return adjustedEdition != known.tables().edition()
+        && known.controller().clusterRuns(Release.V0_5)
+        && known.orders().cells().mayChangeWith(known.roster().hosts().size());
   }
 
   Async<?> adjust() {
-    long edition = tables.edition();
-    Cells present = orders.cells();
-    List<Roster.Host> hosts = roster.hosts();
-    List<Domain> domains = tables.domains();
-    int shardCount = controller.shardCount();
-    return Delays.elsewhere(
-            scheduler,
+    long edition = known.tables().edition();
+    Cells present = known.orders().cells();
+    List<Roster.Host> hosts = known.roster().hosts();
+    List<Domain> domains = known.tables().domains();
+    int shardCount = known.controller().shardCount();
+    return known
+        .elsewhere(
             () -> {
               List<Site> sites = hosts.stream().map(Terrain::site).toList();
               return present.adjustedTo(sites, domains, shardCount);
             })
-        .then(next -> next.equals(present) ? Async.DONE : orders.commit(next))
+        .then(next -> next.equals(present) ? Async.DONE : known.orders().commit(next))
         .map(_ -> adjustedEdition = edition);
   }
 }

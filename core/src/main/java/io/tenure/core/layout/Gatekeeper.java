@@ -63,7 +63,7 @@ public final class Gatekeeper implements HostPolicy {
 
   private final Memory memory;
   private final Store store;
-  private final Pacer pacer;
+  private final Throttle throttle;
   private final TermJudge terms;
   private final Lender lender;
   // Worse news goes at once, as the leader's own reading may be old.
@@ -92,12 +92,11 @@ public final class Gatekeeper implements HostPolicy {
     this.ports = ports;
     this.messenger = messenger;
     this.views = views;
-    tables =
-        new Tables(() -> views.current().group().configuration(), () -> views.current().hosts());
-    views.onHostsChange(tables::hostsChanged);
+    tables = Tables.of(views);
     disk = new OwnRules(ports, store, views, tables);
     this.memory = memory;
-    pacer = new Pacer(ports.scheduler(), views.current().hints().repairBytesPerSecond());
+    throttle = new Throttle(ports.scheduler());
+    throttle.follow(views.current().hints().orders());
     views.onHostsChange(() -> refusals = 0);
     notice = new Coalesced(ports.scheduler(), 0, this::notifyLeader);
     repeat = new Coalesced(ports.scheduler(), NOTICE_NANOS, this::notifyLeader);
@@ -164,8 +163,8 @@ public final class Gatekeeper implements HostPolicy {
   }
 
   @Override
-  public boolean putsOff(int table, long bytes, boolean isNew) {
-    return lender.putsOff(table, bytes, isNew);
+  public boolean putsOff(int table, long bytes, boolean lacksStates) {
+    return lender.putsOff(table, bytes, lacksStates);
   }
 
   @Override
@@ -194,7 +193,9 @@ public final class Gatekeeper implements HostPolicy {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;
     }
-    if (paced && (isPaused() || first.pacer.behind(ports.scheduler().nowNanos()))) {
+    if (paced
+        && (isPaused()
+            || first.throttle.behind(Terms.lacksACopy(shard), ports.scheduler().nowNanos()))) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
@@ -203,7 +204,7 @@ public final class Gatekeeper implements HostPolicy {
     if ((reserved.get() > 0 && !fits(table, bytes, headroom)) || !admit(table, bytes, headroom)) {
       return null;
     }
-    return new Room(table, bytes, headroom, paced);
+    return new Room(ShardId.of(shard.getPlacement()), table, bytes, headroom, paced);
   }
 
   private boolean isPaused() {
@@ -212,7 +213,7 @@ public final class Gatekeeper implements HostPolicy {
 
   private void follow(ClusterView last, ClusterView next) {
     if (!next.hints().orders().equals(last.hints().orders())) {
-      pacer.setRate(next.hints().repairBytesPerSecond());
+      throttle.follow(next.hints().orders());
       refusals = 0;
     }
     if (!next.shards().equals(last.shards())) {
@@ -333,22 +334,24 @@ public final class Gatekeeper implements HostPolicy {
   }
 
   /** Completes once no loan stands in a page's way, and the throttle lets it pass. */
-  private Async<Done> clear(int table, long bytes, boolean paced) {
+  private Async<Done> clear(int table, long bytes, boolean paced, boolean refill) {
     if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
       // Loans that were made before this copy was admitted shrink as they are renewed.
       lender.recallAbove(0);
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the room is lent"));
     }
-    return paced ? pacer.spend(bytes) : Async.DONE;
+    return paced ? throttle.spend(bytes, refill) : Async.DONE;
   }
 
   private final class Room implements Reservation {
+    private final ShardId shard;
     private final int table;
     private final double headroom;
     private final boolean paced;
     private long leftBytes;
 
-    Room(int table, long bytes, double headroom, boolean paced) {
+    Room(ShardId shard, int table, long bytes, double headroom, boolean paced) {
+      this.shard = shard;
       this.paced = paced;
       this.table = table;
       this.headroom = headroom;
@@ -365,7 +368,8 @@ public final class Gatekeeper implements HostPolicy {
         return Async.refused(
             new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
       }
-      return atFirst(() -> first.clear(table, bytes, paced))
+      boolean refill = Terms.lacksACopy(views.current().shard(shard.packed()));
+      return atFirst(() -> first.clear(table, bytes, paced, refill))
           .handle(
               _ ->
                   paced && isPaused()

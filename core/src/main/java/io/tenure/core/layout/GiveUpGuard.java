@@ -11,29 +11,17 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Keeps the commands for lost shards from being used when they would do needless harm. */
-public final class GiveUpGuard {
-  private final String cluster;
-  private final GroupMember group;
-  private final ShardMap map;
-  private final RebuildQuestions questions;
-  private final BooleanSupplier reopening;
-
-  /**
-   * @param reopening whether an operator has ended a doubt that the shard map still has
-   */
-  GiveUpGuard(
-      String cluster,
-      GroupMember group,
-      ShardMap map,
-      RebuildQuestions questions,
-      BooleanSupplier reopening) {
-    this.cluster = cluster;
-    this.group = group;
-    this.map = map;
-    this.questions = questions;
-    this.reopening = reopening;
-  }
+/**
+ * Keeps the commands for lost shards from being used when they would do needless harm.
+ *
+ * @param reopening whether an operator has ended a doubt that the shard map still has
+ */
+public record GiveUpGuard(
+    String cluster,
+    GroupMember group,
+    ShardMap map,
+    RebuildQuestions questions,
+    BooleanSupplier reopening) {
 
   /**
    * Refuses a gathering while a joined cluster is dark. The rebuilt cluster would serve nothing

@@ -6,14 +6,11 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Ports;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.rpc.SharedRuns;
-import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.service.ShardControl;
@@ -45,16 +42,13 @@ public final class Layout {
   private final String cluster;
   private final SharedRuns<LayoutStatus> tallies;
   private final Roster roster;
-  private final Group group;
+  private final Premises known;
   private final ShardControl shards;
   private final ShardMap map;
   private final Orders orders;
   private final Tables tables;
   private final Surveyor surveyor;
-
   private final Previews previews;
-  private final ShardRoom room;
-  private final Scheduler scheduler;
 
   public Layout(
       Ports ports,
@@ -65,58 +59,46 @@ public final class Layout {
       ShardControl shards,
       ViewPublisher publisher) {
     this.roster = roster;
-    this.group = group;
     this.shards = shards;
-    scheduler = ports.scheduler();
     map = shards.map();
     tallies =
         new SharedRuns<>(
-            scheduler,
-            () -> REST_PER_SHARD_NANOS * map.states().size(),
-            () -> terrain().then(this::tally));
-    HostHealth health = shards.health();
+            ports.scheduler(), () -> REST_PER_SHARD_NANOS * map.states().size(), this::tally);
     cluster = ports.self().cluster();
     orders = new Orders(controller);
-    Runnable publish = () -> publisher.putOrders(orders.snapshot(), orders.bytesPerSecond());
+    Runnable publish = () -> publisher.putOrders(orders.snapshot());
     orders.onChange(publish);
     publish.run();
     tables = new Tables(group::configuration, () -> roster);
     roster.onChange(tables::hostsChanged);
     roster.domains().define(tables::domainsOf);
     roster.domains().defineDrained(this::shedsVote);
-    surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, health);
-    room = new ShardRoom(controller, map, ports.self().name(), ports.heapBytes());
+    surveyor = new Surveyor(ports.scheduler(), messenger, controller, roster, shards.health());
+    known =
+        new Premises(
+            ports, controller, roster, group, map, shards.health(), tables, orders, surveyor);
     group.reportSavingTables(this::savingTables);
     group.reportLostTables(this::lostTables);
-    previews =
-        new Previews(
-            cluster,
-            ports.scheduler(),
-            messenger,
-            controller,
-            group,
-            this::terrain,
-            tables,
-            room,
-            orders);
-    new Planner(ports, controller, roster, group, map, tables, orders, surveyor, health, room)
-        .watch();
-    new Drill(ports, controller, roster, map, tables, surveyor, health).watch();
+    previews = new Previews(known, messenger);
+    new Planner(known);
+    new Drill(known);
   }
 
   public Async<LayoutStatus> status() {
     return tallies.join();
   }
 
-  /** Off this thread, which keeps leases alive: a large cluster's shards take up to a second. */
+  private Async<LayoutStatus> tally() {
+    return terrain().then(this::tally);
+  }
+
   private Async<LayoutStatus> tally(Terrain now) {
     List<Table> all = List.copyOf(tables.all());
-    var withheld = room.withheld(now.survey(), all);
+    var withheld = known.withheld(now.survey(), all);
     RepairPace pace = pace();
     var drains = orders.drained().stream().map(target -> departure(now, target)).toList();
     boolean paused = orders.paused();
-    return Delays.elsewhere(
-        scheduler,
+    return known.elsewhere(
         () ->
             new ShardTally(now, all, shards.unavailable(), withheld)
                 .status(
@@ -141,7 +123,7 @@ public final class Layout {
 
   /** What each joined cluster would do under these classes, class by class. */
   public Async<List<ClassEffect>> preview(List<ObjectClass> classes) {
-    return Async.attempt(() -> previews.effects(classes, group.configuration()));
+    return Async.attempt(() -> previews.effects(classes, known.group().configuration()));
   }
 
   /** Finds the saves that work under one configuration and would stop under the next. */
@@ -185,7 +167,7 @@ public final class Layout {
   public Async<StopCheck> safeToStop(String target) {
     return rollCall()
         .map(now -> departure(now, resolve(now, target)))
-        .then(leaving -> Delays.elsewhere(scheduler, () -> leaving.get().stopCheck()));
+        .then(leaving -> known.elsewhere(() -> leaving.get().stopCheck()));
   }
 
   /** Sets how fast each host may copy in. Copies under way follow at once. */
@@ -229,7 +211,7 @@ public final class Layout {
     Supplier<Departure> leaving = departure(now, target);
     boolean ordered = orders.drained().contains(target);
     boolean paused = orders.paused();
-    return Delays.elsewhere(scheduler, () -> leaving.get().progress(ordered, paused));
+    return known.elsewhere(() -> leaving.get().progress(ordered, paused));
   }
 
   /** It goes through every shard, and any thread may work it out. */
@@ -254,18 +236,17 @@ public final class Layout {
   }
 
   private RepairPace pace() {
-    return new RepairPace(orders.bytesPerSecond(), orders.paused());
+    return new RepairPace(Orders.bytesPerSecond(orders.snapshot()), orders.paused());
   }
 
   /** Off this thread, since `--wait` asks five times a second, and it goes through every shard. */
   private Async<List<Integer>> savingTables(List<ObjectClass> classes) {
     List<Tables.Table> planned = classes.stream().map(tables::read).toList();
     HostSurvey survey = surveyor.survey();
-    Set<Integer> withheld = room.withheld(survey, tables.all()).keySet();
+    Set<Integer> withheld = known.withheld(survey, tables.all()).keySet();
     List<Tables.Table> opened =
         tables.all().stream().filter(table -> !withheld.contains(table.number())).toList();
-    Supplier<Terrain> terrain = Terrain.later(survey, roster, orders, map);
-    return Delays.elsewhere(scheduler, () -> SavingTables.of(terrain.get(), opened, planned));
+    return known.onTerrain(survey, terrain -> SavingTables.of(terrain, opened, planned));
   }
 
   private List<Integer> lostTables() {
@@ -277,19 +258,10 @@ public final class Layout {
   }
 
   private Async<Terrain> terrain() {
-    return current(surveyor.fetch());
+    return known.terrain(surveyor.fetch());
   }
 
   private Async<Terrain> rollCall() {
-    return current(surveyor.callRoll());
-  }
-
-  /** The map may have tables that this host's configuration lacks, and it would overlook them. */
-  private Async<Terrain> current(Async<HostSurvey> asked) {
-    return asked.then(
-        survey ->
-            group.configuration().getVersion() >= orders.plannedVersion()
-                ? Delays.elsewhere(scheduler, Terrain.later(survey, roster, orders, map))
-                : group.catchUp(orders.plannedVersion()).then(_ -> current(asked)));
+    return known.terrain(surveyor.callRoll());
   }
 }

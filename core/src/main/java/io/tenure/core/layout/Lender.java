@@ -122,13 +122,13 @@ final class Lender {
   }
 
   /** See {@link HostPolicy#putsOff}. */
-  boolean putsOff(int table, long bytes, boolean isNew) {
+  boolean putsOff(int table, long bytes, boolean lacksStates) {
     Rule rule = disk.excluding(table, bytes, 0);
     if (rule == null || !rule.tag().equals(Site.FREEDISK)) {
       return false;
     }
     deny(table, bytes);
-    if (isNew && cramped.add(table)) {
+    if (lacksStates && cramped.add(table)) {
       onShortage.run();
     }
     long now = ports.scheduler().nowNanos();

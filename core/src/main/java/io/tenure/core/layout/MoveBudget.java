@@ -1,15 +1,11 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.shard.Terms;
-import io.tenure.core.wire.HostSurvey;
 import io.tenure.core.wire.ShardState;
-import io.tenure.core.wire.SurveyedHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Limits the moves that can wait to a few at a time for each host, so that they hardly touch
@@ -20,10 +16,9 @@ final class MoveBudget {
 
   private final Map<String, Integer> busy = new HashMap<>();
   private final Map<String, Integer> newLeads = new HashMap<>();
-  private final Set<String> wary;
   private final boolean open;
   private final boolean mendingWaits;
-  private final Iterable<ShardState> shards;
+  private final Terrain terrain;
   private boolean counted;
   private boolean exceeded;
 
@@ -46,27 +41,17 @@ final class MoveBudget {
     boolean take(Purpose purpose, List<String> from, List<String> to);
   }
 
-  /**
-   * @param open if not, it allows nothing
-   * @param mendingWaits whether some table has put mending off, which then gets all of the budget
-   * @param survey tells which hosts are short of room. The planner knows no sizes, and would send
-   *     those more than fits, and take it all back, again and again
-   */
-  MoveBudget(Iterable<ShardState> shards, boolean open, boolean mendingWaits, HostSurvey survey) {
-    wary =
-        survey.getHostsList().stream()
-            .filter(host -> host.getDisk().getWary())
-            .map(SurveyedHost::getName)
-            .collect(Collectors.toSet());
+  /** Unless it is open, it allows nothing. */
+  MoveBudget(Terrain terrain, boolean open, boolean mendingWaits) {
     this.open = open;
     this.mendingWaits = mendingWaits;
-    this.shards = shards;
+    this.terrain = terrain;
   }
 
   /** Not before a move is asked for, as it reads the whole map and a repair asks for none. */
   private void countUnsettled() {
     counted = true;
-    for (ShardState shard : shards) {
+    for (ShardState shard : terrain.shards()) {
       if (!Progress.settled(shard) && shard.getOpen().getNumber() != 0) {
         List<String> placed = shard.getPlacement().getHostsList();
         List<String> touched = touched(Terms.hosts(shard.getOpen()), placed);
@@ -109,10 +94,12 @@ final class MoveBudget {
     return exceeded;
   }
 
+  /**
+   * The planner knows no sizes. It would send a host that is short of room more than fits, and take
+   * it all back, again and again.
+   */
   private int limit(String host, List<String> from, Purpose purpose) {
-    return purpose == Purpose.HOMING || (wary.contains(host) && !from.contains(host))
-        ? 1
-        : PER_HOST;
+    return purpose == Purpose.HOMING || (terrain.wary(host) && !from.contains(host)) ? 1 : PER_HOST;
   }
 
   private void charge(String host) {

@@ -47,8 +47,8 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
     }
   }
 
-  long bytesPerSecond() {
-    return state.getBytesPerSecond() == 0 ? DEFAULT_BYTES_PER_SECOND : state.getBytesPerSecond();
+  static long bytesPerSecond(LayoutOrders given) {
+    return given.getBytesPerSecond() == 0 ? DEFAULT_BYTES_PER_SECOND : given.getBytesPerSecond();
   }
 
   boolean paused() {

@@ -8,6 +8,7 @@ import io.tenure.core.view.Views;
 import io.tenure.placement.Rule;
 import io.tenure.placement.Site;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Judges this host by the strict rules, and by its disk as it is now. */
@@ -56,17 +57,11 @@ final class OwnRules {
 
   /** How much more could be saved, after so much, without breaking a strict rule. */
   long roomBytes(int number, long moreBytes) {
-    long fits = 0;
-    long tooMuch = ports.disk().freeBytes() + 1;
-    while (tooMuch - fits > 1) {
-      long middle = fits + (tooMuch - fits) / 2;
-      if (excluding(number, moreBytes + middle, 0) == null) {
-        fits = middle;
-      } else {
-        tooMuch = middle;
-      }
-    }
-    return fits;
+    return leastWhere(
+            0,
+            ports.disk().freeBytes() + 1,
+            bytes -> excluding(number, moreBytes + bytes, 0) != null)
+        - 1;
   }
 
   /** How many of the {@link Terrain#MARGINS} above a {@code freedisk} bound the disk is within. */
@@ -94,21 +89,21 @@ final class OwnRules {
     for (Table table : tables.all()) {
       if (table.shortOfDisk(withFree(bound), 0)
           && !table.shortOfDisk(withFree(reachableBytes), 0)) {
-        bound = leastFreeBytes(table, bound, reachableBytes);
+        bound = leastWhere(bound, reachableBytes, free -> !table.shortOfDisk(withFree(free), 0));
       }
     }
     return (long) (bound * (1 + Terrain.HEADROOM));
   }
 
   /** By halving, as a rule may put its bound in several ways. */
-  private long leastFreeBytes(Table table, long tooLittle, long enough) {
-    if (enough - tooLittle <= 1) {
-      return enough;
+  private static long leastWhere(long above, long atMost, LongPredicate holds) {
+    if (atMost - above <= 1) {
+      return atMost;
     }
-    long middle = tooLittle + (enough - tooLittle) / 2;
-    return table.shortOfDisk(withFree(middle), 0)
-        ? leastFreeBytes(table, middle, enough)
-        : leastFreeBytes(table, tooLittle, middle);
+    long middle = above + (atMost - above) / 2;
+    return holds.test(middle)
+        ? leastWhere(above, middle, holds)
+        : leastWhere(middle, atMost, holds);
   }
 
   private Site withFree(long freeBytes) {

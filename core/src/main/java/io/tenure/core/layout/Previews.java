@@ -2,12 +2,8 @@ package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.config.Group;
-import io.tenure.core.controller.Controller;
 import io.tenure.core.layout.Tables.Table;
-import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardId;
@@ -30,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Asks each cluster to plan for classes that are not yet applied, and to change nothing. */
@@ -43,33 +38,10 @@ final class Previews {
   private record Answer(
       String cluster, List<ClassPreview> classes, String noRoom, String silence) {}
 
-  private final String cluster;
-  private final Scheduler scheduler;
-  private final Controller controller;
-  private final Group group;
-  private final Supplier<Async<Terrain>> terrain;
-  private final Tables present;
-  private final ShardRoom room;
-  private final Orders orders;
+  private final Premises known;
 
-  Previews(
-      String cluster,
-      Scheduler scheduler,
-      Messenger messenger,
-      Controller controller,
-      Group group,
-      Supplier<Async<Terrain>> terrain,
-      Tables present,
-      ShardRoom room,
-      Orders orders) {
-    this.cluster = cluster;
-    this.scheduler = scheduler;
-    this.controller = controller;
-    this.group = group;
-    this.terrain = terrain;
-    this.present = present;
-    this.room = room;
-    this.orders = orders;
+  Previews(Premises known, Messenger messenger) {
+    this.known = known;
     messenger.serve(
         ClassPreviewRequest.class, Messenger.Scope.GROUP, (_, request) -> here(request));
   }
@@ -89,7 +61,7 @@ final class Previews {
   }
 
   Async<List<String>> checkRules(List<ObjectClass> classes) {
-    return askAll(classes, group.configuration())
+    return askAll(classes, known.group().configuration())
         .map(
             answers -> {
               answers.forEach(Previews::requireRoom);
@@ -176,12 +148,12 @@ final class Previews {
     var answers = new ArrayList<Async<Answer>>();
     for (Seat seat : joining.getSeatsList()) {
       if (seat.getRemovedVersion() == 0) {
-        boolean own = seat.getClusterId() == controller.clusterId();
+        boolean own = seat.getClusterId() == known.controller().clusterId();
         answers.add(answer(seat.getCluster(), own ? here(request) : ask(seat, request)));
       }
     }
     if (answers.isEmpty()) {
-      answers.add(answer(cluster, here(request)));
+      answers.add(answer(known.ports().self().cluster(), here(request)));
     }
     return Async.all(answers);
   }
@@ -194,32 +166,31 @@ final class Previews {
   }
 
   private Async<ClassPreviewReply> ask(Seat seat, ClassPreviewRequest request) {
-    return group.call(seat, request, ClassPreviewReply.class, ASK_NANOS);
+    return known.group().call(seat, request, ClassPreviewReply.class, ASK_NANOS);
   }
 
   private Async<ClassPreviewReply> here(ClassPreviewRequest request) {
     var tables = new ArrayList<Table>();
     try {
-      request.getClassesList().forEach(objects -> tables.add(present.read(objects)));
+      request.getClassesList().forEach(objects -> tables.add(known.tables().read(objects)));
     } catch (IllegalArgumentException bad) {
       throw new Refusal(ErrorCode.INVALID, String.valueOf(bad.getMessage()));
     }
-    return terrain.get().then(now -> preview(now, tables));
+    return known.terrain(known.surveyor().fetch()).then(now -> preview(now, tables));
   }
 
   /** Planning every shard takes tens of milliseconds, for which clients would wait. */
   private Async<ClassPreviewReply> preview(Terrain now, List<Table> tables) {
-    Map<Integer, String> withheld = room.withheld(now.survey(), withPresent(tables));
+    Map<Integer, String> withheld = known.withheld(now.survey(), withPresent(tables));
     var reply = ClassPreviewReply.newBuilder();
     for (Table table : tables) {
-      if (withheld.containsKey(table.number()) && present.find(table.number()) == null) {
+      if (withheld.containsKey(table.number()) && known.tables().find(table.number()) == null) {
         reply.setNoRoom(withheld.get(table.number()));
       }
     }
-    int shardCount = controller.shardCount();
-    boolean paused = orders.paused();
-    return Delays.elsewhere(
-        scheduler,
+    int shardCount = known.controller().shardCount();
+    boolean paused = known.orders().paused();
+    return known.elsewhere(
         () -> {
           tables.forEach(
               table ->
@@ -237,8 +208,8 @@ final class Previews {
   /** In the order in which the planner would open them. */
   private List<Table> withPresent(List<Table> asked) {
     var all = new TreeMap<Integer, Table>();
-    all.put(ShardId.DIRECTORY, present.directory(List.of()));
-    Stream.concat(present.all().stream(), asked.stream())
+    all.put(ShardId.DIRECTORY, known.tables().directory(List.of()));
+    Stream.concat(known.tables().all().stream(), asked.stream())
         .forEach(table -> all.put(table.number(), table));
     return List.copyOf(all.values());
   }
@@ -256,7 +227,7 @@ final class Previews {
             MoveBudget.Grant.ALWAYS,
             Absences.Outlook.NOBODY,
             Ramp.Ages.ALL_WARM);
-    int stoppedAt = plan.conform(0, EFFORT_LIMIT);
+    int tried = plan.conform(EFFORT_LIMIT);
     List<ShardPlacement> outcome = plan.outcome();
     int moves = 0;
     for (ShardState shard : now.shards(table.number())) {
@@ -268,10 +239,10 @@ final class Previews {
     now.sites().forEach(site -> tags.addAll(site.tags().keySet()));
     List<String> unknown = table.policy().withUnknownTag(tags).stream().map(Rule::tag).toList();
     var reasons = new LinkedHashSet<String>();
-    if (stoppedAt > 0) {
+    if (tried < shardCount) {
       reasons.add(
           "the rules are slow to satisfy, so only "
-              + stoppedAt
+              + tried
               + " shards were tried; repair will be slow too");
     }
     unknown.forEach(tag -> reasons.add("no host has the tag '" + tag + "'"));

@@ -13,17 +13,10 @@ import java.util.Map;
  * many times slower until Java has compiled it, and only work makes that happen. So it warms up on
  * a hundredth of its share, which no percentile shows: first as a backup, then as a primary.
  *
- * <p>A host that is stopping loses its work a little at a time too. Calls wait while their shard
- * changes its term, and a few shards do that much sooner than hundreds together.
- *
- * <p>A shard that has lost a host, or has no other to go to, does not wait for either.
+ * <p>A shard that has lost a host, or has no other to go to, does not wait for that.
  */
 final class Ramp {
-  /** How often to plan while some host is warming up, and while one is stopping. */
-  static final long STEP_NANOS = MILLISECONDS.toNanos(500);
-
-  static final long STOPPING_STEP_NANOS = MILLISECONDS.toNanos(50);
-  private static final long STOPPING_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(500);
 
   // Just after its start a process is still loading the map and its classes, and answers very late.
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(1_500);
@@ -33,21 +26,13 @@ final class Ramp {
   // So that a table with few shards makes progress too.
   private static final long ONE_MORE_NANOS = SECONDS.toNanos(2);
 
-  /**
-   * How far the hosts on a ramp have got.
-   *
-   * @param nanos for how long each host that is warming up has been well
-   * @param stoppingNanos for how long each has been stopping, of those that may still keep some
-   *     work
-   */
-  record Ages(Map<String, Long> nanos, Map<String, Long> stoppingNanos) {
-    static final Ages ALL_WARM = new Ages(Map.of(), Map.of());
+  /** For how long each host that is warming up has been well. */
+  record Ages(Map<String, Long> nanos) {
+    static final Ages ALL_WARM = new Ages(Map.of());
 
-    /** Whether it is stopping, and keeps for now the shard that is so far through its table. */
-    boolean stillKeeps(String host, double fraction) {
-      double elapsed = (double) stoppingNanos.getOrDefault(host, STOPPING_NANOS) / STOPPING_NANOS;
-      // Slowly at first, since the other hosts may not have compiled this path yet.
-      return fraction >= elapsed * elapsed;
+    /** How long until the next plan; {@link Long#MAX_VALUE} if none is needed. */
+    long steadyNanos() {
+      return nanos.isEmpty() ? Long.MAX_VALUE : STEP_NANOS;
     }
 
     boolean warming(String host) {
@@ -81,7 +66,6 @@ final class Ramp {
   }
 
   private Map<Peer, Long> wellSinceNanos = Map.of();
-  private Map<Peer, Long> stoppingSinceNanos = Map.of();
   private boolean known;
 
   /** The hosts that are next noted as well are taken to be warm. */
@@ -99,7 +83,7 @@ final class Ramp {
     known = true;
   }
 
-  Ages ages(List<Peer> stopping, long nowNanos) {
+  Ages ages(long nowNanos) {
     var ages = new HashMap<String, Long>();
     wellSinceNanos.forEach(
         (host, began) -> {
@@ -107,20 +91,6 @@ final class Ramp {
             ages.put(host.name(), nowNanos - began);
           }
         });
-    return new Ages(ages, stoppingAges(stopping, nowNanos));
-  }
-
-  private Map<String, Long> stoppingAges(List<Peer> stopping, long nowNanos) {
-    var since = new HashMap<Peer, Long>();
-    var ages = new HashMap<String, Long>();
-    for (Peer host : stopping) {
-      long began = stoppingSinceNanos.getOrDefault(host, nowNanos);
-      since.put(host, began);
-      if (nowNanos - began < STOPPING_NANOS) {
-        ages.put(host.name(), nowNanos - began);
-      }
-    }
-    stoppingSinceNanos = since;
-    return ages;
+    return new Ages(ages);
   }
 }

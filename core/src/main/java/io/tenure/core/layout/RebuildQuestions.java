@@ -29,18 +29,8 @@ import java.util.stream.Collectors;
  * hosts are off, and whether anything was changed while the survivors were away. This gives what
  * the operator has to go by, and takes the answers that come after the rebuild itself.
  */
-public final class RebuildQuestions {
-  private final String cluster;
-  private final Controller controller;
-  private final GroupMember group;
-  private final ShardMap map;
-
-  RebuildQuestions(String cluster, Controller controller, GroupMember group, ShardMap map) {
-    this.cluster = cluster;
-    this.controller = controller;
-    this.group = group;
-    this.map = map;
-  }
+public record RebuildQuestions(
+    String cluster, Controller controller, GroupMember group, ShardMap map) {
 
   /** An operator's word that the lost hosts are off, which ends the wait for their owners. */
   public Async<Done> switchedOff() {

@@ -3,6 +3,7 @@ package io.tenure.core.layout;
 import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.view.Views;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.placement.Domain;
@@ -62,6 +63,14 @@ final class Tables {
   Tables(Supplier<Configuration> group, Supplier<Hosts> roster) {
     this.group = group;
     this.roster = roster;
+  }
+
+  /** As a shard loop sees them. */
+  static Tables of(Views views) {
+    var tables =
+        new Tables(() -> views.current().group().configuration(), () -> views.current().hosts());
+    views.onHostsChange(tables::hostsChanged);
+    return tables;
   }
 
   void hostsChanged() {

@@ -6,7 +6,6 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.SickHost;
 import io.tenure.core.layout.Tables.Table;
 import io.tenure.core.port.Peer;
-import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.DiskNotice;
 import io.tenure.core.wire.HostSurvey;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster at one moment, in the placer's terms. Plans and reports both start from it. */
@@ -42,6 +40,9 @@ public final class Terrain {
 
   /** Each distance from a bound at which a plan may change. */
   static final List<Double> MARGINS = List.of(2 * HEADROOM, HEADROOM, BRIM, 0.0);
+
+  private static final SurveyedHost UNLISTED =
+      SurveyedHost.newBuilder().setWhyUnusable("it is not on the roster").build();
 
   private record Host(
       Site site, SurveyedHost surveyed, boolean draining, boolean up, Peer process) {}
@@ -74,15 +75,6 @@ public final class Terrain {
       shards.computeIfAbsent(shard.getPlacement().getTable(), _ -> new ArrayList<>()).add(shard);
       moved(List.of(), shard.getPlacement().getHostsList());
     }
-  }
-
-  /** The cluster as it is now, for another thread to work out, as that goes through every shard. */
-  static Supplier<Terrain> later(HostSurvey survey, Roster roster, Orders orders, ShardMap map) {
-    List<Roster.Host> hosts = roster.hosts();
-    List<HostSelector> drained = orders.drained();
-    Cells cells = orders.cells();
-    List<ShardState> states = List.copyOf(map.states());
-    return () -> new Terrain(survey, hosts, drained, cells, states);
   }
 
   private Terrain(Terrain other) {
@@ -158,24 +150,24 @@ public final class Terrain {
     return whyUnusable(name) == null;
   }
 
-  @Nullable String whyUnusable(String name) {
+  private SurveyedHost surveyed(String name) {
     Host host = hosts.get(name);
-    if (host == null) {
-      return "it is not on the roster";
-    }
-    return host.surveyed().getWhyUnusable().isEmpty() ? null : host.surveyed().getWhyUnusable();
+    return host == null ? UNLISTED : host.surveyed();
+  }
+
+  @Nullable String whyUnusable(String name) {
+    String why = surveyed(name).getWhyUnusable();
+    return why.isEmpty() ? null : why;
   }
 
   /** Whether the host is usable, and has not been set aside as sick. */
   boolean well(String name) {
-    Host host = hosts.get(name);
-    return host != null && usable(name) && host.surveyed().getWhySick().isEmpty();
+    return usable(name) && surveyed(name).getWhySick().isEmpty();
   }
 
   /** How many shards the host should lead, as a fraction of what most hosts do. */
   double leadShare(String name) {
-    Host host = hosts.get(name);
-    return host == null ? 1 : 1 - host.surveyed().getLeadRelief();
+    return 1 - surveyed(name).getLeadRelief();
   }
 
   /** Those that are up, and have been set aside. */
@@ -199,10 +191,8 @@ public final class Terrain {
 
   /** Whether the host is usable, and has not said that it is about to end. */
   boolean lasting(String name) {
-    Host host = hosts.get(name);
-    return host != null
-        && usable(name)
-        && !host.surveyed().getSickness().equalsIgnoreCase(Verdict.Kind.STOPPING.name());
+    return usable(name)
+        && !surveyed(name).getSickness().equalsIgnoreCase(Verdict.Kind.STOPPING.name());
   }
 
   /**
@@ -242,13 +232,11 @@ public final class Terrain {
 
   /** Whether a new replica there has no room for the states that come with its entries. */
   boolean isCramped(String name, int table) {
-    Host host = hosts.get(name);
-    return host != null && host.surveyed().getDisk().getCrampedTablesList().contains(table);
+    return surveyed(name).getDisk().getCrampedTablesList().contains(table);
   }
 
   private boolean isShort(String name, int table) {
-    Host host = hosts.get(name);
-    return host != null && host.surveyed().getDisk().getShortTablesList().contains(table);
+    return surveyed(name).getDisk().getShortTablesList().contains(table);
   }
 
   /** Why no placement would let the shard take a save just now; empty if some would. */
@@ -311,8 +299,12 @@ public final class Terrain {
   }
 
   boolean exhausted(String name) {
-    Host host = hosts.get(name);
-    return host != null && host.surveyed().getDisk().getExhausted();
+    return surveyed(name).getDisk().getExhausted();
+  }
+
+  /** Whether it has lately been short of room. */
+  boolean wary(String name) {
+    return surveyed(name).getDisk().getWary();
   }
 
   /** Whether an operator has given the host up. */

@@ -11,24 +11,21 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One turn of the {@link Planner}: a pass, or part of one, over some tables. It reads only what it
- * was given, which nothing else changes, so it can run off the leader's thread.
+ * One turn of the {@link Planner}: a pass over some tables. It reads only what it was given, which
+ * nothing else changes, so it can run off the leader's thread.
  *
  * @param rescue whether it only relieves lost, sick and demoted hosts, since calls wait for that
  * @param nextTerm of a shard as it will be placed, if that can be told beforehand
  */
 record Turn(
-    List<Part> parts,
+    List<Table> tables,
     int shardCount,
     Absences.Outlook absent,
     Ramp.Ages ages,
     boolean rescue,
     Function<ShardState, @Nullable TermIssue> nextTerm) {
-  /** A lost rack fits in this. Only tangled rules, or a huge table, keep other tables waiting. */
-  private static final long EFFORT_LIMIT = 16_384;
-
-  /** A table, from this shard on. */
-  record Part(Table table, int from) {}
+  /** A lost rack fits in this. With tangled rules, the rest is left to the next turn. */
+  private static final long RESCUE_EFFORT = 16_384;
 
   /**
    * What should change in one table.
@@ -36,15 +33,13 @@ record Turn(
    * @param conforming false if the changes are only for balance
    * @param putOff whether some move had to wait for others to finish
    * @param mendingWaits whether such a move was one that mends something
-   * @param stoppedAt the shard at which a later turn must go on, or 0 if this one reached the end
    */
   record Outcome(
       Table table,
       List<ShardMap.Move> moves,
       boolean conforming,
       boolean putOff,
-      boolean mendingWaits,
-      int stoppedAt) {
+      boolean mendingWaits) {
     /** Whether it leaves a shard refusing saves, for which the next turn may make room. */
     boolean lacksRoom() {
       return Reshuffle.canHelp(table.policy())
@@ -52,35 +47,35 @@ record Turn(
     }
   }
 
-  /** Tables with a cap on hosts' replicas go last, or the others would take them past it. */
-  List<Outcome> take(Terrain terrain, MoveBudget budget) {
-    return parts.stream()
-        .sorted(Comparator.comparing(part -> Reshuffle.canHelp(part.table().policy())))
-        .map(part -> plan(part, terrain, budget))
+  /**
+   * Tables with a cap on hosts' replicas go last, or the others would take them past it.
+   *
+   * @param mendFirst whether some table has put mending off, which then gets all of the budget
+   */
+  List<Outcome> take(Terrain terrain, boolean paused, boolean mendFirst) {
+    var budget = new MoveBudget(terrain, !paused && terrain.everyDiskKnown(), mendFirst);
+    return tables.stream()
+        .sorted(Comparator.comparing(table -> Reshuffle.canHelp(table.policy())))
+        .map(table -> plan(table, terrain, budget))
         .toList();
   }
 
-  private Outcome plan(Part part, Terrain terrain, MoveBudget budget) {
-    var plan = new TablePlan(part.table(), shardCount, terrain, budget::take, absent, ages);
+  private Outcome plan(Table table, Terrain terrain, MoveBudget budget) {
+    var plan = new TablePlan(table, shardCount, terrain, budget::take, absent, ages);
     if (rescue) {
-      plan.rescue(EFFORT_LIMIT);
+      plan.rescue(RESCUE_EFFORT);
       plan.relieveDemoted();
-      return new Outcome(part.table(), moves(plan), true, false, false, 0);
+      return new Outcome(table, moves(plan), true, false, false);
     }
-    int stoppedAt = plan.conform(part.from(), EFFORT_LIMIT);
-    if (stoppedAt == 0) {
-      plan.makeRoom();
-      plan.handBack();
-    }
+    plan.conform(Long.MAX_VALUE);
+    plan.makeRoom();
+    plan.handBack();
     boolean conforming = !plan.changes().isEmpty();
-    if (stoppedAt == 0 && !conforming) {
+    if (!conforming) {
       plan.balance();
     }
-    if (stoppedAt == 0) {
-      plan.restoreLeads();
-    }
-    return new Outcome(
-        part.table(), moves(plan), conforming, budget.exceeded(), plan.mendingWaits(), stoppedAt);
+    plan.restoreLeads();
+    return new Outcome(table, moves(plan), conforming, budget.exceeded(), plan.mendingWaits());
   }
 
   private List<ShardMap.Move> moves(TablePlan plan) {

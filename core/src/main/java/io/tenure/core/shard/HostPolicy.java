@@ -22,10 +22,10 @@ public interface HostPolicy {
    * {@code freedisk} bound. No loan covers the states that it is sent to catch up. The host then
    * asks to be relieved, and since the shard waits meanwhile, gives in if that takes long.
    *
-   * @param isNew whether it has copied nothing yet, so that it may go though no host takes its
-   *     place
+   * @param lacksStates whether it has missed saves, so that it may go though no host takes its
+   *     place. One that has them all needs room only until its old records are collected
    */
-  default boolean putsOff(int table, long bytes, boolean isNew) {
+  default boolean putsOff(int table, long bytes, boolean lacksStates) {
     return false;
   }
 

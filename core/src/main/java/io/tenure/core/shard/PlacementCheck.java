@@ -47,7 +47,8 @@ public final class PlacementCheck {
   }
 
   public boolean putsOff(Replica replica, int bytes) {
-    return policy().putsOff(replica.id.table(), store.unsyncedBytes() + bytes, replica.isNew());
+    boolean lacksStates = replica.isNew() || !replica.coverage().unheard().isEmpty();
+    return policy().putsOff(replica.id.table(), store.unsyncedBytes() + bytes, lacksStates);
   }
 
   public boolean isOvergrown() {

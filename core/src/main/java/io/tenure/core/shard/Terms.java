@@ -4,8 +4,10 @@ import io.tenure.core.controller.Hosts;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.wire.ShardMember;
+import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.ShardTerm;
+import io.tenure.core.wire.TermProgressOrBuilder;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -84,6 +86,28 @@ public final class Terms {
 
   public static boolean isShortHanded(ShardTerm term) {
     return term.getMembersCount() < term.getReplicas();
+  }
+
+  /** Whether the report shows a full set of complete members, so that no former one is needed. */
+  public static boolean settles(ShardTerm term, TermProgressOrBuilder progress) {
+    return progress.getCompleteCount() == term.getMembersCount()
+        && !isShortHanded(term)
+        && !progress.getFallsShort();
+  }
+
+  /** Whether the term would save writes where the planner has since said that they may not go. */
+  public static boolean overruled(ShardTerm term, ShardPlacement placement) {
+    return term.getUnmet().isEmpty()
+        && (!placement.getUnmet().isEmpty()
+            || term.getMembersList().stream()
+                .anyMatch(
+                    each ->
+                        !each.getLeaving() && !placement.getHostsList().contains(each.getHost())));
+  }
+
+  /** Whether fewer of its members are complete than it should have replicas. */
+  public static boolean lacksACopy(@Nullable ShardState state) {
+    return state != null && state.getCompleteCount() < state.getPlacement().getReplicas();
   }
 
   /** How many of its members count as replicas. */

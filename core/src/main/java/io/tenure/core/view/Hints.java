@@ -12,12 +12,10 @@ import java.util.Set;
  * @param voters where the controller's voters are
  * @param relays those through which this host reaches them
  * @param setAside the hosts that have been judged sick
- * @param repairBytesPerSecond how fast this host may copy in
  */
 public record Hints(
     long graceNanos,
     List<Address> voters,
     List<Address> relays,
     Set<String> setAside,
-    long repairBytesPerSecond,
     LayoutOrders orders) {}

@@ -28,7 +28,6 @@ public final class ViewPublisher {
   private LongSupplier sealedBelow = () -> 0;
   private Set<String> setAside = Set.of();
   private LayoutOrders orders = LayoutOrders.getDefaultInstance();
-  private long repairBytesPerSecond;
   private Hints hints;
 
   public ViewPublisher(Scheduler scheduler, Controller controller, Roster roster) {
@@ -69,9 +68,8 @@ public final class ViewPublisher {
     reviewHints();
   }
 
-  public void putOrders(LayoutOrders given, long bytesPerSecond) {
+  public void putOrders(LayoutOrders given) {
     orders = given;
-    repairBytesPerSecond = bytesPerSecond;
     reviewHints();
   }
 
@@ -91,12 +89,7 @@ public final class ViewPublisher {
 
   private Hints assembleHints() {
     return new Hints(
-        controller.graceNanos(),
-        controller.voters(),
-        controller.relays(),
-        setAside,
-        repairBytesPerSecond,
-        orders);
+        controller.graceNanos(), controller.voters(), controller.relays(), setAside, orders);
   }
 
   private ClusterView assemble() {

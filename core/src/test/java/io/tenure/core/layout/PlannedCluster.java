@@ -90,17 +90,11 @@ final class PlannedCluster {
   /** One turn for all tables. Returns how many placements it changed. */
   int turn(boolean rescue) {
     Terrain terrain = terrain();
-    var budget = new MoveBudget(terrain.shards(), true, false, terrain.survey());
     var turn =
         new Turn(
-            tables.stream().map(table -> new Turn.Part(table, 0)).toList(),
-            shardCount,
-            Absences.Outlook.NOBODY,
-            Ramp.Ages.ALL_WARM,
-            rescue,
-            _ -> null);
+            tables, shardCount, Absences.Outlook.NOBODY, Ramp.Ages.ALL_WARM, rescue, _ -> null);
     var placements = new ArrayList<ShardPlacement>();
-    for (Turn.Outcome outcome : turn.take(terrain, budget)) {
+    for (Turn.Outcome outcome : turn.take(terrain, false, false)) {
       outcome.moves().forEach(move -> placements.add(move.placement()));
     }
     placements.forEach(this::carryOut);

@@ -73,7 +73,9 @@ final class LargeSite {
   static List<Machine<Node>> around(SimGroup group, Machine<Node> host) {
     List<Machine<Node>> hosts = group.hosts(host.cluster());
     Set<String> near = new HashSet<>(Set.of(host.name()));
-    hosts.stream().filter(Machine::running).limit(1)
+    hosts.stream()
+        .filter(Machine::running)
+        .limit(1)
         .flatMap(witness -> witness.get().shards().map().states().stream())
         .map(shard -> shard.getPlacement().getHostsList())
         .filter(placed -> placed.contains(host.name()))

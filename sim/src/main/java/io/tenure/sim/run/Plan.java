@@ -160,13 +160,24 @@ record Plan(
     grown.set(0, new Site(large, hosts, allows(Trouble.DISASTER) ? 3 : dice.between(3, 7)));
     var more = EnumSet.of(Trouble.CELLS);
     more.addAll(troubles);
-    List<String> struck =
-        exposed.size() > 1 && dice.oneIn(2) ? exposed : List.of(large);
+    List<String> struck = exposed.size() > 1 && dice.oneIn(2) ? exposed : List.of(large);
     if (!struck.equals(exposed)) {
       more.removeAll(EVERYWHERE);
     }
     return new Plan(
-        grown, joined, shards, classes, settings, more, struck, faultGapMs, span, 30, haste, largestState, diskLatency);
+        grown,
+        joined,
+        shards,
+        classes,
+        settings,
+        more,
+        struck,
+        faultGapMs,
+        span,
+        30,
+        haste,
+        largestState,
+        diskLatency);
   }
 
   /** Whether anything but a disaster may take a host out of touch. */
@@ -185,7 +196,7 @@ record Plan(
                 Trouble.TRANSFERS,
                 Trouble.HISTORY,
                 Trouble.LOOPS,
- Trouble.CELLS))) {
+                Trouble.CELLS))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }

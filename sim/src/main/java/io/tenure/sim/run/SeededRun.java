@@ -171,8 +171,8 @@ public final class SeededRun {
       market.start();
     }
     if (large != null) {
- large.growIntoCells();
- }
+      large.growIntoCells();
+    }
     faults.start();
     operators.start();
     if (shardLosses != null) {
@@ -210,8 +210,8 @@ public final class SeededRun {
     world.trace().note("full service is due");
     new Audit(group, load).run();
     if (large != null) {
- large.requireRest();
- }
+      large.requireRest();
+    }
     if (market != null) {
       market.count();
     }
@@ -248,8 +248,8 @@ public final class SeededRun {
       group.seedWidely();
     }
     if (large != null) {
- large.init();
- }
+      large.init();
+    }
     group.init(plan.shards());
     if (plan.sites().size() > 1 && dice.oneIn(25)) {
       FalseStart.make(group, dice);

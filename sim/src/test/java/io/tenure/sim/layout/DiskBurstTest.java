@@ -13,6 +13,7 @@ import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.CopyRequest;
+import io.tenure.core.wire.DiskNotice;
 import io.tenure.sim.group.Keeper;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
@@ -153,10 +154,7 @@ class DiskBurstTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies-pass-freedisk: a member with an earlier copy takes every state",
-      withExceptions = AssertionError.class)
-  void orWhileAMemberThatNoneCanReplaceCatchesUp() {
+  void aMemberThatMissedSavesAndHasNoRoomLeavesThoughNoneCanReplaceIt() {
     Rig spared = withUnusedH4(10);
     var small = spared.host("h3");
     spared.host("h4").disk().unfill();
@@ -176,8 +174,55 @@ class DiskBurstTest {
     free.accept(small.disk().freeBytes());
     small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
 
-    spared.holdAll(spared.group.client("use"));
+    SimClient client = spared.group.client("use");
+    List<Holding> held = spared.holdAll(client);
 
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+    assertThat(spared.status().classes().getLast().reasons().getFirst()).contains("h3", "freedisk");
+
+    spared.world.network().heal();
+    small.disk().unfill();
+    spared.world.runFor(ofSeconds(5));
+    spared.world.await(client.write(held.getFirst(), "it has room again"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies-pass-freedisk: a member that is not relieved takes what it is sent after 2 s",
+      withExceptions = AssertionError.class)
+  void aSubstituteThatTheLeaderDoesNotHearStaysAboveTheBound() {
+    Rig spared = withUnusedH4(1 << 20);
+    spared.world.network().drop(flight -> flight.body() instanceof DiskNotice);
+
+    claimAllOnceH4ReplacesH3(
+        spared, IntStream.range(0, 60).mapToObj(_ -> spared.group.client("use")).toList());
+
+    assertThat(free.getMin()).isGreaterThan(BOUND);
+  }
+
+  @Test
+  void aMemberThatMissedOnlyGrantsStaysAndMakesRoomFromItsOldRecords() {
+    Rig three = Rig.of(3, 3, 4, BY_RACK, RULE);
+    var small = three.host("h3");
+    small.disk().capacity(512 * MIB);
+    small.restart();
+    three.settle().populate(60, 1 << 20);
+    small.kill();
+    SimClient first = three.group.client("use");
+    three.holdAll(first);
+    three.world.await(first.close());
+    three.world.network().drop(flight -> flight.body() instanceof CopyRequest);
+    small.disk().fillUntilFree(BOUND + 15 * MIB);
+    small.start();
+    three.world.runFor(ofSeconds(30));
+    small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
+
+    for (int n = 0; n < 60; n++) {
+      var _ = three.group.client("use").activate(Rig.CLASS, three.id(n), Claim.WAIT);
+    }
+    three.world.runFor(ofSeconds(10));
+
+    assertThat(three.layouts()).allMatch(hosts -> hosts.contains("h3"));
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }
 

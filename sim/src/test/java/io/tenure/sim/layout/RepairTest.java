@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.layout.LayoutStatus;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ShardState;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +258,31 @@ class RepairTest {
     rig.world.runFor(ofSeconds(90));
     assertThat(rig.status().replicasToCopy()).isGreaterThanOrEqualTo(20);
     rig.assertNothingLost();
+  }
+
+  @Test
+  void underATightThrottleAShardThatLacksACopyWaitsForNoMove() {
+    Rig rig = Rig.of(4, 3, 16, BY_RACK).populate(160, 100_000);
+    rig.ask(layout -> layout.throttle(64 << 10));
+    rig.group.addHost("use", Map.of("rack", "r1")).start();
+    rig.ask(layout -> layout.drain("h4"));
+    rig.world.runFor(ofSeconds(15));
+    List<Integer> moving = indexesOf(rig, shard -> shard.getCompleteList().contains("h4"));
+    rig.ask(layout -> layout.drain("h1"));
+    rig.host("h1").kill();
+    rig.world.runUntil(() -> rig.shards().stream().anyMatch(Terms::lacksACopy));
+
+    rig.world.runUntil(ofSeconds(280), () -> rig.shards().stream().noneMatch(Terms::lacksACopy));
+
+    assertThat(indexesOf(rig, shard -> shard.getCompleteList().contains("h4")))
+        .hasSizeGreaterThan(4)
+        .isEqualTo(moving);
+    rig.ask(layout -> layout.throttle(64 << 20));
+    rig.settle().assertNothingLost();
+  }
+
+  private static List<Integer> indexesOf(Rig rig, Predicate<ShardState> test) {
+    return rig.shards().stream().filter(test).map(each -> each.getPlacement().getIndex()).toList();
   }
 
   /** Nothing is activated until the end, as a grant carries its record to a new replica. */

@@ -14,7 +14,6 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.ControlSubmit;
@@ -176,8 +175,7 @@ class LodgedGrantTest {
             .setShard(shard.packed())
             .setTerm(state().getOpen().getNumber())
             .addLodge(grant.toBuilder().setMadeOn(position));
-    world.await(
-        ((ShardMapMachine) group.node("use").shards().map()).report(List.of(lodge.build())));
+    world.await(group.node("use").shards().map().report(List.of(lodge.build())));
     group.host("use/" + state().getOpen().getMembers(0).getHost()).restart();
     world.runFor(ofSeconds(5));
 

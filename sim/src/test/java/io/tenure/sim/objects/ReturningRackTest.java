@@ -13,7 +13,6 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.store.Store;
 import io.tenure.core.wire.CopyRequest;
@@ -231,8 +230,7 @@ class ReturningRackTest {
                         .addAllComplete(shard.getCompleteList())
                         .build())
             .toList();
-    world.await(
-        group.persist(() -> ((ShardMapMachine) group.node("a").shards().map()).report(reports)));
+    world.await(group.persist(() -> group.node("a").shards().map().report(reports)));
   }
 
   /** The trouble comes when h4 has joined the shards of h3, and has yet to be filled. */

@@ -6,7 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardMapSnapshot;
@@ -167,7 +167,7 @@ class EarlyTermTest extends OnSpareHosts {
             .setChosenAt(cluster.leader().controller.position())
             .setTerm(state.getNext().toBuilder().clearNumber().setEarly(true))
             .build();
-    cluster.world.await(((ShardMapMachine) cluster.leader().control.map()).issue(List.of(issue)));
+    cluster.world.await(cluster.leader().control.map().issue(List.of(issue)));
   }
 
   /** Shown the term as open for an instant, it commits as soon as its members have joined. */
@@ -189,8 +189,8 @@ class EarlyTermTest extends OnSpareHosts {
     cluster.host(a).publisher.publish();
   }
 
-  private ShardMapMachine map(String host) {
-    return (ShardMapMachine) cluster.host(host).control.map();
+  private ShardMap map(String host) {
+    return cluster.host(host).control.map();
   }
 
   private void commitInTheEarlyTerm() {

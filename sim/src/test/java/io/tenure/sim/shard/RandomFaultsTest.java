@@ -118,7 +118,7 @@ class RandomFaultsTest {
       }
       case 10, 11, 12 -> {
         ShardPlacement move = anywhere(cluster, SHARDS.get(random.nextInt(3)), replicas);
-        one.submit(() -> one.get().control.map().place(List.of(move)));
+        one.submit(() -> one.get().control.map().move(ShardCluster.moves(List.of(move))));
       }
       case 13, 14 -> one.start().resume();
       default -> heal(cluster);

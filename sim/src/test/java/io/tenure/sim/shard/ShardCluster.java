@@ -11,6 +11,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardPlacement;
 import io.tenure.core.wire.ShardState;
@@ -104,7 +105,7 @@ final class ShardCluster {
   }
 
   void place(List<ShardPlacement> placements) {
-    retry(() -> leader().control.map().place(placements));
+    retry(() -> leader().control.map().move(moves(placements)));
   }
 
   /** Places {@link #SHARD} with as many replicas as hosts, and waits until they are its members. */
@@ -232,6 +233,10 @@ final class ShardCluster {
         changes.add(old.toBuilder().clearHosts().addAllHosts(hosts).build());
       }
     }
-    host.control.map().place(changes);
+    host.control.map().move(moves(changes));
+  }
+
+  static List<ShardMap.Move> moves(List<ShardPlacement> placements) {
+    return placements.stream().map(placement -> new ShardMap.Move(placement, null)).toList();
   }
 }

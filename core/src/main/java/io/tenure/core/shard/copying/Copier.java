@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of this host's incomplete replicas fetch their records next: fewest copies first. A
@@ -61,7 +62,8 @@ public final class Copier {
         public void release() {}
       };
 
-  private record Need(boolean fruitless, int copies, long order, Replica replica) {}
+  private record Need(
+      boolean fruitless, boolean lacksACopy, int soundCopies, long order, Replica replica) {}
 
   /**
    * Follows an attempt that found nothing.
@@ -80,7 +82,8 @@ public final class Copier {
     final Queue<Need> queue =
         new PriorityQueue<>(
             Comparator.comparing(Need::fruitless)
-                .thenComparingInt(Need::copies)
+                .thenComparing(need -> !need.lacksACopy())
+                .thenComparingInt(Need::soundCopies)
                 .thenComparingLong(Need::order));
 
     Pool(int size) {
@@ -135,10 +138,15 @@ public final class Copier {
   }
 
   private void enqueue(Replica replica) {
-    ShardState state = views.current().shard(replica.id.packed());
+    ShardState state = stateOf(replica);
     if (state != null && !resting.contains(replica) && !backingOff(replica, state)) {
       var need =
-          new Need(setbacks.containsKey(replica), steps.soundCopies(state), ++needs, replica);
+          new Need(
+              setbacks.containsKey(replica),
+              Terms.lacksACopy(state),
+              steps.soundCopies(state),
+              ++needs,
+              replica);
       (leads(state) ? urgent : paced).queue.add(need);
     }
   }
@@ -161,7 +169,7 @@ public final class Copier {
   private void startCopies() {
     startDue = false;
     for (Pool pool : List.of(urgent, paced)) {
-      while (pool.running.size() < pool.size && !pool.queue.isEmpty()) {
+      while (!pool.queue.isEmpty() && rivals(pool, pool.queue.element()) < pool.size) {
         tryToStart(pool, pool.queue.remove().replica());
       }
     }
@@ -169,6 +177,17 @@ public final class Copier {
       ticking = true;
       ports.scheduler().after(TICK_NANOS, this::tick);
     }
+  }
+
+  /** A shard that lacks a copy does not wait for those that only move theirs. */
+  private long rivals(Pool pool, Need need) {
+    return pool.equals(paced) && need.lacksACopy()
+        ? pool.running.stream().map(this::stateOf).filter(Terms::lacksACopy).count()
+        : pool.running.size();
+  }
+
+  private @Nullable ShardState stateOf(Replica replica) {
+    return views.current().shard(replica.id.packed());
   }
 
   /** Only this looks at all that wait. After a rack's loss they are thousands, for a minute. */
@@ -181,18 +200,18 @@ public final class Copier {
     waiting.removeIf(replica -> replica.complete() || !isMember(replica));
     setbacks.keySet().retainAll(waiting);
     waiting.forEach(this::enqueue);
-    ticksBehind = paced.running.stream().anyMatch(this::lacksACopy) ? ticksBehind + 1 : 0;
+    ticksBehind = paced.running.stream().anyMatch(this::isPressing) ? ticksBehind + 1 : 0;
     paced.size = Math.min(MOST_PACED_COPIES, PACED_COPIES + ticksBehind / TICKS_FOR_ONE_MORE);
     startCopies();
   }
 
-  private boolean lacksACopy(Replica replica) {
-    ShardState state = views.current().shard(replica.id.packed());
+  private boolean isPressing(Replica replica) {
+    ShardState state = stateOf(replica);
     return state != null && steps.kindOf(state) != Work.REPAIR;
   }
 
   private void tryToStart(Pool pool, Replica replica) {
-    ShardState state = views.current().shard(replica.id.packed());
+    ShardState state = stateOf(replica);
     if (state == null
         || urgent.running.contains(replica)
         || resting.contains(replica)
@@ -281,7 +300,7 @@ public final class Copier {
     if (!replica.equals(replicas.find(replica.id.packed()))) {
       return false;
     }
-    ShardState state = views.current().shard(replica.id.packed());
+    ShardState state = stateOf(replica);
     return state == null
         || replica.promised() > Terms.latest(state).getNumber()
         || Terms.includes(Terms.latest(state), ports.self());

@@ -20,21 +20,9 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.function.LongPredicate;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
-public final class DiskService {
+public record DiskService(Peer self, Replicas replicas, Primaries primaries, CopySteps steps) {
   /** The store reads so much in about half a millisecond, and no client is held up longer. */
   private static final int PAGE_BYTES = 256 << 10;
-
-  private final Peer self;
-  private final Replicas replicas;
-  private final Primaries primaries;
-  private final CopySteps steps;
-
-  public DiskService(Peer self, Replicas replicas, Primaries primaries, CopySteps steps) {
-    this.self = self;
-    this.replicas = replicas;
-    this.primaries = primaries;
-    this.steps = steps;
-  }
 
   /** A loop that is asked for another's shard must not say that this host has no copy. */
   public void serve(Messenger messenger, LongPredicate isOwnShard) {

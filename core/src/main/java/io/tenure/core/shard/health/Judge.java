@@ -13,7 +13,7 @@ import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
-import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.health.Prober.Finding;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
@@ -69,7 +69,7 @@ public final class Judge {
   private long soundDiskUntilNanos;
 
   public Judge(
-      Ports ports, Messenger messenger, Controller controller, Roster roster, ShardMapMachine map) {
+      Ports ports, Messenger messenger, Controller controller, Roster roster, ShardMap map) {
     this.ports = ports;
     this.messenger = messenger;
     this.controller = controller;

@@ -8,7 +8,6 @@ import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.PlacementCheck;
 import io.tenure.core.shard.Replica;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
@@ -113,7 +112,7 @@ public final class Reports {
     if (primary.hasResigned()
         || !primary.machine.allJoined()
         || Terms.latest(state).getNumber() != term.getNumber()
-        || (state.hasNext() && ShardMapMachine.overruled(term, state.getPlacement()))) {
+        || (state.hasNext() && Terms.overruled(term, state.getPlacement()))) {
       return null;
     }
     Replica replica = primary.replica;
@@ -133,8 +132,7 @@ public final class Reports {
     progress.addAllRuined(ruined).addAllDigests(replica.damage().digests(ruined));
     boolean known =
         !state.hasNext()
-            && (state.getSettledTerm() == term.getNumber()
-                || !ShardMapMachine.settles(term, progress))
+            && (state.getSettledTerm() == term.getNumber() || !Terms.settles(term, progress))
             && state.getRuinedList().equals(progress.getRuinedList())
             && state.getCompleteList().equals(progress.getCompleteList())
             && state.getPrimaryFilling() == progress.getPrimaryFilling()

@@ -13,7 +13,6 @@ import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.Outage;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.ShardMap;
-import io.tenure.core.shard.ShardMapMachine;
 import io.tenure.core.shard.health.Complainant;
 import io.tenure.core.shard.health.Judge;
 import io.tenure.core.shard.health.Lookout;
@@ -41,7 +40,7 @@ public final class ShardControl {
   private final Ports ports;
   private final Controller controller;
   private final Views views;
-  private final ShardMapMachine map;
+  private final ShardMap map;
   private final HostHealth health;
   private final Receipts receipts;
   private final Complainant complainant;
@@ -58,7 +57,7 @@ public final class ShardControl {
       ViewPublisher publisher) {
     this.ports = ports;
     this.controller = controller;
-    map = new ShardMapMachine(controller);
+    map = new ShardMap(controller);
     map.onChange(
         shards -> shards.forEach(shard -> publisher.put(shard.packed(), map.state(shard))));
     publisher.followSeals(map::recoveredAt);

@@ -24,18 +24,7 @@ import org.jspecify.annotations.Nullable;
  * shards that are still lost, and only those go to the vote. The {@link Reopener} acts on its
  * outcome. Damaged records need no closing: one that is mended meanwhile is kept.
  */
-public final class GiveUps {
-  private final String cluster;
-  private final Controller controller;
-  private final GroupMember group;
-  private final ShardMap map;
-
-  public GiveUps(String cluster, Controller controller, GroupMember group, ShardMap map) {
-    this.cluster = cluster;
-    this.controller = controller;
-    this.group = group;
-    this.map = map;
-  }
+public record GiveUps(String cluster, Controller controller, GroupMember group, ShardMap map) {
 
   /** Gives up this cluster's lost shards. The arguments are those of a {@link ChangeRequest}. */
   public Async<ChangeOutcome> giveUp(

@@ -11,7 +11,7 @@ import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.Ranges;
 import io.tenure.core.shard.ShardId;
-import io.tenure.core.shard.ShardMapMachine;
+import io.tenure.core.shard.ShardMap;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.DiskReport;
 import io.tenure.core.wire.ShardState;
@@ -55,7 +55,7 @@ public final class TermIssuer implements Succession.Hosts {
   private final Ports ports;
   private final Controller controller;
   private final Roster roster;
-  private final ShardMapMachine map;
+  private final ShardMap map;
   private final HostHealth health;
   private final Receipts receipts;
   private final Canvass canvass;
@@ -71,7 +71,7 @@ public final class TermIssuer implements Succession.Hosts {
       Messenger messenger,
       Controller controller,
       Roster roster,
-      ShardMapMachine map,
+      ShardMap map,
       HostHealth health,
       Receipts receipts) {
     this.receipts = receipts;

@@ -1,0 +1,22 @@
+# A rescue drops the planner's turn
+
+## The problem
+
+The planner cut a table into slices, and kept three collections to go on where it had stopped. That was so that a rescue, for which calls wait, never stood long behind an ordinary turn.
+It still stood behind one slice, and that slice's commit. The slices date from when plans ran on the leases' thread.
+
+## What replaced it
+
+A turn reads only what it was given, and a change of leader already threw its result away. Now a lost host does too, and the rescue begins at once. So a table is planned whole.
+
+| Option | Outcome |
+|---|---|
+| Slices, as before | A rescue waits for up to 16,384 steps of search and a commit |
+| All tables in one turn | The least code. But with many classes a turn takes many seconds, and each verdict would drop all of it |
+| **A few whole tables in a turn, which a loss drops** | Kept. With tangled rules the other tables wait for that one's pass |
+| Dropping a rescue for a further loss too | Hosts that fail one after another would put it off for ever |
+
+A dropped turn still runs to its end, on a thread of its own. Failover was not timed for this change alone.
+
+The ramp of a stopping host had a clock of its own, and now reads that of its absence. Three timers for the next plan became one, which keeps the earliest time.
+A first version reset it in every turn. Had one table's turn come just before a ramp's end and another's just after, the first would have missed its last step. That was found by reading.
