@@ -153,7 +153,7 @@ def clusters(shares: dict[str, float], hosts: int, least: int, unit: int) -> dic
 def parts(traffic: dict[str, float], drivers: list[str]) -> dict[str, list[str]]:
     """A driver takes neighbouring clusters, since escrows roam only within one process."""
     names = list(traffic)
-    count = max(1, min(len(drivers), len(names) // 2))
+    count = max(1, min(len(drivers) // 4, len(names) // 2))
     groups = [names[len(names) * i // count : len(names) * (i + 1) // count] for i in range(count)]
     shares = [sum(traffic[name] for name in group) for group in groups]
     options = [

@@ -80,6 +80,11 @@ public final class Import {
         verified.examples());
   }
 
+  /** For a caller that checks the objects by other means. */
+  public Tally loadUnverified(Source source, long total) {
+    return pass(false, source, total, 0, _ -> {});
+  }
+
   void loadDeleted(DeletedNames names, @Nullable String home) {
     var loader = new Loader(homes, className, path + "/deleted", perSecond, senders);
     var lines = new AtomicLong();

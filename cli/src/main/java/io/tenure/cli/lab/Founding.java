@@ -117,8 +117,10 @@ record Founding(
     if (status.version() == 0 || !known.containsAll(topology.clusters().keySet())) {
       return "it has configuration " + status.version() + " and has heard of " + known;
     }
+    // Other machines may be loading the group already, and then some shard is always on the move.
+    boolean unused = topology.machines() == null;
     for (Status.Cluster cluster : status.clusters()) {
-      if (cluster.state().equals("joined") && !placed(cluster.layout())) {
+      if (unused && cluster.state().equals("joined") && !placed(cluster.layout())) {
         return "the shards of " + cluster.name() + " are not all open";
       }
     }

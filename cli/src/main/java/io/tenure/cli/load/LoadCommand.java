@@ -115,7 +115,11 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
       Workload workload = workload();
       Import.Tally tally =
           Population.load(workload, regions(workload), part(), entrance(), out::progress);
-      out.print(tally, tally::describe);
+      out.print(
+          tally,
+          () ->
+              "%d created, %d were there already, %d differ; --read-back checks them"
+                  .formatted(tally.created(), tally.identical(), tally.kept()));
       return tally.kept() == 0 ? 0 : CommandFailure.REFUSED;
     }
     Results results = merge.isEmpty() ? run() : merged();

@@ -63,7 +63,7 @@ final class Population implements Import.Source {
     }
     Collections.shuffle(population.stretches);
     progress.accept("Preloading: " + total);
-    return job.run(population, total, 0, _ -> {});
+    return job.loadUnverified(population, total);
   }
 
   @Override
@@ -107,7 +107,7 @@ final class Population implements Import.Source {
         .toArray();
   }
 
-  /** The same each time, so that it can be verified. */
+  /** The same each time, so that a second import finds it unchanged. */
   private String state(String id) {
     var draws = new Draws(workload, new SplittableRandom(Ids.hash(id)));
     return Base64.getEncoder()

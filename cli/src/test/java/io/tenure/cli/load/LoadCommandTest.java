@@ -79,7 +79,7 @@ class LoadCommandTest {
       run("load", small, "--host", host, "--import", "--part=1/2");
       run("load", small, "--host", host, "--import", "--part=2/2");
       assertThat(run("load", small, "--host", host, "--import"))
-          .startsWith("0 created and verified, 704 were there already");
+          .startsWith("0 created, 704 were there already");
       run("load", small, "--host", host, "--read-back");
       String[] tooMany = {"load", large.toString(), "--host", host, "--read-back"};
       var err = new StringWriter();
