@@ -29,15 +29,24 @@ class HostHealth {
 
   /// Giving up a busy host makes it redo every open call, so one that was slow is given longer.
   void silence_ended(Time now) {
-    if (is_suspect()) {
+    if (out_) {
+      slow_ticks_ = 0;
+    } else if (is_suspect()) {
       slow_ticks_ = std::max(silent_ticks_, slow_ticks(now));
       slow_ticks_until_ = now + kSlowMemory;
     }
     silent_ticks_ = 0;
   }
 
+  /// Twice in a row is an outage, which says nothing of the host's speed.
+  void given_up(Time now) {
+    out_ = strikes_ > 0;
+    silence_ended(now);
+  }
+
   void answered(Time now) {
     silence_ended(now);
+    out_ = false;
     strikes_ = 0;
     heard_at_ = now;
   }
@@ -101,6 +110,7 @@ class HostHealth {
   int silent_ticks_ = 0;
   int strikes_ = 0;
   int slow_ticks_ = 0;
+  bool out_ = false;
 
   Duration slow_answer_{};
   Time slow_ticks_until_ = Time::min();

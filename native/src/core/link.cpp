@@ -325,7 +325,7 @@ void Link::give_up() {
   if (renewing && health_.reprieve()) {
     drop(&Recipient::is_routed, "it fell silent");
   } else {
-    health_.silence_ended(ports_.now());
+    health_.given_up(ports_.now());
     hang_up("it fell silent");
   }
 }

@@ -226,6 +226,20 @@ TEST(Hosts, APathThatDropsLargePacketsDelaysOneSave) {
   EXPECT_EQ(rig.sent(Request::kWrite).back().host, primary);
 }
 
+TEST(Hosts, APathThatFailsAgainSoonAfterAnOutageIsLeftAsQuickly) {
+  Rig rig;
+  route_to(rig, 3);
+  const Result& bag = rig.activate("ada");
+  const std::string primary = rig.sent(Request::kActivate).back().host;
+  for (int saves = 0; saves < 48; saves++) {
+    if (saves % 16 == 0) rig.narrow.insert(primary);
+    if (saves % 16 == 8) rig.narrow.clear();
+    const Result& write = rig.write(bag, std::string(2000, 'x'));
+    rig.run(1600ms);
+    ASSERT_EQ(write.code(), "OK") << saves;
+  }
+}
+
 TEST(Hosts, OneThatIsNotYetVettedCannotAnswerACall) {
   Rig rig;
   rig.options.seeds = {"a:1"};

@@ -114,6 +114,10 @@ final class Link implements Connection.Listener {
   private int strikes;
   private int slowTicks;
   private long slowUntil;
+
+  /** It has been given up twice in a row, which is an outage, and says nothing of its speed. */
+  private boolean out;
+
   private long slowAnswerNanos;
   private long slowAnswerAt;
   private long nextProbe;
@@ -316,6 +320,7 @@ final class Link implements Connection.Listener {
     receiving();
     probes.received(response);
     strikes = 0;
+    out = false;
     heardAt = ports.nowNanos();
     if (response.getId() == 0) {
       notices.accept(response);
@@ -369,7 +374,9 @@ final class Link implements Connection.Listener {
 
   /** Giving up a busy host makes it redo every open call, and shake hands again. */
   private void noteSilence() {
-    if (silentTicks >= SILENT_TICKS - 1) {
+    if (out) {
+      slowTicks = 0;
+    } else if (silentTicks >= SILENT_TICKS - 1) {
       slowTicks = Math.max(silentTicks, slowTicks());
       slowUntil = ports.nowNanos() + SLOW_MEMORY_NANOS;
     }
@@ -404,6 +411,7 @@ final class Link implements Connection.Listener {
     }
     fresh.handTo(this);
     strikes = 0;
+    out = false;
     heardAt = ports.nowNanos();
     var renewals = new LinkedHashMap<>(attempts);
     renewals.values().removeIf(each -> each.renewal() == null || !fresh.send(each.renewal()));
@@ -537,6 +545,7 @@ final class Link implements Connection.Listener {
       strikes++;
       drop(Routed.class::isInstance, "it fell silent");
     } else {
+      out = strikes > 0;
       noteSilence();
       hangUp("it fell silent");
     }

@@ -128,6 +128,28 @@ class RedialTest {
   }
 
   @Test
+  void aPathThatFailsAgainSoonAfterAnOutageIsLeftAsQuicklyAsTheFirstTime() {
+    for (int outages = 0; outages < 3; outages++) {
+      rig.narrow.add("b:1");
+      assertThat(slowestOfSaves(20)).isBetween(1_000_000_000L, 1_500_000_000L);
+      rig.narrow.clear();
+      slowestOfSaves(16);
+    }
+  }
+
+  private long slowestOfSaves(int count) {
+    long slowest = 0;
+    for (int saves = 0; saves < count; saves++) {
+      rig.write(holding, "x".repeat(2_000));
+      long began = rig.nowNanos();
+      rig.next(WRITE).succeed();
+      slowest = Math.max(slowest, rig.nowNanos() - began);
+      rig.pass(500);
+    }
+    return slowest;
+  }
+
+  @Test
   void aHostThatHasStalledIsDialledOnlyOnceMoreAndNotAfterItAnswers() {
     var save = rig.write(holding, "x");
     Rig.Sent stalled = rig.next(WRITE);

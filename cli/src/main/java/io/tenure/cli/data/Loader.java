@@ -8,6 +8,7 @@ import io.tenure.host.api.CatalogRoutes.Outcome;
 import io.tenure.host.api.CatalogRoutes.Outcomes;
 import io.tenure.host.api.CatalogRoutes.Result;
 import io.tenure.host.api.CatalogRoutes.Saved;
+import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -165,12 +166,7 @@ final class Loader {
     var backoff = new Backoff();
     for (List<Saved> left = objects; !left.isEmpty(); ) {
       var body = new Batch(left);
-      List<Outcome> outcomes =
-          Backoff.retrying(
-                  () ->
-                      entrances.carry(
-                          className, null, host -> host.post(path, body, Outcomes.class)))
-              .outcomes();
+      List<Outcome> outcomes = post(entrances, body).outcomes();
       var again = new ArrayList<Saved>();
       for (int i = 0; i < left.size(); i++) {
         Outcome outcome = outcomes.get(i);
@@ -188,6 +184,21 @@ final class Loader {
     synchronized (this) {
       openLines.merge(
           firstLine, -objects.size(), (open, done) -> open + done == 0 ? null : open + done);
+    }
+  }
+
+  /** A batch that finds no room waits for as long as others get through. */
+  private Outcomes post(Entrances entrances, Batch body) {
+    while (true) {
+      Tally before = tally();
+      try {
+        return Backoff.retrying(
+            () -> entrances.carry(className, null, host -> host.post(path, body, Outcomes.class)));
+      } catch (CommandFailure failure) {
+        if (failure.code() != ErrorCode.OVERLOADED || tally().equals(before)) {
+          throw failure;
+        }
+      }
     }
   }
 
