@@ -23,14 +23,14 @@ class Start:
         self._post(f"{driver}-ready", rate)
 
     def decide(self, settle: int, start_in: int) -> None:
-        """On the first driver. The rate is one that nine drivers in ten would offer."""
+        """On the first driver. The rate is one that two in three would offer, as some are slow."""
         rates = sorted(self._await_drivers())
         began = time.time()
         while (short := self._short()) and time.time() < began + settle:
             time.sleep(2)
         decided = {
             "at": int(time.time()) + start_in,
-            "rate": rates[len(rates) // 10],
+            "rate": rates[len(rates) // 3],
             "settledS": round(time.time() - began),
             "stillShort": short,
         }
