@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.SeedPoll;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.NamedGroup;
@@ -123,7 +124,8 @@ final class Belonging {
       parts.held().adopt(offer);
     } else if (own.getGroup() != 0 && !consented) {
       parts.count("foreign_group_ignored");
-    } else if (names(offer) || parts.messenger().namedGroup().is(offer.getGroup())) {
+    } else if (Seats.everJoined(offer, parts.clusterId())
+        || parts.messenger().namedGroup().is(offer.getGroup())) {
       acceptor.learn(offer);
     } else if (parts.controller().leading()
         && !polling
@@ -131,10 +133,6 @@ final class Belonging {
       polling = true;
       seeds.take().whenDone(poll -> decide(offer, poll), never -> polling = false);
     }
-  }
-
-  private boolean names(Configuration offer) {
-    return offer.getSeatsList().stream().anyMatch(seat -> seat.getClusterId() == parts.clusterId());
   }
 
   private void decide(Configuration offer, SeedPoll.Result poll) {

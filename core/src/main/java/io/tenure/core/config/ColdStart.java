@@ -57,11 +57,13 @@ final class ColdStart {
   private final Rollbacks rollbacks;
   private final List<Runnable> listeners = new ArrayList<>();
   private Inquiry inquiry = new Inquiry();
+  private long leadingSinceNanos;
 
   ColdStart(Parts parts, HostLease lease, Rollbacks rollbacks) {
     this.parts = parts;
     this.lease = lease;
     this.rollbacks = rollbacks;
+    leadingSinceNanos = parts.nowNanos();
     parts.controller().onLeadership(this::begin);
     parts.controller().electorate().onEvidence(this::review);
     // A new voter has no evidence, and would thin out that which may yet suffice.
@@ -71,6 +73,11 @@ final class ColdStart {
   /** Told when this host leads, and has found the disks to be the latest. */
   void onOpen(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** On the leader: when it took office. An earlier one may have given leases until then. */
+  long leadingSinceNanos() {
+    return leadingSinceNanos;
   }
 
   boolean isOpen() {
@@ -93,13 +100,10 @@ final class ColdStart {
   Async<Done> checked() {
     long patience = lease.disks().clusterWaits() ? 0 : patienceNanos() + RETRY_NANOS;
     return Delays.until(parts.scheduler(), patience, this::isChecked)
-        .map(
-            checked -> {
-              if (!checked) {
-                throw new Refusal(ErrorCode.UNAVAILABLE, lease.whyInactive(), 1_000);
-              }
-              return Done.DONE;
-            });
+        .require(
+            checked -> checked,
+            () -> new Refusal(ErrorCode.UNAVAILABLE, lease.whyInactive(), 1_000))
+        .map(_ -> Done.DONE);
   }
 
   /** A host that has been out of touch may have another leader by now, with other disks. */
@@ -111,6 +115,7 @@ final class ColdStart {
     Inquiry last = inquiry;
     var next = new Inquiry();
     inquiry = next;
+    leadingSinceNanos = parts.nowNanos();
     last.settled.refuse(new Refusal(ErrorCode.UNAVAILABLE, "the leader has changed", 100));
     review();
     ask(next);
@@ -123,7 +128,8 @@ final class ColdStart {
     Witnesses witnesses = Witnesses.of(parts);
     Async<Done> due = Delays.after(parts.scheduler(), patienceNanos());
     // A joined cluster of 0.4.1 is believed, as its own release believes it.
-    var answered = witnesses.ask(rollbacks, asking.vouching, !witnesses.areSpares());
+    var answered =
+        witnesses.ask(rollbacks, asking.vouching, !witnesses.areSpares()).map(_ -> Done.DONE);
     Async.first(1, List.of(answered, due))
         .always(
             () -> {

@@ -2,15 +2,13 @@ package io.tenure.core.config;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.rpc.SharedRuns;
 import io.tenure.core.wire.HostLeaseReply;
-import io.tenure.core.wire.HostLeaseRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks answers such as "not joined" and "no such class", which no client repeats. A host that is
@@ -22,19 +20,17 @@ final class Denials {
   private static final long ASK_NANOS = SECONDS.toNanos(1);
 
   private final Parts parts;
-  private final Contacts contacts;
   private final HostLease lease;
   private final GroupSurveyor surveyor;
-  private boolean asking;
 
-  /** Shared by the questions that came while the leader was being asked about earlier ones. */
-  private @Nullable Async<Long> next;
+  /** The later of this host's version and the one that its controller has after the question. */
+  private final SharedRuns<Long> latest;
 
-  Denials(Parts parts, Contacts contacts, HostLease lease, GroupSurveyor surveyor) {
+  Denials(Parts parts, HostLease lease, GroupSurveyor surveyor) {
     this.surveyor = surveyor;
     this.parts = parts;
-    this.contacts = contacts;
     this.lease = lease;
+    latest = new SharedRuns<>(parts.scheduler(), () -> 0, () -> ask().then(this::confirmWithGroup));
   }
 
   void confirm(Refusal refusal, Consumer<Refusal> send) {
@@ -42,7 +38,8 @@ final class Denials {
       send.accept(refusal);
       return;
     }
-    latest()
+    latest
+        .join()
         .whenDone(
             version -> send.accept(stands(refusal, version) ? refusal : unsure(refusal)),
             silence -> send.accept(unsure(refusal)));
@@ -62,42 +59,15 @@ final class Denials {
         200);
   }
 
-  /** The later of this host's version and the one that its controller has after this call. */
-  private Async<Long> latest() {
-    Async<Long> shared = next == null ? new Async<>() : next;
-    next = shared;
-    askIfDue();
-    return shared;
-  }
-
-  private void askIfDue() {
-    Async<Long> waiting = next;
-    if (asking || waiting == null) {
-      return;
-    }
-    next = null;
-    asking = true;
-    ask().then(this::confirmWithGroup).forwardTo(waiting);
-    waiting.always(
-        () -> {
-          asking = false;
-          askIfDue();
-        });
-  }
-
   private Async<Long> confirmWithGroup(long version) {
     if (lease.seat() == null) {
       return Async.of(version);
     }
     return surveyor
         .holdsLatest()
-        .map(
-            latest -> {
-              if (!latest) {
-                throw new Refusal(ErrorCode.UNAVAILABLE, "there may be a later version");
-              }
-              return Math.max(version, parts.held().version());
-            });
+        .require(
+            sure -> sure, () -> new Refusal(ErrorCode.UNAVAILABLE, "there may be a later version"))
+        .map(_ -> Math.max(version, parts.held().version()));
   }
 
   private Async<Long> ask() {
@@ -105,14 +75,9 @@ final class Denials {
     if (leader == null) {
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "there is no leader"));
     }
-    var request =
-        HostLeaseRequest.newBuilder()
-            .setVersion(parts.held().version())
-            .setOutlookRevision(contacts.outlookRevision())
-            .build();
     return parts
         .messenger()
-        .call(leader, request, HostLeaseReply.class, ASK_NANOS)
+        .call(leader, lease.request(), HostLeaseReply.class, ASK_NANOS)
         .map(reply -> Math.max(reply.getNeedsVersion(), parts.held().version()));
   }
 }

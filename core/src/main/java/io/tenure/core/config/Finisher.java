@@ -133,11 +133,9 @@ final class Finisher {
     if (decider == parts.clusterId()) {
       return Async.of(true);
     }
-    var probe =
-        VoteCommand.newBuilder().setTo(decider).setAccept(ConfigVote.newBuilder().setValue(blank));
+    var probe = VoteCommand.newBuilder().setAccept(ConfigVote.newBuilder().setValue(blank));
     return parts
-        .calls()
-        .call(decider, probe.build(), VoteAnswer.class)
+        .vote(decider, probe)
         .map(
             answer -> {
               boolean left = answer.getOutcome() == VoteAnswer.Outcome.OTHER_GROUP;

@@ -3,6 +3,7 @@ package io.tenure.core.config;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -12,7 +13,6 @@ import io.tenure.core.wire.BlankClusters;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.FoundingInquiry;
-import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
@@ -54,7 +54,7 @@ final class Founding {
   /** The clusters that the founding leads to. It binds none, and is refused if it has no chance. */
   Async<Set<Long>> reach(Configuration first) {
     var named = new TreeSet<>(Set.of(parts.clusterId()));
-    first.getSeatsList().stream().map(Seat::getClusterId).forEach(named::add);
+    named.addAll(Seats.clusters(first.getSeatsList()));
     return explore(named, new TreeSet<>());
   }
 
@@ -78,13 +78,8 @@ final class Founding {
   Async<Done> confirm(Configuration blank, Set<Long> clusters) {
     return bind(blank, clusters)
         .then(_ -> explore(clusters, new TreeSet<>()))
-        .map(
-            found -> {
-              if (!clusters.containsAll(found)) {
-                throw tryAgain("a cluster has turned up meanwhile");
-              }
-              return Done.DONE;
-            });
+        .require(clusters::containsAll, () -> tryAgain("a cluster has turned up meanwhile"))
+        .map(_ -> Done.DONE);
   }
 
   /** Inquires at these clusters, and at all that their seeds lead to. Gives every one asked. */
@@ -93,7 +88,7 @@ final class Founding {
     if (fresh.isEmpty()) {
       return Async.of(asked);
     }
-    return Async.all(fresh.stream().map(this::inquire).toList())
+    return Async.each(fresh, this::inquire)
         .then(
             all -> explore(all.stream().flatMap(one -> one.getIdsList().stream()).toList(), asked));
   }
@@ -112,16 +107,14 @@ final class Founding {
               throw switch (why.code()) {
                 case CONFLICT, UNAVAILABLE ->
                     new Refusal(why.code(), at + "says: " + why.reason(), 1_000);
-                default -> tryAgain(at + "must answer, and run 0.3.1 or later: " + why.reason());
+                default -> tryAgain(at + "must answer: " + why.reason());
               };
             });
   }
 
   private Async<Done> consent(long cluster, Configuration blank, int waits) {
-    var learn = VoteCommand.newBuilder().setTo(cluster).setLearn(blank).build();
     return parts
-        .calls()
-        .call(cluster, learn, VoteAnswer.class)
+        .vote(cluster, VoteCommand.newBuilder().setLearn(blank))
         .handle(
             answer -> {
               if (answer.getVersion() > 0) {

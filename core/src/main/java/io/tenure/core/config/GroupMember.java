@@ -35,8 +35,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part in the group: gossip, the vote and the leases, put together. */
-public final class GroupMember implements Group {
+/**
+ * One host's part in the group: gossip, the vote and the leases, put together. Other threads read
+ * its {@link GroupView}, which explains the questions that both answer.
+ */
+public final class GroupMember {
   private final Parts parts;
   private final Knowledge knowledge;
   private final GroupRelease release;
@@ -63,7 +66,6 @@ public final class GroupMember implements Group {
   private final Operator operator;
   private GroupView.Held held;
   private Reach reach;
-  private Release reached = Release.V0_2;
   private long reachFrom;
 
   /** The seeds are addresses of hosts in any cluster. */
@@ -75,7 +77,7 @@ public final class GroupMember implements Group {
       Roster roster,
       List<Address> seedAddresses) {
     knowledge = new Knowledge(ports, messenger);
-    release = new GroupRelease(knowledge);
+    release = new GroupRelease(knowledge, ports.release());
     messenger.route(Bypasses.ofControl(ports, messenger, controller));
     headway = new Headway(ports.scheduler(), knowledge);
     contacts = new Contacts(ports.scheduler(), messenger, knowledge.cards());
@@ -87,7 +89,9 @@ public final class GroupMember implements Group {
         new Envoy(ports, settings, controller, roster, knowledge, contacts, calls, gossip, seeds);
     controller.vouchFor(seed -> knowledge.cards().groupOnceAt(seed, controller.clusterId()));
 
-    parts = new Parts(ports, settings, messenger, controller, knowledge, gossip, calls);
+    parts =
+        new Parts(
+            ports, settings, messenger, controller, roster, knowledge, contacts, gossip, calls);
     acceptor = new VersionAcceptor(parts);
     protections = new Protections(parts, acceptor);
     otherEras = new OtherEras(parts);
@@ -95,7 +99,7 @@ public final class GroupMember implements Group {
     var proposer = new VersionProposer(parts, acceptor);
     rollbacks = new Rollbacks(parts, acceptor);
     var gathered = new GatheredLeases(parts);
-    lease = new HostLease(parts, roster, acceptor, contacts, rollbacks, gathered);
+    lease = new HostLease(parts, acceptor, rollbacks, gathered);
     coldStart = new ColdStart(parts, lease, rollbacks);
     word = new OperatorsWord(parts, lease, rollbacks, coldStart);
     acceptor.serve(coldStart::checked);
@@ -104,19 +108,17 @@ public final class GroupMember implements Group {
     partings = new PartingLeases(parts, acceptor, lease, coldStart);
     lapsed = new LapsedStanding(parts, acceptor, otherEras, coldStart);
     grantor =
-        new LeaseGrantor(
-            parts, roster, acceptor, standing.lease(), partings, lapsed, envoy, coldStart);
+        new LeaseGrantor(parts, acceptor, standing.lease(), partings, lapsed, envoy, coldStart);
     gathered.serve(grantor::renewAll);
     settlement = new Settlement(parts, acceptor, grantor);
-    surveyor =
-        new GroupSurveyor(parts, roster, contacts, acceptor, grantor, standing.lease(), coldStart);
-    var orphans = new OrphanedVotes(parts, roster, acceptor, proposer, surveyor);
+    surveyor = new GroupSurveyor(parts, acceptor, grantor, standing.lease(), coldStart);
+    var orphans = new OrphanedVotes(parts, acceptor, proposer, surveyor);
     relearning = new Relearning(parts, acceptor, otherEras, orphans);
-    denials = new Denials(parts, contacts, lease, surveyor);
+    denials = new Denials(parts, lease, surveyor);
     var poll = new SeedPoll(messenger, controller, roster, knowledge, gossip, seedAddresses);
     operator =
         new Operator(parts, surveyor, settlement, proposer, new Belonging(parts, acceptor, poll));
-    held = freezeHeld();
+    held = GroupView.Held.of(knowledge);
     reach = freezeReach();
   }
 
@@ -127,7 +129,7 @@ public final class GroupMember implements Group {
     }
     return new GroupView(
         parts.ports().self().cluster(),
-        reached(),
+        release.least(),
         held,
         seat(),
         lease.deadlines(),
@@ -146,33 +148,19 @@ public final class GroupMember implements Group {
         .held()
         .onChange(
             () -> {
-              reached = Release.V0_2;
-              held = freezeHeld();
+              held = GroupView.Held.of(knowledge);
               reachChanged.run();
             });
     knowledge.onNews(
         news -> {
           if (news.getFactsCount() > 0) {
-            held = freezeHeld();
+            held = GroupView.Held.of(knowledge);
           }
           reachChanged.run();
         });
     contacts.onChange(reachChanged);
     // Which is also often enough for a shunned contact to be tried again.
     lease.onRenewal(reachChanged);
-  }
-
-  /** Within one configuration it never falls, so the search ends at this host's own. */
-  private Release reached() {
-    if (!reached.atLeast(parts.ports().release())) {
-      reached = release.least();
-    }
-    return reached;
-  }
-
-  private GroupView.Held freezeHeld() {
-    return new GroupView.Held(
-        configuration(), knowledge.facts().copy(), knowledge.held().heldSinceNanos());
   }
 
   private Reach freezeReach() {
@@ -230,12 +218,11 @@ public final class GroupMember implements Group {
     return settlement.settled();
   }
 
-  @Override
   public Configuration configuration() {
     return knowledge.held().get();
   }
 
-  @Override
+  /** Called after the configuration, or the set of finished lists, changes. */
   public void onChange(Runnable listener) {
     knowledge.held().onChange(listener);
     knowledge.onNews(
@@ -246,141 +233,142 @@ public final class GroupMember implements Group {
         });
   }
 
-  @Override
+  /** Completes once this host has synced the version, or is refused after a short while. */
   public Async<Done> catchUp(long version) {
     return acceptor.catchUp(version);
   }
 
-  @Override
+  /** Whether the joined clusters, asked now, show that no later version has been made. */
   public Async<Boolean> isLatest(long version) {
     return surveyor.holdsLatest().map(latest -> latest && parts.held().version() == version);
   }
 
-  @Override
+  /**
+   * Passes a refusal on, at once unless it {@link Refusal#restsOn} a version. That one is passed on
+   * only if the cluster's controller, asked now, has no later version; else {@code UNAVAILABLE} is.
+   */
   public void confirm(Refusal refusal, Consumer<Refusal> send) {
     denials.confirm(refusal, send);
   }
 
-  @Override
+  /**
+   * On the controller's leader: the tables that this cluster can save in, with these classes
+   * applied.
+   */
   public void reportSavingTables(Function<List<ObjectClass>, Async<List<Integer>>> tables) {
     surveyor.reportSavingTables(tables);
   }
 
-  @Override
+  /** On the controller's leader: the tables with a shard that is lost, and not yet given up. */
   public void reportLostTables(Supplier<List<Integer>> tables) {
     surveyor.reportLostTables(tables);
   }
 
-  @Override
   public long heldForNanos(long version) {
     return knowledge.held().heldForNanos(version);
   }
 
-  @Override
   public Release leastRelease() {
     return release.least();
   }
 
-  @Override
   public @Nullable Seat seat() {
     return lease.seat();
   }
 
-  @Override
+  /** Whether this host may grant: its cluster is joined, and its lease and the standing hold. */
   public boolean active() {
     return lease.active();
   }
 
-  @Override
+  /** Completes once there is no such doubt, or is soon refused with it. */
   public Async<Done> disksChecked() {
     return coldStart.checked();
   }
 
-  @Override
+  /**
+   * Why this host cannot be sure that its cluster's disks are the latest, as a clause; null if it
+   * is. Until then its records and sessions may be old ones.
+   */
   public @Nullable String doubtAboutDisks() {
     return lease.disks().doubt();
   }
 
-  @Override
   public String whyInactive() {
     return view().whyInactive(parts.nowNanos());
   }
 
-  @Override
+  /** How much standing this host can vouch for on behalf of a seat; 0 if none. */
   public long standingLeftNanos(int seat) {
     return lease.standingLeftNanos(seat);
   }
 
-  @Override
+  /** The same for its owners, who have longer if the seat was retired while it answered. */
   public long owningLeftNanos(int seat) {
     return lease.owningLeftNanos(seat);
   }
 
-  @Override
   public boolean hasParted(int seat) {
     return lease.hasParted(seat);
   }
 
-  @Override
+  /** The classes whose owners need standing, for a lease to list. */
   public List<ObjectClass> standingClasses() {
     return protections.classes();
   }
 
-  @Override
+  /** Until the isolation limit past the last standing; 0 while the disks are in doubt. */
   public long savingLeftNanos() {
     return lease.savingLeftNanos();
   }
 
-  @Override
   public boolean maySave() {
     return lease.deadlines().maySave(parts.nowNanos());
   }
 
-  @Override
   public @Nullable Address contact(Seat seat) {
     return seat.getClusterId() == parts.clusterId()
         ? parts.ports().self().address()
         : contacts.forTraffic(seat.getClusterId());
   }
 
-  @Override
+  /**
+   * Calls any host of the seat's cluster, and more if that is slow, so it must be safe to repeat.
+   */
   public <R extends Message> Async<R> call(
       Seat seat, Message request, Class<R> reply, long timeoutNanos) {
     return parts.calls().ask(seat.getClusterId(), request, reply, timeoutNanos);
   }
 
-  @Override
+  /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
   public void contacted(Seat seat, Address contact, boolean answered) {
     contacts.contacted(seat.getClusterId(), contact, answered);
   }
 
-  @Override
   public boolean seemsDark(Seat seat) {
     return contacts.seemsDark(seat.getClusterId());
   }
 
-  @Override
   public long roundTripNanos(Seat seat) {
     return MICROSECONDS.toNanos(
         knowledge.cards().roundTripMicros(parts.clusterId(), seat.getClusterId()));
   }
 
-  @Override
+  /** Spreads the facts to every host, where each lasts until the configuration drops its list. */
   public void announce(List<Drained> facts) {
     parts.gossip().publish(knowledge.news().addAllFacts(facts).build());
   }
 
-  @Override
+  /** On the controller's leader: tells every host that this cluster's handover is getting on. */
   public void announceHeadway() {
     envoy.noteHeadway();
   }
 
-  @Override
+  /** Says that the archive has every change of this cluster, which was retired by that version. */
   public void announceArchived(long version) {
     envoy.noteArchived(version);
   }
 
-  @Override
   public boolean finished(ListChain chain, KeeperList list) {
     return knowledge.facts().finished(chain, list);
   }

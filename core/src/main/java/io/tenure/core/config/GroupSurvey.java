@@ -2,7 +2,7 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.config.change.Surroundings;
-import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.gossip.Cards;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
@@ -18,17 +18,26 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The group as one host found it just now.
+ * The group as one host found it just now. Immutable, so that another thread may plan by it.
  *
  * @param replies by cluster id; a dark cluster has none
  * @param caughtUp false while the host's version may be that of a disk that was rolled back
  */
-record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean caughtUp)
+record GroupSurvey(
+    GroupView.Held held,
+    Cards cards,
+    long atNanos,
+    Map<Long, SurveyReply> replies,
+    boolean caughtUp)
     implements Surroundings {
+  Configuration configuration() {
+    return held.configuration();
+  }
+
   @Override
   public long identify(String cluster) {
     List<Long> known =
-        knowledge.cards().all().stream()
+        cards.all().stream()
             .filter(card -> card.getName().equals(cluster))
             .map(ClusterCard::getId)
             .toList();
@@ -36,7 +45,7 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
     if (known.isEmpty()) {
       // A group that is starting up finds its clusters in a moment; in an old one it is a slip.
       throw new Refusal(
-          knowledge.held().version() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID,
+          configuration().getVersion() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID,
           ("no cluster named %s is known here, only %s; run 'tenure cluster init' in it, and give"
                   + " one of its hosts a --join address in this group")
               .formatted(cluster, knownNames()));
@@ -76,7 +85,7 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
    * forgotten in a power cut, its lists would wait for it to sweep again.
    */
   boolean isReleasedForGood(long cluster) {
-    List<Seat> joined = Seats.joined(knowledge.held().get());
+    List<Seat> joined = Seats.joined(configuration());
     long sure =
         joined.stream()
             .filter(seat -> hasReleased(replies.get(seat.getClusterId()), cluster))
@@ -86,7 +95,7 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
 
   private boolean hasReleased(@Nullable SurveyReply reply, long cluster) {
     return reply != null
-        && reply.getVersion() == knowledge.held().version()
+        && reply.getVersion() == configuration().getVersion()
         && !reply.getEvidence().getNeededList().contains(cluster);
   }
 
@@ -97,23 +106,22 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
 
   @Override
   public long roundTripMicros(long one, long other) {
-    return knowledge.cards().roundTripMicros(one, other);
+    return cards.roundTripMicros(one, other);
   }
 
   @Override
   public boolean isUpgraded() {
-    return GroupRelease.leastOf(Seats.joined(knowledge.held().get()).stream(), knowledge)
-        .atLeast(Release.V0_3);
+    return cards.leastRelease(Seats.clusters(Seats.joined(configuration()))).atLeast(Release.V0_3);
   }
 
   @Override
   public Release release(long cluster) {
-    return knowledge.cards().release(cluster);
+    return cards.release(cluster);
   }
 
   @Override
   public boolean mayHaveForgottenVersions() {
-    List<Seat> joined = Seats.joined(knowledge.held().get());
+    List<Seat> joined = Seats.joined(configuration());
     long remember =
         joined.stream()
             .map(seat -> replies.get(seat.getClusterId()))
@@ -125,22 +133,22 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
 
   @Override
   public boolean finished(ListChain chain, KeeperList list) {
-    return knowledge.facts().finished(chain, list);
+    return held.facts().finished(chain, list);
   }
 
   @Override
   public boolean needsHolder(ListChain chain, KeeperList list) {
-    return knowledge.facts().needsHolder(chain, list);
+    return held.facts().needsHolder(chain, list);
   }
 
   @Override
   public long heldForNanos(long version) {
-    return knowledge.held().heldForNanos(version);
+    return held.forNanos(version, atNanos);
   }
 
   /** Who may still be active with a version before this host's: hosts, or else whole clusters. */
   List<String> lagging() {
-    Configuration configuration = knowledge.held().get();
+    Configuration configuration = configuration();
     var lagging = new ArrayList<String>();
     for (Seat seat : Seats.joinedIn(configuration, configuration.getVersion() - 1)) {
       String cluster = seat.getCluster();
@@ -160,6 +168,6 @@ record GroupSurvey(Knowledge knowledge, Map<Long, SurveyReply> replies, boolean 
   }
 
   private List<String> knownNames() {
-    return knowledge.cards().all().stream().map(ClusterCard::getName).distinct().sorted().toList();
+    return cards.all().stream().map(ClusterCard::getName).distinct().sorted().toList();
   }
 }

@@ -1,11 +1,12 @@
 package io.tenure.core.config;
 
+import io.tenure.core.config.GroupView.Held;
 import io.tenure.core.config.change.DrainedFacts;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
-import io.tenure.core.gossip.Contacts;
+import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -32,11 +33,10 @@ final class GroupSurveyor {
   private static final int NAMED_HOSTS = 20;
 
   private final Parts parts;
-  private final Roster roster;
-  private final Contacts contacts;
+
   private final VersionAcceptor acceptor;
   private final LeaseGrantor grantor;
-  private final SeatLease standing;
+  private final SeatLeases standing;
   private final ColdStart coldStart;
 
   /** A disk may have been rolled back or wiped, so a process starts out unsure of its version. */
@@ -51,15 +51,11 @@ final class GroupSurveyor {
 
   GroupSurveyor(
       Parts parts,
-      Roster roster,
-      Contacts contacts,
       VersionAcceptor acceptor,
       LeaseGrantor grantor,
-      SeatLease standing,
+      SeatLeases standing,
       ColdStart coldStart) {
     this.parts = parts;
-    this.roster = roster;
-    this.contacts = contacts;
     this.acceptor = acceptor;
     this.grantor = grantor;
     this.standing = standing;
@@ -84,10 +80,9 @@ final class GroupSurveyor {
   }
 
   private Set<Long> worthAsking(List<String> named) {
-    var asked = new TreeSet<Long>();
-    Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).forEach(asked::add);
+    var asked = new TreeSet<>(Seats.clusters(Seats.joined(parts.held().get())));
     for (ClusterCard card : parts.knowledge().cards().all()) {
-      if (named.contains(card.getName()) || !contacts.seemsDark(card.getId())) {
+      if (named.contains(card.getName()) || !parts.contacts().seemsDark(card.getId())) {
         asked.add(card.getId());
       }
     }
@@ -158,13 +153,18 @@ final class GroupSurveyor {
 
   private Async<GroupSurvey> askAll(Set<Long> asked, SurveyRequest.Builder request) {
     Map<Long, SurveyReply> replies = new TreeMap<>();
-    return Async.all(
-            asked.stream().map(cluster -> ask(request.setTo(cluster).build(), replies)).toList())
+    return Async.each(asked, cluster -> ask(request.setTo(cluster).build(), replies))
         .then(all -> catchUp(replies))
         .map(
             done -> {
               caughtUp |= showNothingLater(replies);
-              return new GroupSurvey(parts.knowledge(), new TreeMap<>(replies), caughtUp);
+              Knowledge known = parts.knowledge();
+              return new GroupSurvey(
+                  Held.of(known),
+                  known.cards().copy(),
+                  parts.nowNanos(),
+                  new TreeMap<>(replies),
+                  caughtUp);
             });
   }
 
@@ -174,7 +174,7 @@ final class GroupSurveyor {
     List<Long> voters =
         version == 0
             ? List.of(parts.clusterId())
-            : Seats.joined(parts.held().get()).stream().map(Seat::getClusterId).toList();
+            : Seats.clusters(Seats.joined(parts.held().get()));
     List<SurveyReply> agreeing =
         voters.stream()
             .map(replies::get)
@@ -202,7 +202,7 @@ final class GroupSurveyor {
 
   private Async<Done> catchUp(Map<Long, SurveyReply> replies) {
     long latest = replies.values().stream().mapToLong(SurveyReply::getVersion).max().orElse(0);
-    return acceptor.catchUp(latest).recover(behind -> Async.DONE);
+    return acceptor.catchUp(latest).orElse(Done.DONE);
   }
 
   private Async<SurveyReply> answer(SurveyRequest request) {
@@ -218,7 +218,7 @@ final class GroupSurveyor {
     Configuration configuration = acceptor.configuration();
     long version = configuration.getVersion();
     List<String> lagging = grantor.lagging(version);
-    List<Roster.Host> hosts = roster.hosts();
+    List<Roster.Host> hosts = parts.roster().hosts();
     var news = parts.knowledge().news().setSettled(parts.knowledge().settled());
     ClusterCard card = parts.knowledge().cards().get(parts.clusterId());
     if (card != null) {
@@ -237,7 +237,7 @@ final class GroupSurveyor {
         .addAllHeard(
             parts.knowledge().cards().all().stream()
                 .map(ClusterCard::getId)
-                .filter(id -> !contacts.seemsDark(id))
+                .filter(id -> !parts.contacts().seemsDark(id))
                 .toList())
         .setMayHaveForgotten(mayHaveForgotten(configuration))
         .setHoldsVote(acceptor.state().hasVote())

@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.DrainedFacts;
+import io.tenure.core.gossip.Knowledge;
 import io.tenure.core.gossip.Reach;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
@@ -14,44 +15,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * The group as one host knew it at one moment, and what that host may do in it. Immutable: leases
  * are deadlines, so a view that is late allows less, and never more.
+ *
+ * @param cluster this one's name
+ * @param seat this cluster's, or null while the configuration does not join it
  */
-public final class GroupView {
+public record GroupView(
+    String cluster,
+    Release release,
+    Held held,
+    @Nullable Seat seat,
+    LeaseDeadlines leases,
+    Map<Integer, Long> protectionKnownNanos,
+    Reach reach) {
   /**
    * What changes only with the configuration, or with news of finished lists.
    *
    * @param heldSinceNanos by version
    */
   record Held(
-      Configuration configuration, DrainedFacts facts, NavigableMap<Long, Long> heldSinceNanos) {}
+      Configuration configuration, DrainedFacts facts, NavigableMap<Long, Long> heldSinceNanos) {
+    static Held of(Knowledge known) {
+      return new Held(known.held().get(), known.facts().copy(), known.held().heldSinceNanos());
+    }
 
-  private final String cluster;
-  private final Release release;
-  private final Held held;
-  private final @Nullable Seat seat;
-  private final LeaseDeadlines leases;
-  private final Map<Integer, Long> protectionKnownNanos;
-  private final Reach reach;
-
-  GroupView(
-      String cluster,
-      Release release,
-      Held held,
-      @Nullable Seat seat,
-      LeaseDeadlines leases,
-      Map<Integer, Long> protectionKnownNanos,
-      Reach reach) {
-    this.cluster = cluster;
-    this.release = release;
-    this.held = held;
-    this.seat = seat;
-    this.leases = leases;
-    this.protectionKnownNanos = protectionKnownNanos;
-    this.reach = reach;
-  }
-
-  /** This cluster's name. */
-  public String cluster() {
-    return cluster;
+    long forNanos(long version, long nowNanos) {
+      Map.Entry<Long, Long> since = heldSinceNanos.ceilingEntry(version);
+      return since == null ? -1 : nowNanos - since.getValue();
+    }
   }
 
   /** The latest that this host has synced; version 0 and empty before the first. */
@@ -59,17 +49,19 @@ public final class GroupView {
     return held.configuration();
   }
 
-  /** This cluster's seat, or null while the configuration does not join it. */
-  public @Nullable Seat seat() {
-    return seat;
-  }
-
-  /** See {@link Group#groupRuns}. */
+  /**
+   * Whether every host runs that release or a later one, in each cluster that is joined or still
+   * has records to hand over. An older cluster cannot be added after that. Hosts learn it by
+   * gossip, so read what is new regardless; only send it or store it if this is true.
+   */
   public boolean runs(Release least) {
     return release.atLeast(least);
   }
 
-  /** See {@link Group#finished}. */
+  /**
+   * Whether a superseded list is known to be finished: drained by its holder or by all of its
+   * standbys, or for the directory by a majority, or covered by a fact about a later list.
+   */
   public boolean finished(ListChain chain, KeeperList list) {
     return held.facts().finished(chain, list);
   }
@@ -82,8 +74,7 @@ public final class GroupView {
 
   /** For how long this process has had that version or a later one; negative if it has not. */
   public long heldForNanos(long version, long nowNanos) {
-    Map.Entry<Long, Long> since = held.heldSinceNanos().ceilingEntry(version);
-    return since == null ? -1 : nowNanos - since.getValue();
+    return held.forNanos(version, nowNanos);
   }
 
   /** Whether this host may grant: its cluster is joined, and its lease and the standing hold. */
@@ -104,7 +95,7 @@ public final class GroupView {
     return leases.maySave(nowNanos);
   }
 
-  /** See {@link Group#doubtAboutDisks}. */
+  /** See {@link GroupMember#doubtAboutDisks}. */
   public @Nullable String doubtAboutDisks() {
     return leases.doubt();
   }
@@ -118,9 +109,5 @@ public final class GroupView {
   public boolean ownersNeedStanding(int table, long nowNanos) {
     Long from = protectionKnownNanos.get(table);
     return from != null && nowNanos - from >= 0;
-  }
-
-  public Reach reach() {
-    return reach;
   }
 }

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.config.change.Parting;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.controller.Roster;
-import io.tenure.core.gossip.Contacts;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -38,18 +36,12 @@ final class HostLease {
 
   private final Parts parts;
   private final VersionAcceptor acceptor;
-  private final Contacts contacts;
   private final GatheredLeases gathered;
   private final long leaseNanos;
   private final long periodNanos;
   private final LeaseDelay delay = new LeaseDelay();
-  private final SeatLease standing = new SeatLease();
-
-  /** The same, or as another host knows it. That is enough for owners, but not for granting. */
-  private final SeatLeases ownersStanding = new SeatLeases();
-
-  /** What the owners have after it, if the seat was retired while it answered. */
-  private final SeatLeases parting = new SeatLeases();
+  private final SeatLeases standing = new SeatLeases();
+  private final OwnersLeases owners = new OwnersLeases();
 
   private final Set<Integer> partedSeats = new HashSet<>();
   private final PastStanding pastStanding;
@@ -69,28 +61,14 @@ final class HostLease {
   private long endNanos;
   private Runnable listener = () -> {};
 
-  HostLease(
-      Parts parts,
-      Roster roster,
-      VersionAcceptor acceptor,
-      Contacts contacts,
-      Rollbacks rollbacks,
-      GatheredLeases gathered) {
+  HostLease(Parts parts, VersionAcceptor acceptor, Rollbacks rollbacks, GatheredLeases gathered) {
     this.gathered = gathered;
     this.parts = parts;
     this.acceptor = acceptor;
-    this.contacts = contacts;
     disks = new DiskConfirmation(parts);
     pastStanding =
         new PastStanding(
-            parts,
-            roster,
-            rollbacks,
-            ownersStanding,
-            parting,
-            partedSeats::contains,
-            disks,
-            () -> listener.run());
+            parts, rollbacks, owners, partedSeats::contains, disks, () -> listener.run());
     leaseNanos = parts.settings().hostLease().toNanos();
     periodNanos = leaseNanos / Timings.RENEWALS_PER_LEASE;
     endNanos = parts.nowNanos();
@@ -139,8 +117,11 @@ final class HostLease {
   }
 
   long owningLeftNanos(int seat) {
-    long now = parts.nowNanos();
-    return Math.max(ownersStanding.leftNanos(seat, now), parting.leftNanos(seat, now));
+    return owners.leftNanos(seat, parts.nowNanos());
+  }
+
+  OwnersLeases owners() {
+    return owners;
   }
 
   boolean hasParted(int seat) {
@@ -154,30 +135,15 @@ final class HostLease {
       return 0;
     }
     Duration extra = Parting.extraTime(Seats.byId(held, seat), parts.settings());
-    return ownersStanding.of(seat).leftWithGraceNanos(extra.toNanos(), parts.nowNanos());
-  }
-
-  /** Of a seat that this host knows to have had standing. */
-  HostLeaseReply.Parting passOn(int seat, long leftNanos) {
-    return HostLeaseReply.Parting.newBuilder()
-        .setSeat(seat)
-        .setLeftNanos(leftNanos)
-        .setStandingOverForNanos(ownersStanding.of(seat).overForNanos(parts.nowNanos()))
-        .build();
-  }
-
-  void adopt(HostLeaseReply.Parting given, long askedNanos) {
-    parting.extend(given.getSeat(), askedNanos + given.getLeftNanos());
-    ownersStanding.extend(given.getSeat(), askedNanos - given.getStandingOverForNanos());
+    return owners.standing().leftNanos(seat, extra.toNanos(), parts.nowNanos());
   }
 
   long savingLeftNanos() {
     if (!vouchesForDisks()) {
       return 0;
     }
-    return ownersStanding
-        .latest()
-        .leftWithGraceNanos(parts.settings().isolationLimit().toNanos(), parts.nowNanos());
+    long limitNanos = parts.settings().isolationLimit().toNanos();
+    return owners.standing().leftNanos(owners.standing().latest(), limitNanos, parts.nowNanos());
   }
 
   /** Told when the {@link #deadlines} may have moved. */
@@ -193,8 +159,8 @@ final class HostLease {
     long sessionsLeft = endNanos + parts.settings().sessionTtl().toNanos() - now;
     return new LeaseDeadlines(
         endNanos,
-        standing.seat(),
-        now + standingLeftNanos(standing.seat()),
+        standing.latest(),
+        now + standingLeftNanos(standing.latest()),
         now + Math.min(savingLeftNanos(), sessionsLeft),
         disks.doubt(),
         Set.copyOf(partedSeats));
@@ -234,17 +200,19 @@ final class HostLease {
       // Its own lease waits for a verdict, which voters of 0.4.1 can help only this way.
       pastStanding.learn();
     }
-    long version = parts.held().version();
-    var request =
-        HostLeaseRequest.newBuilder()
-            .setVersion(version)
-            .setOutlookRevision(contacts.outlookRevision())
-            .build();
+    HostLeaseRequest request = request();
     Async<HostLeaseReply> answer = wentWell ? gathered.ask(request) : null;
     if (answer == null) {
       answer = parts.messenger().call(leader, request, HostLeaseReply.class, leaseNanos);
     }
-    answer.whenDone(reply -> answered(reply, sent, version), retriedAnyway -> {});
+    answer.whenDone(reply -> answered(reply, sent, request.getVersion()), retriedAnyway -> {});
+  }
+
+  HostLeaseRequest request() {
+    return HostLeaseRequest.newBuilder()
+        .setVersion(parts.held().version())
+        .setOutlookRevision(parts.contacts().outlookRevision())
+        .build();
   }
 
   private void answered(HostLeaseReply reply, long sentNanos, long version) {
@@ -252,7 +220,7 @@ final class HostLease {
     delay.add(answeredNanos - sentNanos);
     parts.messenger().allowDelay(delay.allowanceNanos());
     if (reply.hasOutlook()) {
-      contacts.adopt(reply.getOutlook());
+      parts.contacts().adopt(reply.getOutlook());
     }
     if (reply.getNeedsVersion() != 0) {
       wentWell = false;
@@ -262,9 +230,9 @@ final class HostLease {
     if (reply.getStandingLeftNanos() > 0) {
       long end = sentNanos + reply.getStandingLeftNanos();
       standing.extend(reply.getSeat(), end);
-      ownersStanding.extend(reply.getSeat(), end);
+      owners.standing().extend(reply.getSeat(), end);
     }
-    reply.getPartingsList().forEach(given -> adopt(given, sentNanos));
+    reply.getPartingsList().forEach(given -> owners.adopt(given, sentNanos));
     partedSeats.addAll(reply.getPartedSeatsList());
     if (sentNanos + leaseNanos - endNanos > 0) {
       endNanos = sentNanos + leaseNanos;

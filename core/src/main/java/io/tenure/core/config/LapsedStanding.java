@@ -25,15 +25,14 @@ final class LapsedStanding {
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final OtherEras askers;
+  private final ColdStart coldStart;
   private final Set<Integer> seats = new TreeSet<>();
-  private long leadingSinceNanos;
 
   LapsedStanding(Parts parts, VersionAcceptor acceptor, OtherEras askers, ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.askers = askers;
-    leadingSinceNanos = parts.nowNanos();
-    parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
+    this.coldStart = coldStart;
     parts.held().onChange(this::review);
     parts
         .calls()
@@ -129,7 +128,7 @@ final class LapsedStanding {
     Configuration configuration = acceptor.configuration();
     return configuration.getVersion() >= request.getVersion()
         && parts.controller().leading()
-        && parts.nowNanos() - leadingSinceNanos >= outwaitNanos()
+        && parts.nowNanos() - coldStart.leadingSinceNanos() >= outwaitNanos()
         && parts.controller().rebuild().pending() == null
         && Seats.joinedIn(configuration, request.getVersion() - 1).stream()
             .filter(own -> own.getClusterId() == parts.clusterId())

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostNanos its lease from the controller
  * @param standingSeat the seat whose standing came with that; 0 if none has
  * @param savingNanos see {@link GroupView#maySave}
- * @param doubt see {@link Group#doubtAboutDisks}
+ * @param doubt see {@link GroupMember#doubtAboutDisks}
  * @param partedSeats retired seats whose owners' extra time is known to be over
  */
 record LeaseDeadlines(

@@ -29,35 +29,29 @@ final class LeaseGrantor {
   private record Given(long version, long atNanos) {}
 
   private final Parts parts;
-  private final Roster roster;
   private final VersionAcceptor acceptor;
-  private final SeatLease standing;
+  private final SeatLeases standing;
   private final PartingLeases partings;
   private final LapsedStanding lapsed;
   private final Envoy envoy;
   private final ColdStart coldStart;
   private final Map<Peer, Given> given = new LinkedHashMap<>();
-  private long leadingSinceNanos;
 
   LeaseGrantor(
       Parts parts,
-      Roster roster,
       VersionAcceptor acceptor,
-      SeatLease standing,
+      SeatLeases standing,
       PartingLeases partings,
       LapsedStanding lapsed,
       Envoy envoy,
       ColdStart coldStart) {
     this.coldStart = coldStart;
     this.parts = parts;
-    this.roster = roster;
     this.acceptor = acceptor;
     this.standing = standing;
     this.partings = partings;
     this.lapsed = lapsed;
     this.envoy = envoy;
-    leadingSinceNanos = parts.nowNanos();
-    parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
     parts
         .messenger()
         .serve(
@@ -68,7 +62,7 @@ final class LeaseGrantor {
 
   /** Whether leases from an earlier leader, of which this one knows nothing, may still run. */
   boolean isNew() {
-    return parts.nowNanos() - leadingSinceNanos < outwaitNanos() || !coldStart.isOpen();
+    return parts.nowNanos() - coldStart.leadingSinceNanos() < outwaitNanos() || !coldStart.isOpen();
   }
 
   /** The hosts with a lease from this leader that have not shown it the version. */
@@ -98,7 +92,7 @@ final class LeaseGrantor {
             _ -> {
               var all = HostLeaseReplies.newBuilder();
               for (HostLeaseRequests.One asked : batch.getRequestsList()) {
-                Roster.Host host = roster.host(asked.getName());
+                Roster.Host host = parts.roster().host(asked.getName());
                 var answer = all.addRepliesBuilder();
                 // One that is down is sent no log, so it must reach the leader itself.
                 if (host != null
@@ -122,7 +116,7 @@ final class LeaseGrantor {
   }
 
   private HostLeaseReply renew(Peer from, HostLeaseRequest request, Peer bearer) {
-    Roster.Host host = roster.host(from.name());
+    Roster.Host host = parts.roster().host(from.name());
     if (host == null || host.peer().incarnation() != from.incarnation()) {
       throw new Refusal(ErrorCode.UNAVAILABLE, from + " is not on the roster");
     }
@@ -144,8 +138,8 @@ final class LeaseGrantor {
         .addAllPartings(partings.won())
         .addAllPartedSeats(partings.parted())
         .addAllPartedSeats(lapsed.seats())
-        .setSeat(standing.seat())
-        .setStandingLeftNanos(coldStart.isOpen() ? standing.leftNanos(standing.seat(), now) : 0)
+        .setSeat(standing.latest())
+        .setStandingLeftNanos(coldStart.isOpen() ? standing.leftNanos(standing.latest(), now) : 0)
         .setSoonerNanos(soonerNanos(bearer, now))
         .build();
   }
@@ -159,7 +153,7 @@ final class LeaseGrantor {
     long period = parts.settings().hostLease().toNanos() / Timings.RENEWALS_PER_LEASE;
     int slots = Math.ceilDiv(given.size(), HOSTS_ASKING_TOGETHER);
     long slot = Math.floorMod(host.name().hashCode(), slots) * (period / slots);
-    long late = Math.floorMod(now - leadingSinceNanos - slot, period);
+    long late = Math.floorMod(now - coldStart.leadingSinceNanos() - slot, period);
     // Otherwise it is a little early, and asking again at once would double its rate.
     return late < period * 3 / 4 ? late : 0;
   }

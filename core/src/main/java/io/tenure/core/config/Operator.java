@@ -154,31 +154,21 @@ public final class Operator {
         current.getVersion() > 0
             ? current
             : current.toBuilder().setLeases(LeaseSettings.of(parts.settings())).build();
-    var entry =
-        PastChange.newBuilder()
-            .setId(parts.ports().random().nextLong())
-            .setTimestampMs(parts.scheduler().wallMillis())
-            .setAuthor(request.author())
-            .setComment(request.comment())
-            .build();
-    var frozen = new FrozenSurvey(survey, request.change().clusters());
+    PastChange entry = parts.entry(request.author(), request.comment());
     // Choosing keepers and standbys takes tens of milliseconds, for which clients would wait.
     return Delays.elsewhere(
             parts.scheduler(),
             () -> {
-              Configuration next = NextConfiguration.of(base, request.change(), frozen, entry);
+              Configuration next = NextConfiguration.of(base, request.change(), survey, entry);
               return new ChangeOutcome(
-                  next, outOfReach(next, frozen), Casualties.of(next), appended(base, next));
+                  next,
+                  outOfReach(next, survey),
+                  Casualties.of(next),
+                  lastIndexes(next) - lastIndexes(base));
             })
         .then(
             outcome ->
-                carryOut(
-                        request,
-                        base,
-                        outcome.configuration(),
-                        survey,
-                        () -> review.apply(base, outcome.configuration()))
-                    .map(_ -> outcome));
+                carryOut(request, base, outcome.configuration(), survey, review).map(_ -> outcome));
   }
 
   private static List<String> outOfReach(Configuration next, Surroundings world) {
@@ -194,7 +184,7 @@ public final class Operator {
       Configuration base,
       Configuration next,
       GroupSurvey survey,
-      Supplier<Async<Done>> review) {
+      BiFunction<Configuration, Configuration, Async<Done>> review) {
     requireLiveMajority("now joined", Seats.joined(base), survey);
     requireLiveMajority("that would be joined", Seats.joined(next), survey);
     requireSameTerms(next, survey);
@@ -207,7 +197,7 @@ public final class Operator {
           .then(clusters -> request.dryRun() ? Async.DONE : decideFirst(grouped, next, clusters));
     }
     return settled(base, survey)
-        .then(_ -> review.get())
+        .then(_ -> review.apply(base, next))
         .then(_ -> request.dryRun() ? Async.DONE : decide(grouped, next, () -> Async.DONE));
   }
 
@@ -257,15 +247,11 @@ public final class Operator {
     }
   }
 
-  private static int appended(Configuration base, Configuration next) {
-    return (int) (lastIndexes(next) - lastIndexes(base));
-  }
-
-  private static long lastIndexes(Configuration configuration) {
+  private static int lastIndexes(Configuration configuration) {
     return new ChainIndex(configuration)
         .all().stream()
             .map(ListChain::getListsList)
-            .mapToLong(lists -> lists.getLast().getIndex())
+            .mapToInt(lists -> lists.getLast().getIndex())
             .sum();
   }
 
@@ -282,7 +268,7 @@ public final class Operator {
               }
               long left =
                   Settings.outwaitNanos(LeaseSettings.standing(base))
-                      - survey.heldForNanos(version);
+                      - parts.held().heldForNanos(version);
               throw new Refusal(
                   ErrorCode.CHANGE_PENDING,
                   ("configuration %d has not yet reached every active host; waiting for %s. That"

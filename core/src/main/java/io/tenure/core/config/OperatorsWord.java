@@ -83,7 +83,7 @@ public final class OperatorsWord {
 
   /** The same of every cluster that waits and answers. Names those. */
   public Async<List<String>> declareAllCurrent() {
-    return Async.all(parts.knowledge().cards().all().stream().map(this::tellIfItAnswers).toList())
+    return Async.each(parts.knowledge().cards().all(), this::tellIfItAnswers)
         .map(all -> all.stream().flatMap(List::stream).sorted().toList())
         .then(
             told ->
@@ -124,9 +124,8 @@ public final class OperatorsWord {
 
   private Async<List<String>> tellIfItAnswers(ClusterCard card) {
     return tell(card.getId())
-        .handle(
-            taken -> Async.of(taken ? List.of(card.getName()) : List.of()),
-            silence -> Async.of(List.of()));
+        .orElse(false)
+        .map(taken -> taken ? List.of(card.getName()) : List.of());
   }
 
   private Async<Boolean> tell(long cluster) {
@@ -141,14 +140,13 @@ public final class OperatorsWord {
   private Async<Done> awaitService() {
     long patience = parts.renewalNanos() + parts.settings().hostLease().toNanos();
     return Delays.until(parts.scheduler(), patience, lease::vouchesForDisks)
-        .then(
-            confirmed ->
-                confirmed
-                    ? Delays.until(parts.scheduler(), parts.renewalNanos(), lease::active)
-                    : Async.refused(
-                        new Refusal(
-                            ErrorCode.UNKNOWN,
-                            "the leader had your word, but this host still waits; see `tenure status`")))
+        .require(
+            confirmed -> confirmed,
+            () ->
+                new Refusal(
+                    ErrorCode.UNKNOWN,
+                    "the leader had your word, but this host still waits; see `tenure status`"))
+        .then(_ -> Delays.until(parts.scheduler(), parts.renewalNanos(), lease::active))
         .map(_ -> Done.DONE);
   }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.NextConfiguration;
 import io.tenure.core.config.change.Seats;
-import io.tenure.core.controller.Roster;
 import io.tenure.core.gossip.Lineage;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Release;
@@ -14,7 +13,6 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.HostRollCall;
-import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.RollCall;
 import io.tenure.core.wire.RollCallReply;
 import io.tenure.core.wire.SurveyReply;
@@ -22,6 +20,7 @@ import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Settles a vote that was open when a majority forgot theirs. It may have lost to a version that
@@ -34,7 +33,6 @@ final class OrphanedVotes {
   private static final long CLUSTER_NANOS = SECONDS.toNanos(3);
 
   private final Parts parts;
-  private final Roster roster;
   private final VersionAcceptor acceptor;
   private final VersionProposer proposer;
   private final GroupSurveyor surveyor;
@@ -42,13 +40,8 @@ final class OrphanedVotes {
   private long awaitedAfter;
 
   OrphanedVotes(
-      Parts parts,
-      Roster roster,
-      VersionAcceptor acceptor,
-      VersionProposer proposer,
-      GroupSurveyor surveyor) {
+      Parts parts, VersionAcceptor acceptor, VersionProposer proposer, GroupSurveyor surveyor) {
     this.parts = parts;
-    this.roster = roster;
     this.acceptor = acceptor;
     this.proposer = proposer;
     this.surveyor = surveyor;
@@ -103,8 +96,7 @@ final class OrphanedVotes {
   }
 
   private boolean canAsk(Collection<Long> clusters) {
-    return clusters.stream()
-        .allMatch(id -> parts.knowledge().cards().release(id).atLeast(Release.V0_5));
+    return parts.knowledge().cards().leastRelease(clusters).atLeast(Release.V0_5);
   }
 
   private Configuration inPlaceOf(
@@ -121,40 +113,30 @@ final class OrphanedVotes {
       throw new Refusal(ErrorCode.UNAVAILABLE, awaited + " may know the outcome");
     }
     parts.count("configuration_vote_dropped");
-    var entry =
-        PastChange.newBuilder()
-            .setId(parts.ports().random().nextLong())
-            .setTimestampMs(parts.scheduler().wallMillis())
-            .setAuthor("cluster recover")
-            .setComment(
-                "a rebuild cut short the vote on '%s'; make that change again if you want it"
-                    .formatted(voted.getHistoryList().getLast().getSummary()));
+    String comment =
+        "a rebuild cut short the vote on '%s'; make that change again if you want it"
+            .formatted(voted.getHistoryList().getLast().getSummary());
     var same = new ConfigChange.Inject(Seats.names(Seats.joined(base)), true, null);
-    return NextConfiguration.of(base, same, survey, entry.build());
+    return NextConfiguration.of(base, same, survey, parts.entry("cluster recover", comment));
   }
 
   private Async<RollCallReply> askAll(Configuration base, Collection<Long> clusters) {
     var call = RollCall.newBuilder().setAfter(base.getVersion());
     return merged(
-        clusters.stream()
-            .map(
-                id ->
-                    parts
-                        .calls()
-                        .call(id, call.setTo(id).build(), RollCallReply.class, CLUSTER_NANOS))
-            .toList());
+        clusters,
+        id -> parts.calls().call(id, call.setTo(id).build(), RollCallReply.class, CLUSTER_NANOS));
   }
 
   private Async<RollCallReply> askHosts(RollCall call) {
     var question = HostRollCall.newBuilder().setAfter(call.getAfter()).build();
-    return merged(roster.hosts().stream().map(host -> ask(host.peer(), question)).toList());
+    return merged(parts.roster().hosts(), host -> ask(host.peer(), question));
   }
 
   private Async<RollCallReply> ask(Peer host, HostRollCall question) {
     return parts
         .messenger()
         .call(host.address(), question, RollCallReply.class, HOST_NANOS)
-        .recover(_ -> Async.of(RollCallReply.newBuilder().addSilent(host.toString()).build()));
+        .orElse(RollCallReply.newBuilder().addSilent(host.toString()).build());
   }
 
   private RollCallReply answer(HostRollCall call) {
@@ -166,8 +148,9 @@ final class OrphanedVotes {
         .build();
   }
 
-  private static Async<RollCallReply> merged(List<Async<RollCallReply>> replies) {
-    return Async.all(replies)
+  private static <T> Async<RollCallReply> merged(
+      Collection<T> asked, Function<T, Async<RollCallReply>> ask) {
+    return Async.each(asked, ask)
         .map(
             all -> {
               var sum = RollCallReply.newBuilder();

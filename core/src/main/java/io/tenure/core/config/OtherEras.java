@@ -10,14 +10,13 @@ import io.tenure.core.wire.OtherEraReply;
 import io.tenure.core.wire.OtherEraRequest;
 import io.tenure.core.wire.PendingRebuild;
 import io.tenure.core.wire.Seat;
-import io.tenure.core.wire.SurveyReply;
-import io.tenure.core.wire.SurveyRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -52,7 +51,7 @@ public final class OtherEras {
 
   /** The clusters that have lately heard from this one's controller of another era. */
   Async<List<String>> stillHeardBy(Configuration base) {
-    return Async.all(parts.witnesses(base).stream().map(this::ask).toList())
+    return Async.each(parts.witnesses(base), this::ask)
         .map(answers -> answers.stream().flatMap(List::stream).toList());
   }
 
@@ -64,16 +63,14 @@ public final class OtherEras {
       return Async.DONE;
     }
     Configuration held = parts.held().get();
-    var unaware = new TreeSet<Long>();
-    held.getSeatsList().forEach(seat -> unaware.add(seat.getClusterId()));
+    var unaware = new TreeSet<>(Seats.clusters(held.getSeatsList()));
     unaware.remove(parts.clusterId());
-    return Async.all(
-            parts.witnesses(held).stream()
-                .map(
-                    seat ->
-                        has(seat, held.getVersion())
-                            .map(has -> has && unaware.remove(seat.getClusterId())))
-                .toList())
+    Function<Long, Async<Boolean>> ask =
+        id ->
+            parts
+                .survey(id)
+                .map(reply -> reply.getVersion() >= held.getVersion() && unaware.remove(id));
+    return Async.each(Seats.clusters(parts.witnesses(held)), id -> ask.apply(id).orElse(false))
         .map(
             _ -> {
               if (Seats.couldStand(held, parts.clusterId(), unaware, rebuild.getKnownVersion())) {
@@ -104,14 +101,6 @@ public final class OtherEras {
         : Async.DONE;
   }
 
-  private Async<Boolean> has(Seat seat, long version) {
-    var request = SurveyRequest.newBuilder().setTo(seat.getClusterId()).setWithoutEvidence(true);
-    return parts
-        .calls()
-        .call(seat.getClusterId(), request.build(), SurveyReply.class)
-        .handle(reply -> Async.of(reply.getVersion() >= version), silence -> Async.of(false));
-  }
-
   private static Refusal maySave(String howLong) {
     return new Refusal(
         ErrorCode.CHANGE_PENDING,
@@ -129,9 +118,8 @@ public final class OtherEras {
     return parts
         .calls()
         .call(seat.getClusterId(), request.build(), OtherEraReply.class)
-        .handle(
-            reply -> Async.of(reply.getHeard() ? List.of(seat.getCluster()) : List.of()),
-            silence -> Async.of(List.of()));
+        .map(reply -> reply.getHeard() ? List.of(seat.getCluster()) : List.<String>of())
+        .orElse(List.of());
   }
 
   /** On the leader: whether any controller of that name may have standing from this host. */

@@ -9,6 +9,7 @@ import io.tenure.core.wire.HostLeaseReply;
 import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.Seat;
+import java.util.List;
 
 /**
  * Lets a {@link Parting} outlast a restart of every host of the retired cluster. The leaders of the
@@ -20,45 +21,29 @@ import io.tenure.core.wire.Seat;
 final class PartingCopies {
   private final Parts parts;
   private final HostLease hostLease;
-  private final ColdStart coldStart;
-  private final SeatLeases standing = new SeatLeases();
-  private final SeatLeases owning = new SeatLeases();
+  private final OwnersLeases kept = new OwnersLeases();
 
-  PartingCopies(Parts parts, HostLease hostLease, ColdStart coldStart) {
+  PartingCopies(Parts parts, HostLease hostLease) {
     this.parts = parts;
     this.hostLease = hostLease;
-    this.coldStart = coldStart;
   }
 
   /** On the leader of another cluster than the seat's. */
   void keep(Seat seat) {
     long sent = parts.nowNanos();
-    ask(seat, seat)
-        .whenDone(
-            copy -> {
-              standing.extend(seat.getId(), sent - copy.getStandingOverForNanos());
-              owning.extend(seat.getId(), sent + copy.getLeftNanos());
-            },
-            askedAgainAtTheNextTick -> {});
+    ask(seat, seat).whenDone(copy -> kept.adopt(copy, sent), askedAgainAtTheNextTick -> {});
   }
 
   /** On the seat's own leader. As many clusters must answer as for a renewal. */
   Async<Done> recall(Configuration configuration, Seat seat) {
-    return coldStart
-        .checked()
-        .then(
-            _ -> {
-              long sent = parts.nowNanos();
-              var copies =
-                  Seats.joinedIn(configuration, seat.getRemovedVersion()).stream()
-                      .map(stayed -> ask(stayed, seat))
-                      .toList();
-              return Async.first(PartingLeases.half(copies), copies)
-                  .map(
-                      enough -> {
-                        enough.forEach(copy -> hostLease.adopt(copy, sent));
-                        return Done.DONE;
-                      });
+    List<Seat> stayed = Seats.joinedIn(configuration, seat.getRemovedVersion());
+    long sent = parts.nowNanos();
+    return Async.first(
+            PartingLeases.half(stayed), stayed.stream().map(each -> ask(each, seat)).toList())
+        .map(
+            enough -> {
+              enough.forEach(copy -> hostLease.owners().adopt(copy, sent));
+              return Done.DONE;
             });
   }
 
@@ -66,13 +51,10 @@ final class PartingCopies {
   void tell(int seat, PartingReply.Builder reply) {
     long now = parts.nowNanos();
     if (hostLease.owningLeftNanos(seat) > 0) {
-      reply.setKnown(hostLease.passOn(seat, hostLease.owningLeftNanos(seat)));
-    } else if (owning.leftNanos(seat, now) > 0 && Parting.goesOn(parts.held().get(), seat)) {
-      reply
-          .getKnownBuilder()
-          .setSeat(seat)
-          .setLeftNanos(owning.leftNanos(seat, now))
-          .setStandingOverForNanos(standing.of(seat).overForNanos(now));
+      reply.setKnown(hostLease.owners().passOn(seat, hostLease.owningLeftNanos(seat), now));
+    } else if (kept.parting().leftNanos(seat, now) > 0
+        && Parting.goesOn(parts.held().get(), seat)) {
+      reply.setKnown(kept.passOn(seat, kept.parting().leftNanos(seat, now), now));
     }
   }
 
@@ -81,12 +63,7 @@ final class PartingCopies {
     return parts
         .calls()
         .renew(asked.getClusterId(), request.build(), PartingReply.class)
-        .map(
-            reply -> {
-              if (!reply.hasKnown()) {
-                throw Round.objection(asked, "knows of no lease");
-              }
-              return reply.getKnown();
-            });
+        .require(PartingReply::hasKnown, () -> Round.objection(asked, "knows of no lease"))
+        .map(PartingReply::getKnown);
   }
 }

@@ -10,6 +10,7 @@ import io.tenure.core.wire.PartingReply;
 import io.tenure.core.wire.PartingRequest;
 import io.tenure.core.wire.Seat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +28,18 @@ final class PartingLeases {
   private final Parts parts;
   private final VersionAcceptor acceptor;
   private final HostLease hostLease;
+  private final ColdStart coldStart;
   private final PartingCopies copies;
   private final SeatLeases won = new SeatLeases();
   private final Map<Integer, Long> grantedAtNanos = new HashMap<>();
   private final Set<Integer> parted = new TreeSet<>();
-  private long leadingSinceNanos;
 
   PartingLeases(Parts parts, VersionAcceptor acceptor, HostLease hostLease, ColdStart coldStart) {
     this.parts = parts;
     this.acceptor = acceptor;
     this.hostLease = hostLease;
-    copies = new PartingCopies(parts, hostLease, coldStart);
-    leadingSinceNanos = parts.nowNanos();
-    parts.controller().onLeadership(() -> leadingSinceNanos = parts.nowNanos());
+    this.coldStart = coldStart;
+    copies = new PartingCopies(parts, hostLease);
     parts.controller().onLeadership(this::tickSoon);
     parts.held().onChange(this::tickSoon);
     parts
@@ -54,9 +54,9 @@ final class PartingLeases {
   /** What this host has won as the leader of a retired cluster, and has not run out. */
   List<HostLeaseReply.Parting> won() {
     long now = parts.nowNanos();
-    return won.all().stream()
-        .filter(lease -> lease.overForNanos(now) < 0)
-        .map(lease -> hostLease.passOn(lease.seat(), lease.leftNanos(lease.seat(), now)))
+    return won.seats().stream()
+        .filter(seat -> won.leftNanos(seat, now) > 0)
+        .map(seat -> hostLease.owners().passOn(seat, won.leftNanos(seat, now), now))
         .toList();
   }
 
@@ -91,8 +91,9 @@ final class PartingLeases {
     if (seat.getClusterId() != parts.clusterId()) {
       copies.keep(seat);
     } else if (hostLease.owningLeftNanos(seat.getId()) == 0) {
-      copies
-          .recall(configuration, seat)
+      coldStart
+          .checked()
+          .then(_ -> copies.recall(configuration, seat))
           .whenDone(_ -> renew(configuration, seat), askedAgainAtTheNextTick -> {});
     }
   }
@@ -158,23 +159,14 @@ final class PartingLeases {
       PartingRequest.Builder request,
       Predicate<PartingReply> counts) {
     request.setSeat(seat.getId());
-    return Seats.joinedIn(configuration, seat.getRemovedVersion()).stream()
-        .map(
-            stayed ->
-                parts
-                    .calls()
-                    .renew(
-                        stayed.getClusterId(),
-                        request.setTo(stayed.getClusterId()).build(),
-                        PartingReply.class)
-                    .map(
-                        reply -> {
-                          if (!counts.test(reply)) {
-                            throw Round.objection(stayed, "does not agree");
-                          }
-                          return reply;
-                        }))
-        .toList();
+    var answers = new ArrayList<Async<PartingReply>>();
+    for (Seat stayed : Seats.joinedIn(configuration, seat.getRemovedVersion())) {
+      long to = stayed.getClusterId();
+      Async<PartingReply> reply =
+          parts.calls().renew(to, request.setTo(to).build(), PartingReply.class);
+      answers.add(reply.require(counts, () -> Round.objection(stayed, "does not agree")));
+    }
+    return answers;
   }
 
   /** An earlier leader may have granted until this one was elected. */
@@ -185,9 +177,8 @@ final class PartingLeases {
     if (granted) {
       grantedAtNanos.put(seat, now);
     }
-    long quietNanos =
-        Math.min(
-            now - leadingSinceNanos, now - grantedAtNanos.getOrDefault(seat, leadingSinceNanos));
+    long since = coldStart.leadingSinceNanos();
+    long quietNanos = Math.min(now - since, now - grantedAtNanos.getOrDefault(seat, since));
     var reply = PartingReply.newBuilder().setGranted(granted).setQuietNanos(quietNanos);
     copies.tell(seat, reply);
     return Async.of(reply.build());

@@ -1,6 +1,7 @@
 package io.tenure.core.config;
 
 import io.tenure.core.config.change.Parting;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
@@ -26,7 +27,6 @@ final class PastStanding {
   private static final int ASKED_AT_ONCE = 3;
 
   private final Parts parts;
-  private final Roster roster;
   private final Rollbacks rollbacks;
   private final SeatLeases standing;
   private final SeatLeases parting;
@@ -37,20 +37,17 @@ final class PastStanding {
 
   PastStanding(
       Parts parts,
-      Roster roster,
       Rollbacks rollbacks,
-      SeatLeases standing,
-      SeatLeases parting,
+      OwnersLeases owners,
       IntPredicate hasParted,
       DiskConfirmation disks,
       Runnable learned) {
     this.disks = disks;
     this.learned = learned;
     this.parts = parts;
-    this.roster = roster;
     this.rollbacks = rollbacks;
-    this.standing = standing;
-    this.parting = parting;
+    standing = owners.standing();
+    parting = owners.parting();
     this.hasParted = hasParted;
     parts
         .messenger()
@@ -62,11 +59,12 @@ final class PastStanding {
 
   /** Asks the next few hosts for whatever this one may have missed. */
   void learn() {
-    if ((standing.latest().seat() == 0 || !disks.cameWithLastLease()) && parts.everJoined()) {
+    if ((standing.latest() == 0 || !disks.cameWithLastLease())
+        && Seats.everJoined(parts.held().get(), parts.clusterId())) {
       // Any host can say when the standing ended, but only a voter that it still counts.
       ask(
           PastStandingRequest.getDefaultInstance(),
-          name -> standing.latest().seat() == 0 || roster.voters().contains(name));
+          name -> standing.latest() == 0 || parts.roster().voters().contains(name));
     }
     for (Seat seat : Parting.unfinished(parts.held().get())) {
       if (seat.getClusterId() == parts.clusterId() && mayHaveMissedParting(seat.getId())) {
@@ -81,7 +79,7 @@ final class PastStanding {
 
   private void ask(PastStandingRequest request, Predicate<String> mayKnow) {
     List<Roster.Host> others =
-        roster.hosts().stream()
+        parts.roster().hosts().stream()
             .filter(host -> host.up() && !host.peer().equals(parts.ports().self()))
             .filter(host -> mayKnow.test(host.peer().name()))
             .toList();
@@ -111,19 +109,19 @@ final class PastStanding {
   }
 
   private PastStandingReply answer(PastStandingRequest request) {
-    SeatLease known = request.getSeat() == 0 ? standing.latest() : standing.of(request.getSeat());
+    int seat = request.getSeat() == 0 ? standing.latest() : request.getSeat();
     long now = parts.nowNanos();
     boolean vouches =
         !parts.controller().clusterRuns(Release.V0_5)
             && parts.controller().electorate().hearsLeader()
             && disks.doubt() == null;
     return PastStandingReply.newBuilder()
-        .setSeat(known.seat())
+        .setSeat(standing.seats().contains(seat) ? seat : 0)
         .setUnsure(!vouches)
         .setEra(parts.controller().era())
         .setPosition(rollbacks.position())
-        .setOverForNanos(known.overForNanos(now))
-        .setPartingLeftNanos(parting.leftNanos(known.seat(), now))
+        .setOverForNanos(standing.overForNanos(seat, now))
+        .setPartingLeftNanos(parting.leftNanos(seat, now))
         .build();
   }
 }

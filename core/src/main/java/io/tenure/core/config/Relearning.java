@@ -11,7 +11,6 @@ import io.tenure.core.wire.ConfigVote;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
-import io.tenure.core.wire.SurveyRequest;
 import io.tenure.core.wire.VoteAnswer;
 import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
@@ -102,14 +101,12 @@ final class Relearning {
           ErrorCode.INVALID, "this cluster has no rebuild that waits for other clusters' answers");
     }
     Configuration base = acceptor.configuration();
-    var others = new TreeMap<Long, String>();
-    electors(base).forEach(seat -> others.put(seat.getClusterId(), seat.getCluster()));
-    bystanders(base).forEach(card -> others.put(card.getId(), card.getName()));
-    var off = new TreeMap<>(others);
-    return Async.all(
-            others.keySet().stream()
-                .map(id -> survey(id).handle(reply -> answered(off, id), silence -> Async.DONE))
-                .toList())
+    var off = new TreeMap<Long, String>();
+    parts.witnesses(base).forEach(seat -> off.put(seat.getClusterId(), seat.getCluster()));
+    bystanders(base).forEach(card -> off.put(card.getId(), card.getName()));
+    return Async.each(
+            List.copyOf(off.keySet()),
+            id -> parts.survey(id).map(_ -> off.keySet().remove(id)).orElse(false))
         .then(_ -> orphans.silentHosts(base, allBut(base, off.keySet())))
         .then(
             hosts -> {
@@ -122,15 +119,10 @@ final class Relearning {
   private List<Long> allBut(Configuration base, Collection<Long> off) {
     return Stream.of(
             Stream.of(parts.clusterId()),
-            electors(base).stream().map(Seat::getClusterId),
+            parts.witnesses(base).stream().map(Seat::getClusterId),
             bystanders(base).stream().map(ClusterCard::getId))
         .flatMap(ids -> ids.filter(id -> !off.contains(id)))
         .toList();
-  }
-
-  private static Async<Done> answered(Map<Long, String> off, long cluster) {
-    off.remove(cluster);
-    return Async.DONE;
   }
 
   private Async<List<String>> ignore(Configuration base, Map<Long, String> off) {
@@ -218,7 +210,7 @@ final class Relearning {
    */
   private Async<List<VoteAnswer>> poll(Configuration base, ConfigBallot ballot) {
     List<Async<Optional<VoteAnswer>>> answers =
-        electors(base).stream().map(seat -> prepare(seat, base, ballot)).toList();
+        parts.witnesses(base).stream().map(seat -> prepare(seat, base, ballot)).toList();
     int joined = Seats.joined(base).size();
     int needed = joined - joined / 2;
     Async<List<VoteAnswer>> enough =
@@ -228,16 +220,11 @@ final class Relearning {
                 needed, answers.stream().map(each -> each.map(Relearning::sure)).toList());
     return enough.recover(
         tooFew -> {
-          Async<Done> nothingLater = askBystanders(base);
+          Async<?> nothingLater =
+              Async.each(bystanders(base), card -> requireNothingLater(card, base.getVersion()));
           return Async.all(answers)
               .then(all -> nothingLater.map(_ -> all.stream().flatMap(Optional::stream).toList()));
         });
-  }
-
-  private List<Seat> electors(Configuration base) {
-    return Seats.joined(base).stream()
-        .filter(seat -> seat.getClusterId() != parts.clusterId())
-        .toList();
   }
 
   /** Spare and retired clusters have no vote, but they hear of each version, and may be in it. */
@@ -245,14 +232,6 @@ final class Relearning {
     return parts.knowledge().cards().all().stream()
         .filter(card -> isBystander(base, card.getId()))
         .toList();
-  }
-
-  private Async<Done> askBystanders(Configuration base) {
-    return Async.all(
-            bystanders(base).stream()
-                .map(card -> requireNothingLater(card, base.getVersion()))
-                .toList())
-        .map(_ -> Done.DONE);
   }
 
   private boolean isBystander(Configuration base, long cluster) {
@@ -263,7 +242,7 @@ final class Relearning {
   }
 
   private Async<Done> requireNothingLater(ClusterCard card, long version) {
-    return unlessIgnored(card.getId(), card.getName(), survey(card.getId()))
+    return unlessIgnored(card.getId(), card.getName(), parts.survey(card.getId()))
         .map(
             reply -> {
               long theirs = reply.map(SurveyReply::getVersion).orElse(version);
@@ -273,11 +252,6 @@ final class Relearning {
               }
               return Done.DONE;
             });
-  }
-
-  private Async<SurveyReply> survey(long cluster) {
-    var request = SurveyRequest.newBuilder().setTo(cluster).build();
-    return parts.calls().call(cluster, request, SurveyReply.class);
   }
 
   /** Empty for a silence that an operator has vouched for. */
@@ -299,8 +273,7 @@ final class Relearning {
 
   private Async<Optional<VoteAnswer>> prepare(Seat seat, Configuration base, ConfigBallot ballot) {
     var prepare = VoteCommand.Prepare.newBuilder().setBase(base).setBallot(ballot);
-    var command = VoteCommand.newBuilder().setTo(seat.getClusterId()).setPrepare(prepare).build();
-    Async<VoteAnswer> call = parts.calls().call(seat.getClusterId(), command, VoteAnswer.class);
+    var call = parts.vote(seat.getClusterId(), VoteCommand.newBuilder().setPrepare(prepare));
     return unlessIgnored(seat.getClusterId(), seat.getCluster(), call)
         .map(
             answer -> {

@@ -144,10 +144,8 @@ final class Round {
   }
 
   private Async<VoteAnswer> ask(Seat seat, VoteCommand.Builder command) {
-    long cluster = seat.getClusterId();
     return parts
-        .calls()
-        .call(cluster, command.setTo(cluster).build(), VoteAnswer.class)
+        .vote(seat.getClusterId(), command)
         .handle(
             answer -> agreed(seat, answer),
             silence -> Async.refused(objection(seat, "did not answer: " + silence.reason())));

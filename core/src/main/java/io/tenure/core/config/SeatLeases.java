@@ -1,31 +1,39 @@
 package io.tenure.core.config;
 
-import java.util.Collection;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** A lease for each seat that a cluster has had. An earlier seat's owners outlast a new joining. */
+/**
+ * When a lease ends on this host's clock, for each seat that a cluster has had. A lease is for one
+ * joining and no later one, but an earlier seat's owners outlast a new joining.
+ */
 final class SeatLeases {
-  private final TreeMap<Integer, SeatLease> bySeat = new TreeMap<>();
+  private final TreeMap<Integer, Long> endNanos = new TreeMap<>();
 
-  void extend(int seat, long endNanos) {
-    bySeat.computeIfAbsent(seat, _ -> new SeatLease()).extend(seat, endNanos);
+  void extend(int seat, long nanos) {
+    endNanos.merge(seat, nanos, (known, next) -> next - known > 0 ? next : known);
   }
 
-  /** One for seat 0 if there has been none. */
-  SeatLease of(int seat) {
-    SeatLease lease = bySeat.get(seat);
-    return lease == null ? new SeatLease() : lease;
+  Set<Integer> seats() {
+    return endNanos.keySet();
   }
 
-  SeatLease latest() {
-    return of(bySeat.isEmpty() ? 0 : bySeat.lastKey());
-  }
-
-  Collection<SeatLease> all() {
-    return bySeat.values();
+  /** 0 if there has been no lease. */
+  int latest() {
+    return endNanos.isEmpty() ? 0 : endNanos.lastKey();
   }
 
   long leftNanos(int seat, long nowNanos) {
-    return of(seat).leftNanos(seat, nowNanos);
+    return leftNanos(seat, 0, nowNanos);
+  }
+
+  /** How long until the lease will have been over for the grace. */
+  long leftNanos(int seat, long graceNanos, long nowNanos) {
+    return endNanos.containsKey(seat) ? Math.max(0, graceNanos - overForNanos(seat, nowNanos)) : 0;
+  }
+
+  /** Negative while it lasts. */
+  long overForNanos(int seat, long nowNanos) {
+    return nowNanos - endNanos.getOrDefault(seat, 0L);
   }
 }

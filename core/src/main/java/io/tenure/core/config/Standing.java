@@ -30,7 +30,7 @@ final class Standing {
   private final Finisher finisher;
   private final Rollbacks rollbacks;
   private final ColdStart coldStart;
-  private final SeatLease lease = new SeatLease();
+  private final SeatLeases lease = new SeatLeases();
   private long askedVersion;
 
   Standing(
@@ -72,7 +72,7 @@ final class Standing {
   }
 
   /** What this host has won as leader. It stays true when another takes over. */
-  SeatLease lease() {
+  SeatLeases lease() {
     return lease;
   }
 

@@ -36,7 +36,7 @@ final class StatusReport {
   StatusReport(GroupSurvey survey, long asker) {
     this.survey = survey;
     this.asker = asker;
-    configuration = survey.knowledge().held().get();
+    configuration = survey.configuration();
     handovers = new Handovers(configuration, survey);
     heldBack = HeldBack.in(configuration, handovers);
     listed = Handovers.needed(configuration, (_, _) -> false);
@@ -61,7 +61,7 @@ final class StatusReport {
     latest.values().stream()
         .filter(seat -> !isNeedless(seat))
         .forEach(seat -> safe.remove(seat.getCluster()));
-    for (ClusterCard card : survey.knowledge().cards().all()) {
+    for (ClusterCard card : survey.cards().all()) {
       if (!latest.containsKey(card.getId()) && survey.answers(card.getId())) {
         clusters.add(cluster(card.getName(), card.getId(), "unjoined"));
       }
@@ -87,7 +87,7 @@ final class StatusReport {
   }
 
   private boolean isUnarchived(long cluster, String state) {
-    ClusterCard card = survey.knowledge().cards().get(cluster);
+    ClusterCard card = survey.cards().get(cluster);
     return state.equals("retired")
         && handovers.safeToSwitchOff(cluster)
         && card != null
@@ -152,7 +152,7 @@ final class StatusReport {
     heldBack.stream()
         .filter(each -> each.holder().getClusterId() == id)
         .forEach(each -> notes.add("refuses the " + each.describe()));
-    String refused = survey.knowledge().cards().whyRefused(id);
+    String refused = survey.cards().whyRefused(id);
     if (refused != null && id == asker) {
       notes.add(
           "has older data, and waits until every host is upgraded and running; `tenure cluster"
@@ -179,7 +179,7 @@ final class StatusReport {
         && !reply.getLeases().equals(configuration.getLeases())) {
       notes.add(LeaseSettings.mismatch("its leader", reply.getLeases(), configuration.getLeases()));
     }
-    OptionalLong micros = survey.knowledge().cards().measured(asker, id);
+    OptionalLong micros = survey.cards().measured(asker, id);
     return new GroupStatus.Cluster(
         name,
         state,

@@ -79,15 +79,11 @@ public final class TermWitnesses {
   /** Asks every other joined cluster once. */
   public Async<Testimony> hear() {
     Configuration configuration = parts.held().get();
-    List<Async<Optional<SavingTerms>>> answers =
-        parts.witnesses(configuration).stream()
-            .map(
-                seat ->
-                    call(seat, WitnessRequest.newBuilder())
-                        .map(Optional::of)
-                        .recover(silence -> Async.of(Optional.empty())))
-            .toList();
-    return Async.all(answers).map(all -> weigh(configuration, all));
+    return Async.each(
+            parts.witnesses(configuration),
+            seat ->
+                call(seat, WitnessRequest.newBuilder()).map(Optional::of).orElse(Optional.empty()))
+        .map(all -> weigh(configuration, all));
   }
 
   private Testimony weigh(Configuration configuration, List<Optional<SavingTerms>> all) {

@@ -1,6 +1,5 @@
 package io.tenure.core.config;
 
-import io.tenure.core.config.change.Gate;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -136,13 +135,6 @@ final class VersionAcceptor {
   }
 
   private Async<VoteAnswer> answer(VoteCommand command) {
-    Configuration value = command.getAccept().getValue();
-    // A spare cluster may still run the old release, and would misread the configuration's lists.
-    if (Gate.wasPassedBy(value)) {
-      throw new Refusal(
-          ErrorCode.INVALID,
-          "the group has been upgraded, and the host that was asked for this change has not; ask a host of a joined cluster");
-    }
     if (!parts
         .held()
         .admits(command.hasPrepare() ? command.getPrepare().getBase() : command.getLearn())) {

@@ -58,18 +58,11 @@ final class VersionProposer {
   }
 
   private Async<VoteAnswer> teach(Seat seat, Configuration decided) {
-    var learn = VoteCommand.newBuilder().setTo(seat.getClusterId()).setLearn(decided).build();
     return parts
-        .calls()
-        .call(seat.getClusterId(), learn, VoteAnswer.class)
-        .map(
-            answer -> {
-              if (answer.getOutcome() != VoteAnswer.Outcome.AGREED) {
-                throw new Refusal(
-                    ErrorCode.UNAVAILABLE, seat.getCluster() + " is in another group");
-              }
-              return answer;
-            });
+        .vote(seat.getClusterId(), VoteCommand.newBuilder().setLearn(decided))
+        .require(
+            answer -> answer.getOutcome() == VoteAnswer.Outcome.AGREED,
+            () -> Round.objection(seat, "is in another group"));
   }
 
   private final class Attempt {

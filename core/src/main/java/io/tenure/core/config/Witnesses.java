@@ -2,9 +2,9 @@ package io.tenure.core.config;
 
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
-import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Configuration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,18 +37,15 @@ record Witnesses(Map<Long, String> names, int needed, boolean areSpares) {
    *
    * @param olderVouch what to make of the answers of 0.4.1, which do not say
    */
-  Async<Done> ask(Rollbacks rollbacks, Set<Long> vouching, boolean olderVouch) {
-    return Async.all(
-            names.keySet().stream()
-                .map(
-                    id ->
-                        rollbacks
-                            .inquire(id)
-                            .map(reply -> reply.hasVouches() ? reply.getVouches() : olderVouch)
-                            .map(vouches -> vouches ? vouching.add(id) : vouching.remove(id))
-                            .recover(silence -> Async.of(false)))
-                .toList())
-        .map(_ -> Done.DONE);
+  Async<List<Boolean>> ask(Rollbacks rollbacks, Set<Long> vouching, boolean olderVouch) {
+    return Async.each(
+        names.keySet(),
+        id ->
+            rollbacks
+                .inquire(id)
+                .map(reply -> reply.hasVouches() ? reply.getVouches() : olderVouch)
+                .map(vouches -> vouches ? vouching.add(id) : vouching.remove(id))
+                .orElse(false));
   }
 
   boolean suffice(Set<Long> vouching) {

@@ -1,6 +1,7 @@
 package io.tenure.core.gossip;
 
 import io.tenure.core.config.change.Fingerprints;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterCard;
@@ -42,6 +43,11 @@ public final class Cards {
   /** The release that all of a cluster's hosts have reached; the oldest if it has no card. */
   public Release release(long id) {
     return new Release(cards.getOrDefault(id, ClusterCard.getDefaultInstance()).getRelease());
+  }
+
+  /** The earliest of these clusters' releases; the oldest of all if there are none. */
+  public Release leastRelease(Collection<Long> ids) {
+    return ids.stream().map(this::release).min(Comparator.naturalOrder()).orElse(Release.V0_2);
   }
 
   /**
@@ -124,8 +130,7 @@ public final class Cards {
   }
 
   private boolean joined(ClusterCard card) {
-    return configuration.getSeatsList().stream()
-        .anyMatch(seat -> seat.getClusterId() == card.getId() && seat.getRemovedVersion() == 0);
+    return Seats.of(configuration, card.getId()) != null;
   }
 
   private boolean foreign(ClusterCard card) {

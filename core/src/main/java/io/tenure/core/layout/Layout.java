@@ -1,6 +1,6 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.LayoutStatus.RepairPace;
@@ -55,7 +55,7 @@ public final class Layout {
       Messenger messenger,
       Controller controller,
       Roster roster,
-      Group group,
+      GroupMember group,
       ShardControl shards,
       ViewPublisher publisher) {
     this.roster = roster;

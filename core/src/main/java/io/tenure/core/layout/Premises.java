@@ -1,6 +1,6 @@
 package io.tenure.core.layout;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.layout.Tables.Table;
@@ -23,7 +23,7 @@ record Premises(
     Ports ports,
     Controller controller,
     Roster roster,
-    Group group,
+    GroupMember group,
     ShardMap map,
     HostHealth health,
     Tables tables,

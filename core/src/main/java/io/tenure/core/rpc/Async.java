@@ -3,9 +3,11 @@ package io.tenure.core.rpc;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ public class Async<T> {
   /** Every value, in order, or the first refusal. */
   public static <T> Async<List<T>> all(List<Async<T>> parts) {
     return first(parts.size(), parts).map(unordered -> parts.stream().map(Async::now).toList());
+  }
+
+  /** Begins a step for each item, and gives {@link #all} of them. */
+  public static <I, T> Async<List<T>> each(Collection<I> items, Function<I, Async<T>> step) {
+    return all(items.stream().map(step).toList());
   }
 
   /** The first {@code count} values to arrive, or the refusal that puts so many out of reach. */
@@ -167,6 +174,16 @@ public class Async<T> {
 
   public final Async<T> recover(Function<Refusal, Async<T>> fallback) {
     return value != null ? this : handle(Async::of, fallback);
+  }
+
+  /** That value in the place of a refusal. */
+  public final Async<T> orElse(T fallback) {
+    return recover(_ -> of(fallback));
+  }
+
+  /** Refuses a value that fails the test. */
+  public final Async<T> require(Predicate<? super T> test, Supplier<Refusal> otherwise) {
+    return then(result -> test.test(result) ? of(result) : refused(otherwise.get()));
   }
 
   public final <U> Async<U> handle(

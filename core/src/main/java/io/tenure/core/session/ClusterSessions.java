@@ -2,7 +2,7 @@ package io.tenure.core.session;
 
 import com.google.protobuf.Message;
 import io.tenure.core.Settings;
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
@@ -13,6 +13,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.session.Sessions.Session;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
@@ -46,7 +47,7 @@ public final class ClusterSessions implements Sessions {
   private final Settings settings;
   private final Messenger messenger;
   private final Controller controller;
-  private final Group group;
+  private final GroupMember group;
   private final LastHeard lastHeard;
   private final SessionTable table;
   private final Witnesses witnesses;
@@ -59,7 +60,11 @@ public final class ClusterSessions implements Sessions {
   private @Nullable Leases leases;
 
   public ClusterSessions(
-      Ports ports, Settings settings, Messenger messenger, Controller controller, Group group) {
+      Ports ports,
+      Settings settings,
+      Messenger messenger,
+      Controller controller,
+      GroupMember group) {
     this.ports = ports;
     this.settings = settings;
     this.messenger = messenger;

@@ -1,6 +1,6 @@
 package io.tenure.core.session;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ChainId;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.controller.Controller;
@@ -30,7 +30,7 @@ final class EarlyGrants {
   private static final long REVIEW_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Controller controller;
-  private final Group group;
+  private final GroupMember group;
   private final SessionTable table;
   private final Function<SessionCommand, Async<SessionResult>> commit;
   private final Coalesced review;
@@ -38,7 +38,7 @@ final class EarlyGrants {
   EarlyGrants(
       Scheduler scheduler,
       Controller controller,
-      Group group,
+      GroupMember group,
       SessionTable table,
       Function<SessionCommand, Async<SessionResult>> commit) {
     this.controller = controller;

@@ -29,13 +29,13 @@ public interface Control {
   /** Completes once this host has synced that configuration, or is refused after a short while. */
   Async<Done> catchUpWithGroup(long version);
 
-  /** See {@link Group#confirm}. */
+  /** See {@link GroupMember#confirm}. */
   void confirm(Refusal refusal, Consumer<Refusal> send);
 
-  /** See {@link Group#isLatest}. */
+  /** See {@link GroupMember#isLatest}. */
   Async<Boolean> isLatest(long version);
 
-  /** See {@link Group#disksChecked}. It is needless once the view has no doubt. */
+  /** See {@link GroupMember#disksChecked}. It is needless once the view has no doubt. */
   Async<Done> checkDisks();
 
   /** Reports whether a call through a contact was answered, so that a silent one is passed over. */
@@ -46,7 +46,7 @@ public interface Control {
 
   SessionCalls sessions();
 
-  /** See {@link Group#settled}. */
+  /** See {@link GroupMember#settled}. */
   Async<Boolean> isSettled(long version);
 
   /** See {@link Operator#savers}. */

@@ -32,7 +32,7 @@ class ReleasesTest {
   }
 
   private boolean groupRuns(String cluster) {
-    return group.node(cluster).group().groupRuns(Release.CURRENT);
+    return group.node(cluster).group().view().runs(Release.CURRENT);
   }
 
   @Test
@@ -40,7 +40,7 @@ class ReleasesTest {
     found();
     for (Machine<Node> host : group.hosts("b")) {
       assertThat(host.get().controller().clusterRuns(Release.CURRENT)).isTrue();
-      assertThat(host.get().group().groupRuns(Release.CURRENT)).isTrue();
+      assertThat(host.get().group().view().runs(Release.CURRENT)).isTrue();
     }
   }
 
@@ -71,7 +71,7 @@ class ReleasesTest {
     old.install(Release.V0_4_1);
     group.init(2);
     group.found(List.of("a", "b", "c"), List.of(SimGroup.INVENTORY));
-    assertThat(group.node("a").group().groupRuns(Release.V0_4_1)).isTrue();
+    assertThat(group.node("a").group().view().runs(Release.V0_4_1)).isTrue();
     assertThat(clusterRuns("b")).isFalse();
     assertThat(groupRuns("a")).isFalse();
 

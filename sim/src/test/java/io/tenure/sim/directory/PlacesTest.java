@@ -7,12 +7,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
-import io.tenure.core.wire.ConfigBallot;
-import io.tenure.core.wire.ConfigVote;
-import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.DirectoryCall.Step;
-import io.tenure.core.wire.VoteAnswer;
-import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -331,36 +326,6 @@ class PlacesTest {
 
     assertThat(rig.world.await(rig.resolve("b", NAME, 2))).isEqualTo(2);
     rig.awaitRest("a");
-  }
-
-  @Test
-  void theClustersDoNotVoteForAChangeThatTheLastReleaseMadeAfterAnUpgrade() {
-    var rig = new Rig("abc", "d");
-    rig.retire("a", "c");
-    Configuration base = rig.group.configurations().latest();
-    // That release copies the fields that it does not know.
-    var vote =
-        ConfigVote.newBuilder()
-            .setValue(base.toBuilder().setVersion(base.getVersion() + 1))
-            .setBallot(ConfigBallot.newBuilder().setRound(9));
-    var command =
-        VoteCommand.newBuilder().setTo(base.getSeats(0).getClusterId()).setAccept(vote).build();
-    var answer = new Async<VoteAnswer>();
-
-    rig.host("d")
-        .submit(
-            () ->
-                rig.host("d")
-                    .get()
-                    .messenger()
-                    .call(
-                        rig.host("a").address(),
-                        command,
-                        VoteAnswer.class,
-                        Duration.ofSeconds(2).toNanos())
-                    .forwardTo(answer));
-
-    assertThatThrownBy(() -> rig.world.await(answer)).hasMessageContaining("has been upgraded");
   }
 
   @Test

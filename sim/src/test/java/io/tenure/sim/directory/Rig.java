@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.DirectorySlots;
@@ -204,7 +204,7 @@ final class Rig {
   }
 
   boolean isAtRest(String cluster) {
-    Group view = host(cluster).get().group();
+    GroupMember view = host(cluster).get().group();
     return view.configuration().getVersion() == group.configurations().latest().getVersion()
         && view.configuration().getChainsList().stream()
             .allMatch(

@@ -10,7 +10,6 @@ import io.tenure.core.Settings;
 import io.tenure.core.config.ChangeRequest;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.core.config.change.Gate;
 import io.tenure.core.wire.Configuration;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
@@ -82,18 +81,6 @@ class SaveReviewTest {
     assertThat(plan(named).getHistoryList().getLast().getSummary())
         .isEqualTo("retire b (heir small); the inventory objects of b go to a");
     assertThat(harms(named)).isEmpty();
-  }
-
-  /** Release 0.3.1 renews the stamps that it knows, and copies the rest. */
-  @Test
-  void aHostThatKnowsNoClassHeirsCannotMakeTheNextVersion() {
-    found(List.of("a", "b", "small"), INVENTORY);
-    var diverted = plan(new ConfigChange.Retire(List.of("b"), false, "small"));
-    long next = diverted.getVersion() + 1;
-    var older = diverted.toBuilder().setVersion(next).setUpgradedVersion(next).setGateVersion(next);
-
-    assertThat(Gate.wasPassedBy(diverted)).isFalse();
-    assertThat(Gate.wasPassedBy(older.build())).isTrue();
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.HostLeaseRequest;
@@ -186,7 +186,7 @@ class SlowNetworkTest {
     group.hosts("a").forEach(Machine::restart);
     world.runUntil(ofSeconds(15), () -> group.node("a").group().active());
 
-    Group member = group.node("a").group();
+    GroupMember member = group.node("a").group();
     assertThat(member.standingLeftNanos(member.seat().getId()))
         .isGreaterThan(ofSeconds(15).toNanos());
   }

@@ -3,9 +3,8 @@ package io.tenure.core.config.change;
 import io.tenure.core.port.Release;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ConfigurationOrBuilder;
-import io.tenure.core.wire.Seat;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * Whether a configuration may hold what only release 0.3.1 understands. All hosts with one version
@@ -19,40 +18,22 @@ public final class Gate {
     return configuration.getGateVersion() != 0;
   }
 
-  /** Whether an older host made the version: it copies the fields that it does not know. */
-  public static boolean wasPassedBy(Configuration proposed) {
-    return Stream.of(
-            proposed.getUpgradedVersion(),
-            proposed.getGateVersion(),
-            proposed.getClassHeirsVersion(),
-            proposed.getMergedVersion())
-        .anyMatch(version -> version != 0 && version != proposed.getVersion());
-  }
-
-  /** The names of the clusters that keep it shut: joined or on a list, and not yet upgraded. */
-  public static List<String> keptShutBy(ConfigurationOrBuilder configuration, Surroundings world) {
-    return keptShutBy(configuration, world, Release.V0_3_1);
-  }
-
-  /** The same for what needs a later release. */
-  static List<String> keptShutBy(
-      ConfigurationOrBuilder configuration, Surroundings world, Release needed) {
-    Stream<Seat> listed =
-        configuration.getChainsList().stream()
-            .flatMap(
-                chain -> Chains.superseded(chain).stream().filter(l -> !world.finished(chain, l)))
-            .flatMap(list -> list.getMembersList().stream())
-            .map(member -> Seats.byId(configuration, member));
+  /** The names of the clusters that are joined or on a list, and do not yet run that release. */
+  static List<String> keptShutBy(Configuration.Builder next, Surroundings world, Release wanted) {
+    Set<Long> needed = Handovers.needed(next, world::finished);
     return Seats.names(
-        Stream.concat(Seats.joined(configuration).stream(), listed)
-            .filter(seat -> seat.getAbandonedVersion() == 0)
-            .filter(seat -> !world.release(seat.getClusterId()).atLeast(needed))
+        next.getSeatsList().stream()
+            .filter(seat -> needed.contains(seat.getClusterId()))
+            .filter(seat -> !world.release(seat.getClusterId()).atLeast(wanted))
             .toList());
   }
 
-  /** The next configuration has all its seats and lists. */
+  /**
+   * The next configuration has all its seats and lists. Release 0.4.1 votes for it only if each of
+   * these marks that it has is of its own version.
+   */
   static void openIfDue(Configuration.Builder next, Surroundings world) {
-    if (isOpen(next) || keptShutBy(next, world).isEmpty()) {
+    if (isOpen(next) || keptShutBy(next, world, Release.V0_3_1).isEmpty()) {
       next.setGateVersion(next.getVersion());
     }
     if (next.getSeatsList().stream().anyMatch(seat -> seat.getClassHeirsCount() > 0)) {

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import static java.util.Objects.requireNonNull;
 
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
@@ -43,7 +44,7 @@ public final class Handovers {
 
   /** The clusters that are joined, or on a list that is unfinished by this test. */
   public static Set<Long> needed(
-      Configuration configuration, BiPredicate<ListChain, KeeperList> finished) {
+      ConfigurationOrBuilder configuration, BiPredicate<ListChain, KeeperList> finished) {
     Stream<Seat> listed =
         configuration.getChainsList().stream()
             .flatMap(

@@ -35,8 +35,7 @@ public final class Seats {
         .flatMap(seat -> Stream.of(seat.getJoinedVersion(), seat.getRemovedVersion()))
         .map(changed -> Math.max(changed, version))
         .distinct()
-        .map(each -> joinedIn(configuration, each))
-        .map(seats -> seats.stream().map(Seat::getClusterId).toList())
+        .map(each -> clusters(joinedIn(configuration, each)))
         .filter(joined -> joined.contains(cluster))
         .anyMatch(
             joined -> 2 * (1 + joined.stream().filter(backers::contains).count()) >= joined.size());
@@ -116,6 +115,10 @@ public final class Seats {
   /** The one that holds a seat's records of one class, as of the chain's last list. */
   public static Seat holder(ConfigurationOrBuilder configuration, ListChain chain) {
     return byId(configuration, chain.getListsList().getLast().getMembers(0));
+  }
+
+  public static List<Long> clusters(Collection<Seat> seats) {
+    return seats.stream().map(Seat::getClusterId).toList();
   }
 
   public static List<String> names(Collection<Seat> seats) {

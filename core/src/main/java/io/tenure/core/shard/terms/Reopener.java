@@ -1,6 +1,6 @@
 package io.tenure.core.shard.terms;
 
-import io.tenure.core.config.Group;
+import io.tenure.core.config.GroupMember;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -25,11 +25,11 @@ public final class Reopener {
 
   private final Scheduler scheduler;
   private final Controller controller;
-  private final Group group;
+  private final GroupMember group;
   private final ShardMap map;
   private boolean committing;
 
-  public Reopener(Scheduler scheduler, Controller controller, Group group, ShardMap map) {
+  public Reopener(Scheduler scheduler, Controller controller, GroupMember group, ShardMap map) {
     this.scheduler = scheduler;
     this.controller = controller;
     this.group = group;

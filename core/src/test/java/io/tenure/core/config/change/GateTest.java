@@ -2,6 +2,7 @@ package io.tenure.core.config.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.port.Release;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,19 +21,11 @@ class GateTest {
     globe.dark.add("a");
     globe.retire("a");
     assertThat(Gate.isOpen(globe.now)).isFalse();
-    assertThat(Gate.keptShutBy(globe.now, globe)).containsExactly("a");
+    assertThat(Gate.keptShutBy(globe.now.toBuilder(), globe, Release.V0_3_1)).containsExactly("a");
 
     globe.drain(Globe.CLUSTER, 1, 0, 1, false);
     globe.held = Duration.ofHours(2);
     globe.apply(new ConfigChange.Abandon("a"));
     assertThat(Gate.isOpen(globe.now)).isTrue();
-  }
-
-  @Test
-  void aVersionThatAnOlderHostMadeIsToldApart() {
-    globe.touch();
-    assertThat(Gate.wasPassedBy(globe.now)).isFalse();
-    assertThat(Gate.wasPassedBy(globe.now.toBuilder().setVersion(3).setUpgradedVersion(3).build()))
-        .isTrue();
   }
 }
