@@ -47,7 +47,7 @@ final class Shortcuts {
     }
     Integer shards = shardsBySeat.get(request.getToSeat());
     // A mint's copy is not patient. But if it went the long way, purges would overtake it.
-    if (shards == null || !(request.getPatient() || request.hasCopy())) {
+    if (shards == null || !(request.getPatient() || request.hasCopy() || request.hasCheckOpen())) {
       return null;
     }
     int index = Ids.shard(Ids.hash(request.getId()), shards);

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardBatch;
@@ -15,6 +17,7 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +34,8 @@ class BusyStandbysTest {
   private int saved;
   private int refused;
   private int passedOn;
+  private int questions;
+  private int questionsPassedOn;
   private int entriesSentAtHome;
 
   BusyStandbysTest() {
@@ -58,6 +63,36 @@ class BusyStandbysTest {
     assertThat(passedOn).isLessThan(saved / 10);
     assertThat(entriesSentAtHome / 2).isBetween(saved * 9 / 10, saved * 11 / 10);
     stopAndCompareCopies(3);
+  }
+
+  @Test
+  void aGrantsQuestionGoesStraightToEachStandbysPrimary() {
+    List<String> ids = freeObjects();
+    world.network().watch(this::count);
+
+    world.await(Async.each(ids, id -> game.activate("escrow", id, Claim.FAIL)));
+
+    assertThat(questions).isEqualTo(2 * ids.size());
+    assertThat(questionsPassedOn).isLessThan(ids.size() / 4);
+  }
+
+  @Test
+  void aGrantIsToldThoughTheStandbysPrimariesCannotBeReachedDirectly() {
+    List<String> ids = freeObjects();
+    world.network().cut(group.hosts("a"), List.of(group.host("b/h2"), group.host("c/h2")));
+
+    Async<?> grants = Async.each(ids, id -> game.activate("escrow", id, Claim.FAIL));
+    world.runFor(ofSeconds(1));
+
+    assertThat(grants.succeeded()).isTrue();
+    group.check();
+  }
+
+  private List<String> freeObjects() {
+    return world.await(
+        Async.each(
+            Collections.nCopies(40, "escrow"),
+            name -> game.mint(name).then(held -> game.release(held).map(_ -> held.id()))));
   }
 
   @Test
@@ -105,6 +140,10 @@ class BusyStandbysTest {
   }
 
   private void count(SimNetwork.Flight flight) {
+    if (flight.body() instanceof ClusterRequest request && request.hasCheckOpen()) {
+      questions += request.getForwarded() ? 0 : 1;
+      questionsPassedOn += request.getForwarded() ? 1 : 0;
+    }
     if (flight.body() instanceof ClusterRequest request && request.getForwarded()) {
       passedOn++;
     }
