@@ -2,10 +2,12 @@
 """The benchmark's retirement and outage, with one cause removed at a time. See README.md."""
 
 import argparse
+import ctypes
 import json
 import os
 import re
 import shutil
+import struct
 import sys
 import tempfile
 import threading
@@ -99,6 +101,13 @@ class Bystander(threading.Thread):
             self.longest[int(began)] = max(self.longest[int(began)], took)
 
 
+def give_way(task: int, nice: int) -> None:
+    """On x86 from Linux 6.12: slices of 20 ms, which any thread that wakes may cut short."""
+    attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_BATCH, 0, nice, 0, 20_000_000, 0, 0)
+    if ctypes.CDLL(None).syscall(314, task, attributes, 0):
+        raise Failed("sched_setattr was refused")
+
+
 def restrain_compilers(lab: Lab, how: str) -> None:
     cores = lab.bench.machine.cores
     own = len(cores) // 4
@@ -106,6 +115,8 @@ def restrain_compilers(lab: Lab, how: str) -> None:
         for task, kind in threads(host.pid):
             if (how == "idle" and kind in JIT) or (how == "idle2" and kind == "c2"):
                 os.sched_setscheduler(task, os.SCHED_IDLE, os.sched_param(0))
+            elif how.startswith("nice") and kind in JIT:
+                give_way(task, int(how.removeprefix("nice")))
             elif how == "apart":
                 os.sched_setaffinity(task, cores[:own] if kind in JIT else cores[own:])
 
@@ -143,7 +154,7 @@ def act(lab: Lab, event: str) -> None:
     elif event in ("cut", "freeze"):
         others = [",".join([*STAYING, SPARE])] if event == "cut" else []
         lab.control(event, RETIRED, *others)
-    elif event in ("idle", "idle2", "apart"):
+    elif event.startswith(("idle", "nice", "apart")):
         restrain_compilers(lab, event)
     elif event == "cold":
         threading.Thread(target=keep_cold, args=(lab,), daemon=True).start()

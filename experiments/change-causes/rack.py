@@ -16,7 +16,7 @@ from suite.load import offering
 from suite.machine import Machine
 from suite.sections.repair import _leaders_rack, _lose_rack, _repair
 
-STEADY = 10
+STEADY = 8
 
 
 def main() -> None:
@@ -36,7 +36,7 @@ def main() -> None:
     workload = {"rate": options.rate, "objects": 40 * options.rate}
     with (
         hosts_of(options.tree, bench, topology, options.java) as lab,
-        offering(lab, workload, 25, STEADY + 22) as load,
+        offering(lab, workload, 25, STEADY + 19) as load,
     ):
         rack = "r2" if _leaders_rack(lab) == "r1" else "r1"
         sampler = Sampler({host.pid: "rest" for host in lab.hosts() if host.rack != rack})

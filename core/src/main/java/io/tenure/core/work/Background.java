@@ -47,9 +47,6 @@ final class Background {
   /** A class that has only the gaps rests at most so many times as long as it has worked. */
   private static final double MOST_REST = 25;
 
-  /** A thread that is so late is about to queue its calls. */
-  private static final long STRAINED_LAG_NANOS = Timings.CLAIM_PATIENCE_NANOS / 10;
-
   /** A host stays gentle for so long after the last sign of clients. */
   private static final long AFTER_CLAIMS_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -59,8 +56,8 @@ final class Background {
   /** So that one pause of the process in the middle of a step does not stop the work for long. */
   private static final long MOST_DEBT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Turns may be longer than a share's rests, so that much unused time is made up for. */
-  private static final long MOST_CREDIT_NANOS = Duration.ofMillis(20).toNanos();
+  /** Turns may be longer than a share's rests, so the lag and that much more are made up for. */
+  private static final long CREDIT_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Each asker has a few steps waiting at most, so only a fault could come near this. */
   private static final int MOST_WAITING = 4_096;
@@ -101,7 +98,7 @@ final class Background {
     this.scheduler = scheduler;
     this.lag = lag;
     this.clients = clients;
-    headroom = new Headroom(scheduler);
+    headroom = new Headroom(scheduler, this::isBehind);
     restedAtNanos = scheduler.nowNanos();
     lastClaimNanos = restedAtNanos - AFTER_CLAIMS_NANOS;
     clientsAfarNanos = lastClaimNanos;
@@ -150,14 +147,24 @@ final class Background {
 
   /** Whether clients could feel the class's work, here or where it is sent. */
   boolean isGentle(Work kind) {
-    return kind.manner == Work.Manner.GENTLE
+    return kind.manner != Work.Manner.PRESSING
         && (hasClients() || scheduler.nowNanos() - clientsAfarNanos < AFTER_CLAIMS_NANOS);
   }
 
   /** What the class gets however few gaps there are. */
   double share(Work kind) {
-    double room = kind.manner == Work.Manner.GENTLE ? headroom.unfelt() : headroom.spare();
+    double room =
+        switch (kind.manner) {
+          case CALL, PRESSING -> headroom.spare();
+          case GENTLE -> headroom.unfelt();
+          case DUE -> Math.max(headroom.unfelt(), headroom.overdue());
+        };
     return Math.clamp(room, kind.floor, kind.share);
+  }
+
+  private boolean isBehind() {
+    return lanes.values().stream()
+        .anyMatch(lane -> lane.kind.manner == Work.Manner.DUE && !lane.jobs.isEmpty());
   }
 
   /** Whether the class has work, and clients leave it little more than its floor. */
@@ -171,9 +178,8 @@ final class Background {
     long now = scheduler.nowNanos();
     Lane lane = laneOf(kind);
     boolean gentle = isGentle(kind);
-    headroom.noteWork(
-        gentle ? nanos : 0, clients.isStrained(now) || lag.nanos() > STRAINED_LAG_NANOS);
-    long notBefore = now + (gentle ? headroom.pauseLeftNanos() : 0) - MOST_CREDIT_NANOS;
+    headroom.noteWork(gentle ? nanos : 0, clients.isStrained(now));
+    long notBefore = now + (gentle ? headroom.pauseLeftNanos() : 0) - CREDIT_NANOS - lag.nanos();
     lane.owedAtNanos = later(lane.owedAtNanos, notBefore, now, nanos / share(kind));
     rest(kind, nanos, now);
   }

@@ -3,6 +3,7 @@ package io.tenure.core.work;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.port.Scheduler;
+import java.util.function.BooleanSupplier;
 
 /**
  * The shares of the thread that background work may have beside clients, found by trial. Each rises
@@ -11,6 +12,9 @@ import io.tenure.core.port.Scheduler;
  * <p>The <b>spare</b> share is what gets no call refused. The <b>unfelt</b> one does not even
  * lengthen the claims' waits. Those vary too much for any target, so all hosts pause gentle work at
  * the same moments of the wall clock, and each compares its waits with those of the pause.
+ *
+ * <p>On a noisy machine that test fails whatever the work does. So work that has to end also gets
+ * the <b>overdue</b> share, which grows for as long as it is behind, up to what is spare.
  */
 final class Headroom {
   /** Work always advances. */
@@ -31,6 +35,11 @@ final class Headroom {
   private static final double SPARE_RISE = 1.25;
   private static final double STRAINED_FALL = 0.5;
 
+  /** It passes the least share after ten seconds, and is a quarter after 33. */
+  private static final double FIRST_OVERDUE = LEAST / 4;
+
+  private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(5_000);
+
   private static final long CYCLE_MS = 4_000;
   private static final long PAUSE_MS = 400;
 
@@ -49,6 +58,8 @@ final class Headroom {
   private static final int FEWEST_WAITS = 50;
 
   private final Scheduler scheduler;
+  private final BooleanSupplier behind;
+  private double overdue = FIRST_OVERDUE;
   private double spare = MOST_SPARE;
   private double unfelt = LEAST;
   private double markNanos;
@@ -60,8 +71,12 @@ final class Headroom {
   private boolean strained;
   private boolean feltAfar;
 
-  Headroom(Scheduler scheduler) {
+  /**
+   * @param behind whether work that has to end is waiting for the thread
+   */
+  Headroom(Scheduler scheduler, BooleanSupplier behind) {
     this.scheduler = scheduler;
+    this.behind = behind;
     windowBeganNanos = scheduler.nowNanos();
   }
 
@@ -71,6 +86,10 @@ final class Headroom {
 
   double unfelt() {
     return unfelt;
+  }
+
+  double overdue() {
+    return Math.min(overdue, spare);
   }
 
   /** The least share needs no pause. */
@@ -117,10 +136,14 @@ final class Headroom {
     if (lastedNanos < WINDOW_NANOS) {
       return;
     }
-    if (lastedNanos > FORGOTTEN_NANOS) {
+    boolean forgotten = lastedNanos > FORGOTTEN_NANOS;
+    if (forgotten) {
       spare = MOST_SPARE;
       unfelt = LEAST;
     }
+    double doublings =
+        lastedNanos / DOUBLING_NANOS * (!forgotten && behind.getAsBoolean() ? 1 : -1);
+    overdue = Math.clamp(overdue * StrictMath.pow(2, doublings), FIRST_OVERDUE, MOST_SPARE);
     spare = Math.clamp(spare * (strained ? STRAINED_FALL : SPARE_RISE), LEAST, MOST_SPARE);
     if (pauseLeftNanos() == 0) {
       double used = (double) gentleNanos / lastedNanos;

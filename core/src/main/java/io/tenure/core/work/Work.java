@@ -22,11 +22,11 @@ public enum Work {
   /** Keeping replicas in order: copying for balance or a drain, and compaction. */
   REPAIR(Manner.GENTLE, 0.04, 0.5),
   /** Moving records and directory entries between clusters. */
-  HANDOVER(Manner.GENTLE, 0.5),
+  HANDOVER(Manner.DUE, 0.5),
   /** Moving objects into or out of the group. */
   BULK(Manner.PRESSING, 0.04),
   /** Shipping an added cluster its share of the directory, for which nobody waits. */
-  SHARING(Manner.GENTLE, 0.03),
+  SHARING(Manner.DUE, 0.03),
   /** What only needs doing some time: clearing up, checking for damage. */
   TIDY(Manner.GENTLE, 0.03);
 
@@ -37,7 +37,9 @@ public enum Work {
     /** The gaps that they leave, and as much of its share as is {@linkplain Headroom spare}. */
     PRESSING,
     /** Only as much of its share as is {@linkplain Headroom unfelt}. */
-    GENTLE
+    GENTLE,
+    /** Gentle at first. It has to end, so while it is behind it gets more of what is spare. */
+    DUE
   }
 
   final Manner manner;

@@ -113,7 +113,7 @@ class WorkSchedulerTest {
     List<Long> waits = claimsWaitLongerBy(2);
     thread.run(10 * SECOND, 20 * MICRO);
     long steady = p99(waits);
-    keepBusy(Work.HANDOVER);
+    keepBusy(Work.REPAIR);
     thread.run(10 * SECOND, 20 * MICRO);
     waits.clear();
     usedNanos.clear();
@@ -121,7 +121,41 @@ class WorkSchedulerTest {
     thread.run(30 * SECOND, 20 * MICRO);
 
     assertThat((double) p99(waits) / steady).isLessThan(1.2);
-    assertThat(share(Work.HANDOVER) / 30).isBetween(0.03, 0.1);
+    assertThat(share(Work.REPAIR) / 30).isBetween(0.03, 0.1);
+  }
+
+  @Test
+  void aHandoverThatIsFeltKeepsTheWaitsWithinAFifthForItsFirstTwentySeconds() {
+    List<Long> waits = claimsWaitLongerBy(2);
+    thread.run(10 * SECOND, 20 * MICRO);
+    long steady = p99(waits);
+    waits.clear();
+    keepBusy(Work.HANDOVER);
+
+    thread.run(20 * SECOND, 20 * MICRO);
+
+    assertThat((double) p99(waits) / steady).isLessThan(1.2);
+  }
+
+  @Test
+  void onANoisyMachineWhereAllWorkSeemsFeltALargeHandoverStillEndsWithinNinetySeconds() {
+    thread.every(100 * MILLI, () -> thread.now += 40 * MILLI);
+    thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
+    keepBusy(Work.HANDOVER);
+
+    thread.run(90 * SECOND, 20 * MICRO);
+
+    assertThat(usedNanos.get(Work.HANDOVER)).isGreaterThan(8 * SECOND);
+  }
+
+  @Test
+  void aRepairKeepsItsQuarterOnAThreadThatIsLateButHasNoQueue() {
+    thread.every(SECOND, work::noteClaim);
+    keepBusy(Work.REFILL);
+
+    thread.run(10 * SECOND, 30 * MILLI);
+
+    assertThat(share(Work.REFILL) / 10).isGreaterThan(0.18);
   }
 
   @Test
