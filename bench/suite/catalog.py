@@ -34,6 +34,8 @@ SECTIONS: dict[str, Callable[[Bench], Json]] = {
     "one-thread": cycles.one_thread,
     "survive": cycles.survive,
     "one-host": cycles.one_host,
+    "eight-cores": cycles.eight_cores,
+    "aeron-eight-cores": cycles.aeron_on_eight_cores,
     "history": history.cost,
     "profile": profile.flat_out,
     "profile-nine": profile.nine_hosts,

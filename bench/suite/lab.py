@@ -41,6 +41,8 @@ class Lab:
     topology: Path
     java_options: str
     overlay: Path | None
+    # Whether the generator must do all that it can, at the price of pauses.
+    outruns_clients: bool = False
 
     def hosts(self, cluster: str | None = None) -> list[Host]:
         """Those that are running."""

@@ -146,11 +146,14 @@ def offering(lab: Lab, workload: Json, warmup: int, seconds: int, *more: Word) -
     file = bench.new_file(
         "workload", workload | {"warmup": f"{warmup}s", "duration": f"{seconds}s"}
     )
-    threads = min(bench.machine.load_threads(), max(1, workload["objects"] // 10_000))
+    # A collector that hardly pauses, or the generator's pauses would count as the hosts'.
+    collector, most_threads = "-XX:+UseZGC", bench.machine.load_threads()
+    if lab.outruns_clients:
+        collector, most_threads = "-XX:+UseParallelGC", len(lab.client_cores)
+    threads = min(most_threads, max(1, workload["objects"] // 10_000))
     command = [
         *("taskset", "--cpu-list", core_list(lab.client_cores)),
-        # A collector that hardly pauses, or the generator's pauses would count as the hosts'.
-        *bench.java("-XX:+UseZGC", f"-Xms{bench.machine.heap_mib(4, most=2048)}m", MAIN),
+        *bench.java(collector, f"-Xms{bench.machine.heap_mib(4, most=2048)}m", MAIN),
         *("load", file, "--dir", lab.folder, "--json", "--threads", threads),
         *("--history", folder / "history.jsonl", "--sample", ONE_OBJECT_IN),
         *("--save", folder / "saved.json", *more),

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SERVERS = 3
-MOST_CORES_PER_SERVER = 4
 
 
 @dataclass(frozen=True)
@@ -17,6 +16,7 @@ class Machine:
     cores: Sequence[int]
     memory_mib: int
     processor: str
+    most_cores_per_server: int = 4
 
     @staticmethod
     def here() -> "Machine":
@@ -26,7 +26,7 @@ class Machine:
 
     def server_cores(self) -> list[Sequence[int]]:
         """A share for each of three servers, which leaves at least as much for their clients."""
-        each = min(MOST_CORES_PER_SERVER, len(self.cores) // (SERVERS + 1))
+        each = min(self.most_cores_per_server, len(self.cores) // (SERVERS + 1))
         if each == 0:
             return [self.cores] * SERVERS
         return [self.cores[i * each : (i + 1) * each] for i in range(SERVERS)]

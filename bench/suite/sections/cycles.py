@@ -1,12 +1,13 @@
 """Cycles (activate, write, release) for each second of the servers' CPU time."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 from suite import peers, usage, world
 from suite.bench import Bench, Json
 from suite.lab import Lab, classes, group, pin, three_servers
 from suite.load import offering
-from suite.machine import SERVERS
+from suite.machine import SERVERS, cpu_seconds
 
 # As many objects as the peers keep, and as many calls in flight as SOFAJRaft is given.
 OBJECTS = 128_000
@@ -19,9 +20,10 @@ def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
     workload = {"mode": "cycles", "objects": OBJECTS, "concurrency": IN_FLIGHT} | changes
     with offering(lab, workload, warmup, seconds) as load:
         load.wait_until(0)
-        before = usage.cpu_by_thread(lab)
+        before, generator = usage.cpu_by_thread(lab), cpu_seconds([load.process.pid])
         cpu = load.server_cpu_seconds()
         by_thread = usage.cpu_by_thread(lab) - before
+        generator = cpu_seconds([load.process.pid]) - generator
         report = load.report()
     cycles = report.count("cycle")
     return {
@@ -29,6 +31,7 @@ def cycle(lab: Lab, changes: Json, warmup: int, seconds: int) -> Json:
         "cyclesPerCoreSecond": cycles / cpu,
         "cyclesPerSecond": cycles / seconds,
         "serverCores": cpu / seconds,
+        "generatorCores": generator / seconds,
         "activateP99Ms": report.p99("local"),
         "refused": report.refused,
     }
@@ -80,10 +83,31 @@ def one_host(bench: Bench) -> Json:
         }
         with group(bench, topology) as lab:
             pin(lab.hosts()[0], cores[:count])
-            apart = replace(lab, client_cores=cores[count:] or cores)
-            return cycle(apart, {}, warmup=WARM_UP, seconds=bench.seconds(10, 30))
+            return _outrun(lab, cores[count:] or cores, IN_FLIGHT * (count // 4 or 1))
 
     return {f"{count}Cores": on(count) for count in (2, 12)}
+
+
+def eight_cores(bench: Bench) -> Json:
+    """The same on three hosts of eight cores, and so of five shard loops each."""
+    machine = replace(bench.machine, most_cores_per_server=8)
+    options = ["-XX:ActiveProcessorCount=8"]
+    topology = {"clusters": {"use": {"hosts": SERVERS}}, "java-options": options}
+    with group(bench, topology) as lab:
+        for host, cores in zip(lab.hosts(), machine.server_cores(), strict=True):
+            pin(host, cores)
+        return _outrun(lab, machine.client_cores(), 4 * IN_FLIGHT)
+
+
+def aeron_on_eight_cores(bench: Bench) -> Json:
+    """Tuned Aeron Cluster on those cores."""
+    machine = replace(bench.machine, most_cores_per_server=8)
+    return _java_peer(replace(bench, machine=machine), "aeron", "--tuned")
+
+
+def _outrun(lab: Lab, client_cores: Sequence[int], in_flight: int) -> Json:
+    apart = replace(lab, client_cores=client_cores, outruns_clients=True)
+    return cycle(apart, {"concurrency": in_flight}, WARM_UP, lab.bench.seconds(10, 30))
 
 
 def etcd(bench: Bench) -> Json:
