@@ -43,6 +43,7 @@ final class RollCall {
   private long beforeLast;
 
   private int changedSinceLast;
+  private int changedSinceBeforeLast;
   private long callsEnd;
   private int proofsOwed;
 
@@ -72,9 +73,9 @@ final class RollCall {
 
   /** Must be told in the order of the log. */
   void changed(ReplicaState state) {
-    if (lastFrames.putAndMoveToLast(state.id, state.lastFrame()) <= last) {
-      changedSinceLast++;
-    }
+    long before = lastFrames.putAndMoveToLast(state.id, state.lastFrame());
+    changedSinceLast += before <= last ? 1 : 0;
+    changedSinceBeforeLast += before <= beforeLast ? 1 : 0;
   }
 
   void dropped(ReplicaState state) {
@@ -99,12 +100,13 @@ final class RollCall {
     last = append(arguments, true);
     writeSecondCopies();
     callsEnd = log.appendedBytes();
+    changedSinceBeforeLast = changedSinceLast;
     changedSinceLast = 0;
   }
 
   /** Sees to it that a mark reaches back past the log's last call, and to the second copies. */
   void prepareForMark() {
-    if (changedSinceLast > NAMES_IN_MARK / 2) {
+    if (changedSinceLast > NAMES_IN_MARK / 2 && changedSinceBeforeLast > NAMES_IN_MARK) {
       write();
     }
     writeSecondCopies();
