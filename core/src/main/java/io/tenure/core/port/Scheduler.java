@@ -62,7 +62,7 @@ public interface Scheduler {
 
   /** Whether work would wait for this thread longer than for another one to wake. */
   default boolean isBusy() {
-    return false;
+    return spacingNanos() > 0;
   }
 
   /** A change has met another that is under way, so the two could have shared a turn. */

@@ -104,7 +104,10 @@ final class RollCall {
     changedSinceLast = 0;
   }
 
-  /** Sees to it that a mark reaches back past the log's last call, and to the second copies. */
+  /**
+   * Sees to it that a mark reaches back past the log's last call, and to the second copies. One
+   * that reaches past the last two needs no further call.
+   */
   void prepareForMark() {
     if (changedSinceLast > NAMES_IN_MARK / 2 && changedSinceBeforeLast > NAMES_IN_MARK) {
       write();

@@ -87,7 +87,7 @@ class SeveralLoopsTest {
     world.runFor(ofSeconds(20));
 
     assertThat(added.get().metOlderHost().isDone()).isTrue();
-    assertThat(added.get().loops()).allMatch(loop -> loop.store().liveBytes() == 0);
+    assertThat(added.get().loops()).allMatch(loop -> loop.store().replicas().isEmpty());
     assertThat(group.host("use/h2").get().metOlderHost().isDone()).isFalse();
   }
 

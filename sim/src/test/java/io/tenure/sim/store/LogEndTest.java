@@ -130,6 +130,26 @@ class LogEndTest {
         .containsExactly(500L);
   }
 
+  /** A mark can name 240 replicas. With more, roll calls in the log must speak for the gap. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 240, 241, 400})
+  void aLongGapAmongBusyReplicasCostsNoIdleOne(int busy) {
+    ShardEntry idle = rig.put(5_000, 7, 10);
+    rig.rest();
+    var hit = new ArrayList<ShardEntry>();
+    for (int turn = 0; turn < 4; turn++) {
+      for (int id = 1; id <= busy; id++) {
+        hit.add(rig.put(id, turn, 200));
+      }
+      rig.sync();
+    }
+    int at = LogBytes.offsetOf(disk, "log-1", hit.get(busy + 10).getHead());
+    disk.spoil("log-1", at, 100_000, Spoiling.GARBLED);
+    rig.restart();
+    assertThat(rig.world.probe("store_log_gap")).isPositive();
+    assertThat(rig.replica(5_000).body(idle.getKey())).isEqualTo(idle.getBody());
+  }
+
   /** After a failed sync they can be read though the device lacks them, and look no different. */
   @Test
   void bytesThatNothingShowsToHaveSyncedAreWrittenAgainBeforeAnythingElse() {
