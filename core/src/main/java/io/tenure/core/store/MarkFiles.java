@@ -91,7 +91,8 @@ public final class MarkFiles {
    */
   boolean canCopy(long bytes, boolean busy, BooleanSupplier mayGrow) {
     return bytes <= SMALL_COPY_BYTES
-        || (!busy && bytes <= LARGE_COPY_BYTES
+        || (!busy
+            && bytes <= LARGE_COPY_BYTES
             && (disk.open(names.get(nextFile)).size() >= OTHER_BYTES + LARGE_COPY_BYTES
                 || mayGrow.getAsBoolean()));
   }
