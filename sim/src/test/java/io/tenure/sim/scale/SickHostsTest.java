@@ -204,6 +204,44 @@ class SickHostsTest {
   }
 
   @Test
+  void aRackThatHasStoodStillIsNotLeftForItsNextStallButIsForAnOutage() {
+    start(12, 4);
+    String rack = group.tags(outsideTheLeadersRack()).get("rack");
+    List<Machine<Node>> machine =
+        group.hosts().stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList();
+    for (int stall = 0; stall < 2; stall++) {
+      stall(machine, Duration.ofMillis(800));
+      playUntil(
+          () -> verdicts().isEmpty() && machine.stream().allMatch(host -> shardsOn(host) > 8));
+      assertThat(world.probe("shard_host_set_aside")).isEqualTo(machine.size());
+    }
+
+    machine.forEach(Machine::powerOff);
+
+    assertThat(playUntil(() -> machine.stream().allMatch(host -> shardsOn(host) == 0)))
+        .isLessThan(Duration.ofMillis(1_500));
+  }
+
+  @Test
+  void aHostThatIsLeavingGraduallyGoesWithItsSilentRack() {
+    start(20, 5);
+    spendTheBudget();
+    world.await(witness().layout().pause(true));
+    Machine<Node> leaving = outsideTheLeadersRack();
+    Sickness.LATE.afflict(leaving);
+    playUntil(() -> verdicts().containsKey(leaving.name()));
+    play(1);
+    assertThat(shardsOn(leaving)).isPositive();
+    String rack = group.tags(leaving).get("rack");
+
+    group.hosts().stream()
+        .filter(host -> group.tags(host).get("rack").equals(rack))
+        .forEach(Machine::powerOff);
+
+    assertThat(playUntil(() -> shardsOn(leaving) == 0)).isLessThan(Duration.ofMillis(700));
+  }
+
+  @Test
   void aNewLeaderInheritsTheSpentBudget() {
     start(20, 5);
     spendTheBudget();
@@ -217,6 +255,14 @@ class SickHostsTest {
     assertThat(leader()).isNotEqualTo(first);
 
     assertThat(isSetAsideForAMoment(first)).isFalse();
+  }
+
+  private void stall(List<Machine<Node>> hosts, Duration time) {
+    long end = world.nowNanos() + time.toNanos();
+    hosts.forEach(Machine::pause);
+    playUntil(() -> world.nowNanos() >= end);
+    hosts.forEach(Machine::resume);
+    play(1);
   }
 
   /** On hosts that are well again as soon as they are set aside. */

@@ -118,12 +118,29 @@ class StrainedClusterTest {
   }
 
   @Test
-  void aHostThatStandsStillWhileARackIsRepairedStaysWhereItIsASecondCopy() {
+  void duringAnImportNeitherAHostNorARackIsLeftForAStall() {
+    keepImporting();
+    play(ofSeconds(2));
+    List<Machine<Node>> others =
+        group.hosts().stream().filter(host -> !host.get().controller().leading()).toList();
+    String rack = group.tags(others.getLast()).get("rack");
+
+    stall(List.of(others.getLast()), ofMillis(750));
+    stall(
+        others.stream().filter(host -> group.tags(host).get("rack").equals(rack)).toList(),
+        ofMillis(450));
+
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3_000})
+  void aHostThatStandsStillWhileARackIsRepairedStaysWhereItIsASecondCopy(int afterMillis) {
     String rack = group.tags(group.hosts().get(5)).get("rack");
     group.hosts().stream()
         .filter(host -> group.tags(host).get("rack").equals(rack))
         .forEach(Machine::kill);
-    play(ofSeconds(3));
+    play(ofMillis(afterMillis));
     Machine<Node> still =
         group.hosts().stream()
             .filter(Machine::running)
@@ -131,10 +148,7 @@ class StrainedClusterTest {
             .findFirst()
             .orElseThrow();
 
-    still.pause();
-    play(ofMillis(800));
-    still.resume();
-    play(ofSeconds(2));
+    stall(List.of(still), ofMillis(800));
   }
 
   @Test
@@ -170,6 +184,13 @@ class StrainedClusterTest {
           .allMatch(host -> group.node("use").shards().health().verdict(host.name()) == null);
     }
     assertThat(world.probe("shard_host_blamed")).isZero();
+  }
+
+  private void stall(List<Machine<Node>> hosts, Duration time) {
+    hosts.forEach(Machine::pause);
+    play(time);
+    hosts.forEach(Machine::resume);
+    play(ofSeconds(2));
   }
 
   private void troubleSomeHost() {

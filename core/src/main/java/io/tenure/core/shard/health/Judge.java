@@ -88,11 +88,12 @@ public final class Judge {
     slow = slowHosts.testimony;
     hearings =
         new Hearings(
+            ports.scheduler(),
             controller,
             quarantine,
             prober,
             budget,
-            host -> !quiet.witnesses(host).isEmpty(),
+            quiet,
             host ->
                 quarantine.usableCount() > map.mostReplicas() && !shortShards.isSecondCopy(host));
 
@@ -173,6 +174,7 @@ public final class Judge {
     hearings.tryOnce(
         accused,
         1,
+        Hearings.BEFORE_EXCLUDING_NANOS,
         finding -> {
           if (finding == Finding.SILENT) {
             quarantine.exclude(accused, Verdict.Kind.SILENT, "it does not answer, or cannot sync");
@@ -253,6 +255,7 @@ public final class Judge {
       weighStalls(host);
     } else if (quiet.keptUpNanos(host) >= patience
         && quarantine.well(host)
+        && !hearings.awaits(quarantine.running(host))
         && quiet.witnesses(host).stream().allMatch(quarantine::well)) {
       String factor = commonFactor(quiet, host);
       setAside(factor, kindOfDispute(quiet, factor), dispute(quiet, factor));

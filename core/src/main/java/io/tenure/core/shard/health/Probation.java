@@ -57,6 +57,13 @@ final class Probation {
   private static final long WORTHWHILE_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MOST_DOUBLINGS = 4;
+
+  /** Where verdicts have outrun their budget, most hosts relapse. Each counts as having done so. */
+  private static final int RELAPSES_IF_OVERDRAWN = 2;
+
+  /** Among more trials the rests grow, so that the leader's probes do not. */
+  private static final int TRIALS_AT_FULL_PACE = 8;
+
   private static final long FORGIVEN_AFTER_NANOS = MINUTES.toNanos(10);
 
   /** If so many of the other hosts turn calls away, the cluster cannot spare one that works. */
@@ -186,6 +193,7 @@ final class Probation {
   private final class Trial {
     private final Peer process;
     private final int doublings;
+    private final long proofNanos;
     private final long beganNanos = now();
     private final AnswerTimes syncs = new AnswerTimes();
     private final AnswerTimes ownLags = new AnswerTimes();
@@ -197,14 +205,17 @@ final class Probation {
       this.process = process;
       Release last = recentRelease(process.name());
       doublings = last == null ? 0 : Math.min(MOST_DOUBLINGS, last.doublings() + 1);
+      int relapses = Math.max(doublings, budget.isOverdrawn() ? RELAPSES_IF_OVERDRAWN : 0);
+      proofNanos = FIRST_PROOF_NANOS << (2 * relapses);
     }
 
     void probeSoon() {
-      long due = now() + REST_NANOS;
+      long rest = REST_NANOS * Math.ceilDiv(onTrial.size(), TRIALS_AT_FULL_PACE);
+      long due = now() + rest;
       ports
           .scheduler()
           .after(
-              REST_NANOS,
+              rest,
               () -> {
                 if (process.equals(ports.self())) {
                   ownLags.add(now() - due);
@@ -253,7 +264,7 @@ final class Probation {
       if (wellForNanos() >= FIRST_PROOF_NANOS && sheddingShare > OVERLOADED_SHARE) {
         quarantine.noteNeeded(process.name());
         release(true);
-      } else if (wellForNanos() >= FIRST_PROOF_NANOS << (2 * doublings)) {
+      } else if (wellForNanos() >= proofNanos) {
         release(false);
       } else if (now() - beganNanos >= FIRST_EXCLUSION_NANOS << doublings) {
         // It answers, so a shard that has nobody else is better off with it.

@@ -109,7 +109,7 @@ final class SlowHosts {
 
   void lapse() {
     testimony.keep(now() - LAPSE_NANOS, quarantine::well, quarantine::well);
-    cases.keySet().removeIf(host -> testimony.witnesses(host).isEmpty());
+    cases.keySet().removeIf(host -> !testimony.accuses(host));
     cases.forEach((host, said) -> said.byWitness.keySet().retainAll(testimony.witnesses(host)));
     rackSickAtNanos.values().removeIf(then -> now() - then > RACK_STAYS_SICK_NANOS);
   }

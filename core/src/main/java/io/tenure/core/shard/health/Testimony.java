@@ -32,6 +32,14 @@ final class Testimony {
     byAccused.values().removeIf(Map::isEmpty);
   }
 
+  void dismiss(String accused) {
+    byAccused.remove(accused);
+  }
+
+  boolean accuses(String host) {
+    return byAccused.containsKey(host);
+  }
+
   boolean isEmpty() {
     return byAccused.isEmpty();
   }
