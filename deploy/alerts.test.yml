@@ -30,6 +30,7 @@ tests:
       - { series: 'tenure_calls_total{cluster="eu",host="h1"}', values: 0+1000x40 }
       - { series: 'tenure_calls_failed_total{cluster="eu",host="h1"}', values: 0+50x40 }
       - { series: 'tenure_events_total{cluster="eu",host="h1",event="store_record_damaged"}', values: _x35 1x4 }
+      - { series: 'tenure_events_total{cluster="us",host="h1",event="due_objects_late"}', values: _x30 1x4 2x4 }
       - { series: 'tenure_background_held_back{cluster="us",host="h1",work="refill"}', values: 1x40 }
       - { series: 'tenure_background_held_back{cluster="eu",host="h1",work="handover"}', values: 0x38 1x1 }
       - { series: 'tenure_cluster_repair_backlog{cluster="us",host="h1"}', values: 9x40 }
@@ -52,6 +53,7 @@ tests:
           - { labels: '{alertname="TenureClusterDark",peer="eu"}', value: 1 }
           - { labels: '{alertname="TenureClusterInactive",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureDiskDamaged",cluster="eu"}', value: 1 }
+          - { labels: '{alertname="TenureDueObjectsLate",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureHostSick",cluster="us",peer="h7"}', value: 1 }
           - { labels: '{alertname="TenureHostsDown",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureMemoryFilling",cluster="us"}', value: 1 }

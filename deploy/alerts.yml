@@ -231,6 +231,13 @@ groups:
           summary: "A host's certificate in {{ $labels.cluster }} expires in {{ $value | humanizeDuration }}"
           action: Replace the file with one from `tenure certs host`. The host reloads it.
 
+      - alert: TenureDueObjectsLate
+        expr: sum by (cluster) (increase(tenure_events_total{event="due_objects_late"}[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Objects in {{ $labels.cluster }} have been due for over five minutes"
+          action: The hosts' logs name the class. See that a game server of this cluster calls claimDue, keeps up, and clears what it claims.
+
       # An event's series begins at its first occurrence, which increase() alone would miss.
       - alert: TenureDiskDamaged
         expr: >

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, contextmanager
 from itertools import cycle, groupby
 from pathlib import Path
 
-from calls import patches, together, updates
+from calls import due, patches, together, updates
 from calls.clients import LANGUAGES, ROOT, connect, hosts_of, java
 
 CLASSES = (
@@ -114,7 +114,14 @@ def cost_of_saves(_: list[str]) -> None:
         subprocess.run([*java(), source, seeds, *pids], check=True, cwd=ROOT)
 
 
+def due_at_once(_: list[str]) -> None:
+    topology = "clusters: {use: {hosts: 4}, deu: {hosts: 3}}\njoined: [use, deu]\nshards: 8\n"
+    with lab_of(topology + CLASSES) as lab:
+        due.all_are_offered(lab, 1_000_000)
+
+
 SECTIONS = {
+    "due": due_at_once,
     "saves": cost_of_saves,
     "patches": large_states,
     "together": joint_claims,

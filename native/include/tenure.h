@@ -269,6 +269,8 @@ typedef struct tenure_object_info {
   tenure_bytes state;
   int32_t loss;
   uint32_t reserved;
+  /** When it falls due, as granted or last acknowledged; 0 for never. */
+  uint64_t due_at_ms;
 } tenure_object_info;
 
 /**
@@ -390,6 +392,33 @@ TENURE_API tenure_code tenure_look(tenure_client client, tenure_bytes class_name
 TENURE_API tenure_code tenure_update(tenure_client client, tenure_bytes class_name, tenure_bytes id,
                                      tenure_bytes state_tag, tenure_bytes state, uint64_t tag);
 
+/* ---- Due times, in milliseconds since 1970. 0 means never. ---- */
+
+/** In place of a due time: the object keeps the one that it has, as it does in any other write. */
+#define TENURE_KEEP_DUE UINT64_MAX
+
+/** tenure_save, with a due time for each part. A repeat needs the same times. */
+TENURE_API tenure_code tenure_save_due(const tenure_part* parts, const uint64_t* due_at_ms,
+                                       size_t count, uint32_t flags, uint64_t tag);
+
+/** tenure_mint, with a due time. */
+TENURE_API tenure_code tenure_mint_due(tenure_client client, tenure_bytes class_name,
+                                       const tenure_bytes* state, uint64_t due_at_ms, uint64_t tag);
+
+/** tenure_update, with a due time. */
+TENURE_API tenure_code tenure_update_due(tenure_client client, tenure_bytes class_name,
+                                         tenure_bytes id, tenure_bytes state_tag,
+                                         tenure_bytes state, uint64_t due_at_ms, uint64_t tag);
+
+/**
+ * Becomes the owner of an object of this cluster whose due time has come, and which has no owner.
+ * If there is none within `wait_ms`, the call succeeds, and its event's `object` is 0. An object
+ * stays due, and is given out again, until it is deleted or a write changes its time. The call can
+ * be given up with tenure_cancel.
+ */
+TENURE_API tenure_code tenure_claim_due(tenure_client client, tenure_bytes class_name,
+                                        uint32_t wait_ms, uint64_t tag);
+
 /* ---- Events ---- */
 
 enum {
@@ -420,7 +449,8 @@ enum {
   TENURE_CALL_POST = 14,
   TENURE_CALL_LOOK = 15,
   TENURE_CALL_ACTIVATE_TOGETHER = 16,
-  TENURE_CALL_UPDATE = 17
+  TENURE_CALL_UPDATE = 17,
+  TENURE_CALL_CLAIM_DUE = 18
 };
 
 /** The flags of an event. */
@@ -464,6 +494,8 @@ typedef struct tenure_event {
   size_t object_count;
   /** With tenure_look and tenure_update: names the state that was seen or saved. */
   tenure_bytes state_tag;
+  /** The due time that was granted, read or seen. */
+  uint64_t due_at_ms;
 } tenure_event;
 
 /**

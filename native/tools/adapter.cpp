@@ -29,6 +29,10 @@ std::string bodies(const Letters& letters) {
   return all;
 }
 
+DueTime due_time(const std::string& ms) { return detail::due_time_of(std::stoull(ms)); }
+
+std::string due_ms(const Snapshot& saved) { return std::to_string(detail::ms_of(saved.due_at)); }
+
 class Adapter {
  public:
   explicit Adapter(Client& client) : client_(client) {}
@@ -40,9 +44,10 @@ class Adapter {
     if (verb == "mint") return mint(words);
     if (verb == "prefetch") return prefetch(words);
     if (verb == "post") return post(words);
-    if (verb == "look") {
+    if (verb == "claim-due") return claim_due(words);
+    if (verb == "look" || verb == "look-due") {
       return call<Snapshot>([&](auto done) { client_.look(words.at(1), words.at(2), done); },
-                            shown);
+                            verb == "look" ? shown : due_ms);
     }
     if (verb == "tag") {
       return call<Snapshot>([&](auto done) { client_.look(words.at(1), words.at(2), done); },
@@ -56,6 +61,11 @@ class Adapter {
     if (verb == "write") {
       return call<Saved>([&](auto done) { object.write(words.at(2), done); }, version);
     }
+    if (verb == "write-due") {
+      const Save save = Save(words.at(2)).due_at(due_time(words.at(3)));
+      return call<Saved>([&](auto done) { object.write(save, done); }, version);
+    }
+    if (verb == "due") return "ok " + due_ms(object.snapshot());
     if (verb == "write-and-release") {
       return call<Saved>([&](auto done) { object.write_and_release(words.at(2), done); }, version);
     }
@@ -82,8 +92,10 @@ class Adapter {
       return call<Saved>([&](auto done) { object.write(save, done); }, version);
     }
     if (verb == "write-all") {
+      Save other(words.at(4));
+      if (words.size() > 5) other.due_at(due_time(words[5]));
       const auto start = [&](auto done) {
-        client_.write_all({{object, Save(words.at(2))}, {held_.at(words.at(3)), Save(words.at(4))}},
+        client_.write_all({{object, Save(words.at(2))}, {held_.at(words.at(3)), other}},
                           done);
       };
       return call(start, nothing);
@@ -132,13 +144,22 @@ class Adapter {
 
   std::string mint(const Words& words) {
     const auto start = [&](auto done) {
-      if (words.size() > 2) {
+      if (words.size() > 3) {
+        client_.mint(words[1], words[2], due_time(words[3]), done);
+      } else if (words.size() > 2) {
         client_.mint(words[1], words[2], done);
       } else {
         client_.mint(words.at(1), done);
       }
     };
     return call<Owned>(start, [&](Owned granted) { return keep(std::move(granted)).id(); });
+  }
+
+  std::string claim_due(const Words& words) {
+    const std::chrono::milliseconds wait(std::stoll(words.at(2)));
+    return call<std::optional<Owned>>(
+        [&](auto done) { client_.claim_due(words[1], wait, done); },
+        [&](std::optional<Owned> due) { return due ? keep(std::move(*due)).id() : ""; });
   }
 
   std::string prefetch(const Words& words) {
@@ -160,6 +181,10 @@ class Adapter {
 
   std::string update(const Words& words) {
     const auto start = [&](auto done) {
+      if (words.size() > 5) {
+        client_.update(words[1], words[2], words[3], words[4], due_time(words[5]), done);
+        return;
+      }
       if (words[0] == "update") {
         client_.update(words.at(1), words.at(2), words.at(3), words.at(4), done);
         return;

@@ -48,6 +48,10 @@ internal sealed class Adapter(Client client)
 
     private static long Number(string text) => long.Parse(text, CultureInfo.InvariantCulture);
 
+    private static DateTimeOffset? DueTime(string ms) => ms == "0" ? null : DateTimeOffset.FromUnixTimeMilliseconds(Number(ms));
+
+    private static long DueMs(Snapshot saved) => saved.DueAt?.ToUnixTimeMilliseconds() ?? 0;
+
     private static async Task<object> Nothing(Task call)
     {
         await call;
@@ -63,6 +67,12 @@ internal sealed class Adapter(Client client)
                 .All.Select(granted => Keep(granted).Snapshot().Version)),
         ["mint", var type] => Keep(await client.MintAsync(type)).Id,
         ["mint", var type, var state] => Keep(await client.MintAsync(type, Bytes(state))).Id,
+        ["mint", var type, var state, var due] => Keep(await client.MintAsync(type, Bytes(state), DueTime(due))).Id,
+        ["write-due", var id, var state, var due] => (await held[id].Saving(Bytes(state)).DueAt(DueTime(due)).WriteAsync()).Version,
+        ["due", var id] => DueMs(held[id].Snapshot()),
+        ["look-due", var type, var id] => DueMs(await client.LookAsync(type, id)),
+        ["claim-due", var type, var ms] =>
+            await client.ClaimDueAsync(type, TimeSpan.FromMilliseconds(Number(ms))) is { } granted ? Keep(granted).Id : "",
         ["prefetch", var type, var id] => await client.PrefetchAsync(type, id, Claim.Fail.OrCreate()) ? "true" : "false",
         ["write", var id, var state] => (await held[id].WriteAsync(Bytes(state))).Version,
         ["write-and-release", var id, var state] => (await held[id].WriteAndReleaseAsync(Bytes(state))).Version,
@@ -78,12 +88,15 @@ internal sealed class Adapter(Client client)
             (await (await held[id].InboxAsync()).Aggregate(held[id].Saving(Bytes(state)), (save, letter) => save.Consume(letter)).WriteAsync()).Version,
         ["write-all", var id, var state, var other, var its] =>
             await Nothing(client.WriteAllAsync(held[id].Saving(Bytes(state)), held[other].Saving(Bytes(its)))),
+        ["write-all", var id, var state, var other, var its, var due] =>
+            await Nothing(client.WriteAllAsync(held[id].Saving(Bytes(state)), held[other].Saving(Bytes(its)).DueAt(DueTime(due)))),
         ["post", var type, var id, var key, var ms, var body] =>
             await client.PostAsync(type, id, key, DateTimeOffset.FromUnixTimeMilliseconds(Number(ms)), Bytes(body))
                 ? "new" : "repeat",
         ["look", var type, var id] => Shown(await client.LookAsync(type, id)),
         ["tag", var type, var id] => (await client.LookAsync(type, id)).Tag,
         ["update", var type, var id, var tag, var state] => Shown(await client.UpdateAsync(type, id, tag, Bytes(state))),
+        ["update", var type, var id, var tag, var state, var due] => Shown(await client.UpdateAsync(type, id, tag, Bytes(state), DueTime(due))),
         ["add", var type, var id, var amount] =>
             Shown(await client.UpdateAsync(type, id, sum => Bytes($"{Number(Encoding.UTF8.GetString(sum)) + Number(amount)}"))),
         _ => throw new ArgumentException("no such command: " + string.Join(' ', words)),

@@ -21,6 +21,10 @@ namespace Tenure
             : text.Contains('\0') ? throw new ArgumentException("An option has a NUL character; take it out.")
             : Utf8(text + '\0');
 
+        /// <summary>A time that is not after 1970 has passed, and is not taken for never.</summary>
+        internal static ulong DueMs(DateTimeOffset? when) =>
+            when is DateTimeOffset time ? (ulong)Math.Max(1, time.ToUnixTimeMilliseconds()) : 0;
+
         /// <summary>The library reads 0 as its default, and refuses what is too long.</summary>
         internal static uint Milliseconds(TimeSpan time, uint least) =>
             time < TimeSpan.Zero ? throw new ArgumentOutOfRangeException(nameof(time), "A time may not be negative.")

@@ -110,7 +110,11 @@ namespace Tenure
         /// Creates and owns an object under an id that Tenure chooses. A state is saved as version 1 in the same commit.
         /// If the token cancels the task, the object is deleted.
         /// </summary>
-        public Task<Owned> MintAsync(string className, byte[]? state = null, CancellationToken cancel = default)
+        public Task<Owned> MintAsync(string className, byte[]? state = null, CancellationToken cancel = default) =>
+            MintAsync(className, state, null, cancel);
+
+        /// <summary>The same, with a due time.</summary>
+        public Task<Owned> MintAsync(string className, byte[]? state, DateTimeOffset? dueAt, CancellationToken cancel = default)
         {
             byte[] type = Arguments.Utf8(className);
             if (cancel.IsCancellationRequested)
@@ -121,9 +125,26 @@ namespace Tenure
             fixed (byte* typeAt = type, stateAt = state)
             {
                 var first = new Native.Bytes(stateAt, state?.Length ?? 0);
-                var code = Native.Mint(handle, new Native.Bytes(typeAt, type.Length), state == null ? null : &first, call.Tag);
+                var code = Native.Mint(
+                    handle, new Native.Bytes(typeAt, type.Length), state == null ? null : &first, Arguments.DueMs(dueAt), call.Tag);
                 return Claimed(call, code, cancel);
             }
+        }
+
+        /// <summary>
+        /// Becomes the owner of an object of this cluster whose due time has come, and which has no owner; or gives null
+        /// after the wait. An object stays due, and is given out again, until it is deleted or a write changes its time.
+        /// </summary>
+        public Task<Owned?> ClaimDueAsync(string className, TimeSpan wait, CancellationToken cancel = default)
+        {
+            using var pins = new Pins();
+            var (type, waitMs) = (pins.Text(className), Arguments.Milliseconds(wait, 0));
+            if (cancel.IsCancellationRequested)
+            {
+                return Task.FromCanceled<Owned?>(cancel);
+            }
+            var call = dispatcher.Expect((Dispatcher owner, in Native.Event done) => done.Object == 0 ? null : owner.Own(done.Object));
+            return Claimed(call, Native.ClaimDue(handle, type, waitMs, call.Tag), cancel);
         }
 
         /// <summary>
@@ -159,8 +180,9 @@ namespace Tenure
             }
             using var pins = new Pins();
             var parts = pins.Of(Array.ConvertAll(saves, save => save.Pinned(pins)));
+            var times = pins.Of(Array.ConvertAll(saves, save => save.DueAtMs));
             var call = dispatcher.Expect();
-            return dispatcher.Started(call, Native.Save(parts, (UIntPtr)saves.Length, 0, call.Tag));
+            return dispatcher.Started(call, Native.Save(parts, times, (UIntPtr)saves.Length, 0, call.Tag));
         }
 
         /// <summary>
@@ -196,13 +218,12 @@ namespace Tenure
         /// The same in one try, with the tag of a look or of the update before. <see cref="ErrorCode.Conflict"/> says
         /// that the object was changed, activated or moved since then.
         /// </summary>
-        public Task<Updated> UpdateAsync(string className, string id, string tag, byte[] state)
-        {
-            using var pins = new Pins();
-            var (type, name, seen, next) = (pins.Text(className), pins.Text(id), pins.Text(tag), pins.Bytes(Arguments.Given(state)));
-            var call = dispatcher.Expect<Updated>(Updated.Of);
-            return dispatcher.Started(call, Native.Update(handle, type, name, seen, next, call.Tag));
-        }
+        public Task<Updated> UpdateAsync(string className, string id, string tag, byte[] state) =>
+            Update(className, id, tag, state, Native.KeepDue);
+
+        /// <summary>The same, with a new due time; null means never.</summary>
+        public Task<Updated> UpdateAsync(string className, string id, string tag, byte[] state, DateTimeOffset? dueAt) =>
+            Update(className, id, tag, state, Arguments.DueMs(dueAt));
 
         /// <summary>
         /// With <see cref="Options.Polled"/>: ends the tasks that are due, waiting up to <paramref name="wait"/> for the
@@ -245,6 +266,14 @@ namespace Tenure
                 (SynchronizationContext.Current as LoopContext)?.RunDue();
             }
             closing.Wait();
+        }
+
+        private Task<Updated> Update(string className, string id, string tag, byte[] state, ulong dueAtMs)
+        {
+            using var pins = new Pins();
+            var (type, name, seen, next) = (pins.Text(className), pins.Text(id), pins.Text(tag), pins.Bytes(Arguments.Given(state)));
+            var call = dispatcher.Expect<Updated>(Updated.Of);
+            return dispatcher.Started(call, Native.Update(handle, type, name, seen, next, dueAtMs, call.Tag));
         }
 
         private Dispatcher.Call<Owned> ExpectGrant() =>

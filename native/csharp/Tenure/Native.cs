@@ -15,6 +15,7 @@ namespace Tenure
         internal const uint Created = 1, Roamed = 4, Contended = 8, TakenOver = 16;
         internal const uint Accepted = 1, Relaxed = 2, Repeat = 4;
         internal const uint ThenRelease = 1;
+        internal const ulong KeepDue = ulong.MaxValue;
 
         internal enum EventKind { None, Done, Wanted, Lost, Mail, Taking }
 
@@ -59,6 +60,7 @@ namespace Tenure
             internal Bytes State;
             internal Loss Loss;
             internal uint Reserved;
+            internal ulong DueAtMs;
         }
 
         [StructLayout(LayoutKind.Sequential)]
@@ -78,6 +80,7 @@ namespace Tenure
             internal ulong* Objects;
             internal UIntPtr ObjectCount;
             internal Bytes StateTag;
+            internal ulong DueAtMs;
         }
 
         [StructLayout(LayoutKind.Sequential)]
@@ -131,8 +134,11 @@ namespace Tenure
         [DllImport(Library, EntryPoint = "tenure_activate_together", CallingConvention = C)]
         internal static extern ErrorCode ActivateTogether(ulong client, Name* names, UIntPtr count, in Claim claim, ulong tag);
 
-        [DllImport(Library, EntryPoint = "tenure_mint", CallingConvention = C)]
-        internal static extern ErrorCode Mint(ulong client, Bytes className, Bytes* state, ulong tag);
+        [DllImport(Library, EntryPoint = "tenure_mint_due", CallingConvention = C)]
+        internal static extern ErrorCode Mint(ulong client, Bytes className, Bytes* state, ulong dueAtMs, ulong tag);
+
+        [DllImport(Library, EntryPoint = "tenure_claim_due", CallingConvention = C)]
+        internal static extern ErrorCode ClaimDue(ulong client, Bytes className, uint waitMs, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_cancel", CallingConvention = C)]
         internal static extern ErrorCode Cancel(ulong client, ulong tag);
@@ -146,8 +152,8 @@ namespace Tenure
         [DllImport(Library, EntryPoint = "tenure_describe", CallingConvention = C)]
         internal static extern ErrorCode Describe(ulong handle, ref ObjectInfo info);
 
-        [DllImport(Library, EntryPoint = "tenure_save", CallingConvention = C)]
-        internal static extern ErrorCode Save(Part* parts, UIntPtr count, uint flags, ulong tag);
+        [DllImport(Library, EntryPoint = "tenure_save_due", CallingConvention = C)]
+        internal static extern ErrorCode Save(Part* parts, ulong* dueAtMs, UIntPtr count, uint flags, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_inbox", CallingConvention = C)]
         internal static extern ErrorCode Inbox(ulong handle, ulong tag);
@@ -158,8 +164,8 @@ namespace Tenure
         [DllImport(Library, EntryPoint = "tenure_look", CallingConvention = C)]
         internal static extern ErrorCode Look(ulong client, Bytes className, Bytes id, ulong tag);
 
-        [DllImport(Library, EntryPoint = "tenure_update", CallingConvention = C)]
-        internal static extern ErrorCode Update(ulong client, Bytes className, Bytes id, Bytes stateTag, Bytes state, ulong tag);
+        [DllImport(Library, EntryPoint = "tenure_update_due", CallingConvention = C)]
+        internal static extern ErrorCode Update(ulong client, Bytes className, Bytes id, Bytes stateTag, Bytes state, ulong dueAtMs, ulong tag);
 
         [DllImport(Library, EntryPoint = "tenure_delete_with_letters", CallingConvention = C)]
         internal static extern ErrorCode DeleteWithLetters(ulong handle, ulong tag);

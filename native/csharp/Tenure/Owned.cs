@@ -76,7 +76,7 @@ namespace Tenure
         public Snapshot Snapshot()
         {
             var info = Describe();
-            return new Snapshot(info.Version, info.State.ToArray());
+            return new Snapshot(info.Version, info.State.ToArray(), info.DueAtMs);
         }
 
         /// <summary>
@@ -95,7 +95,7 @@ namespace Tenure
         /// <inheritdoc cref="WriteAndReleaseAsync(ReadOnlySpan{byte})"/>
         public Task<Saved> WriteAndReleaseAsync(byte[] state) => Write(Arguments.Given(state), Native.ThenRelease);
 
-        /// <summary>Begins a write that sends or consumes letters, or is part of <see cref="Client.WriteAllAsync"/>.</summary>
+        /// <summary>Begins a write that has letters or a due time, or is part of <see cref="Client.WriteAllAsync"/>.</summary>
         public Save Saving(byte[] state) => new Save(this, state);
 
         /// <summary>The letters that no saved write has consumed, in no order.</summary>
@@ -170,10 +170,10 @@ namespace Tenure
             }
         }
 
-        internal Task<Saved> Write(Native.Part part, uint how)
+        internal Task<Saved> Write(Native.Part part, ulong dueAtMs, uint how)
         {
             var call = dispatcher.Expect((Dispatcher _, in Native.Event done) => new Saved(done.Version, (done.Flags & Native.Relaxed) != 0));
-            var write = dispatcher.Started(call, Native.Save(&part, (UIntPtr)1, how, call.Tag));
+            var write = dispatcher.Started(call, Native.Save(&part, &dueAtMs, (UIntPtr)1, how, call.Tag));
             return how == Native.ThenRelease ? Parting(write) : write;
         }
 
@@ -183,7 +183,7 @@ namespace Tenure
         {
             fixed (byte* data = state)
             {
-                return Write(new Native.Part { Object = Handle, State = new Native.Bytes(data, state.Length) }, how);
+                return Write(new Native.Part { Object = Handle, State = new Native.Bytes(data, state.Length) }, Native.KeepDue, how);
             }
         }
 

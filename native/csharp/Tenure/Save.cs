@@ -21,6 +21,8 @@ namespace Tenure
 
         internal Owned Owned { get; }
 
+        internal ulong DueAtMs { get; private set; } = Native.KeepDue;
+
         /// <summary>
         /// The letter arrives exactly once, or returns to this object's inbox. It waits a day for a receiver that is full
         /// or out of reach, unless another time is given.
@@ -38,6 +40,17 @@ namespace Tenure
             consumed.Add(letter.Id);
             return this;
         }
+
+        /// <summary>
+        /// From then on <see cref="Client.ClaimDueAsync"/> gives the object out; null means never. Other writes keep the time.
+        /// </summary>
+        public Save DueAt(DateTimeOffset? when)
+        {
+            DueAtMs = Arguments.DueMs(when);
+            return this;
+        }
+
+        public Save NotDue() => DueAt(null);
 
         /// <summary>As <see cref="Tenure.Owned.WriteAsync(byte[])"/>. A repeat needs the same letters too.</summary>
         public Task<Saved> WriteAsync() => Write(0);
@@ -57,7 +70,7 @@ namespace Tenure
         private Task<Saved> Write(uint flags)
         {
             using var pins = new Pins();
-            return Owned.Write(Pinned(pins), flags);
+            return Owned.Write(Pinned(pins), DueAtMs, flags);
         }
 
         private sealed class Sending

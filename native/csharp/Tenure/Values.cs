@@ -1,21 +1,29 @@
 #nullable enable
+using System;
 
 namespace Tenure
 {
     /// <summary>A state, and its version: 0 for a new object, and one more for each acknowledged write.</summary>
     public readonly struct Snapshot
     {
-        internal Snapshot(ulong version, byte[] state, string tag = "") => (Version, State, Tag) = (version, state, tag);
+        internal Snapshot(ulong version, byte[] state, ulong dueAtMs, string tag = "")
+        {
+            (Version, State, Tag) = (version, state, tag);
+            DueAt = dueAtMs == 0 ? null : DateTimeOffset.FromUnixTimeMilliseconds((long)dueAtMs);
+        }
 
         public ulong Version { get; }
 
         public byte[] State { get; }
 
+        /// <summary>When the object falls due; null for never.</summary>
+        public DateTimeOffset? DueAt { get; }
+
         /// <summary>Only from a look: names what was seen, for an update.</summary>
         public string Tag { get; }
 
         internal static Snapshot Of(Dispatcher _, in Native.Event done) =>
-            new Snapshot(done.Version, done.State.ToArray(), done.StateTag.ToText());
+            new Snapshot(done.Version, done.State.ToArray(), done.DueAtMs, done.StateTag.ToText());
     }
 
     /// <summary>What an update made.</summary>

@@ -164,7 +164,7 @@ std::string state_from(tenure_bytes state) {
   return bytes_from(state, "a state", core::kMaxStateBytes);
 }
 
-Part draft_from(const tenure_part& given) {
+Part draft_from(const tenure_part& given, uint64_t due_at_ms) {
   require_list(given.send, given.send_count, core::kMaxOutboxLetters, "sends");
   require_list(given.consume, given.consume_count, core::kMaxInboxLetters, "consumes");
   Part draft;
@@ -177,6 +177,7 @@ Part draft_from(const tenure_part& given) {
     sent.set_return_after_ms(letter.return_after_ms);
   }
   for (size_t i = 0; i < given.consume_count; i++) draft.add_consume(given.consume[i]);
+  if (due_at_ms != TENURE_KEEP_DUE) draft.set_due_at_ms(due_at_ms);
   require_to_fit(draft.ByteSizeLong());
   return draft;
 }

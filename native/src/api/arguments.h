@@ -48,7 +48,7 @@ std::vector<core::Claim> activations_from(const tenure_name* names, size_t count
                                           const tenure_claim* given);
 core::Claim mint_from(tenure_bytes class_name, const tenure_bytes* state);
 std::string state_from(tenure_bytes state);
-Part draft_from(const tenure_part& given);
+Part draft_from(const tenure_part& given, uint64_t due_at_ms);
 /// A host hangs up on a frame that is too long, and so on every call beside it.
 void require_to_fit(size_t transaction_bytes);
 Request post_from(tenure_bytes class_name, tenure_bytes id, tenure_bytes key, uint64_t issued_at_ms,

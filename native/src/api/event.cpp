@@ -38,6 +38,7 @@ Event::Outcome Event::Outcome::of(Response verdict) {
   } else if (verdict.has_contents()) {
     outcome.state_tag = verdict.contents().tag();
     outcome.saved.version = verdict.contents().version();
+    outcome.saved.due_at_ms = verdict.contents().due_at_ms();
     outcome.saved.state =
         std::make_shared<std::string>(std::move(*verdict.mutable_contents()->mutable_state()));
   } else if (verdict.has_inbox()) {
@@ -76,6 +77,7 @@ tenure_event Event::view() const {
   view.loss = static_cast<int32_t>(loss);
   view.retry_after_ms = why.retry_after_ms();
   view.state_tag = view_of(outcome.state_tag);
+  view.due_at_ms = outcome.saved.due_at_ms;
   view.part = why.part();
   view.letters = outcome.letters.data();
   view.letter_count = outcome.letters.size();

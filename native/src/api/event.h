@@ -29,7 +29,7 @@ struct Event {
 
   bool is_claim() const {
     return call == TENURE_CALL_ACTIVATE || call == TENURE_CALL_MINT ||
-           call == TENURE_CALL_ACTIVATE_TOGETHER;
+           call == TENURE_CALL_ACTIVATE_TOGETHER || call == TENURE_CALL_CLAIM_DUE;
   }
   /// Such a call is never refused for the number of others, which would keep an object owned.
   bool lets_go() const {

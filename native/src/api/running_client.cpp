@@ -108,6 +108,17 @@ void RunningClient::start_claim(const EventPtr& call) {
     call->withdraw = cancelling(core_->claim_together(
         std::move(call->claims),
         [this, call](const Holdings& all, Failure why) { end_claim(call, all, std::move(why)); }));
+  } else if (call->call == TENURE_CALL_CLAIM_DUE) {
+    const auto told = [this, call](const std::shared_ptr<core::Holding>& holding,
+                                   std::optional<Failure> why) {
+      if (holding) {
+        end_claim(call, {holding}, {});
+      } else {
+        end(call, why ? Event::Outcome::of(std::move(*why)) : Event::Outcome());
+      }
+    };
+    call->withdraw =
+        cancelling(core_->claim_due(call->claim.class_name, call->claim.patience, told));
   } else {
     call->withdraw = cancelling(
         core_->claim(std::move(call->claim),

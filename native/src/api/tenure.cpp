@@ -82,7 +82,7 @@ void begin_claim(tenure_client client, int32_t kind, uint64_t tag, core::Claim c
 
 /// Starts a call on an object. If one that lets go is refused, the object is released all the same.
 tenure_code use(tenure_object handle, int32_t kind, uint64_t tag,
-                const tenure_part* part = nullptr) {
+                const tenure_part* part = nullptr, uint64_t due_at_ms = TENURE_KEEP_DUE) {
   return guarded([&] {
     const auto object = live(Objects::all().find(handle));
     const api::EventPtr call = api::new_call(kind, tag);
@@ -90,7 +90,7 @@ tenure_code use(tenure_object handle, int32_t kind, uint64_t tag,
     call->holding = object->holding;
     try {
       if (part != nullptr) {
-        call->draft = api::draft_from(*part);
+        call->draft = api::draft_from(*part, due_at_ms);
         call->draft.mutable_write()->set_release(call->lets_go());
       }
       object->client->begin(call);
@@ -102,7 +102,11 @@ tenure_code use(tenure_object handle, int32_t kind, uint64_t tag,
   });
 }
 
-void begin_atomic_write(const tenure_part* parts, size_t count, uint64_t tag) {
+uint64_t due_of(const uint64_t* times, size_t index) {
+  return times == nullptr ? TENURE_KEEP_DUE : times[index];
+}
+
+void begin_atomic_write(const tenure_part* parts, const uint64_t* due_at_ms, size_t count, uint64_t tag) {
   const api::EventPtr call = api::new_call(TENURE_CALL_ATOMIC_WRITE, tag);
   const auto client = live(Objects::all().find(parts->object))->client;
   size_t bytes = 0;
@@ -112,7 +116,7 @@ void begin_atomic_write(const tenure_part* parts, size_t count, uint64_t tag) {
                  "one client must own all objects of an atomic write; send a letter to any other");
     for (const auto& earlier : call->entries)
       api::require(earlier.holding != object->holding, "an atomic write names each object once");
-    call->entries.push_back({object->holding, api::draft_from(parts[i])});
+    call->entries.push_back({object->holding, api::draft_from(parts[i], due_of(due_at_ms, i))});
     bytes += call->entries.back().draft.ByteSizeLong();
     api::require_to_fit(bytes);
   }
@@ -190,8 +194,25 @@ tenure_code tenure_activate_together(tenure_client client, const tenure_name* na
 
 tenure_code tenure_mint(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
                         uint64_t tag) {
-  return guarded(
-      [&] { begin_claim(client, TENURE_CALL_MINT, tag, api::mint_from(class_name, state)); });
+  return tenure_mint_due(client, class_name, state, 0, tag);
+}
+
+tenure_code tenure_mint_due(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
+                        uint64_t due_at_ms, uint64_t tag) {
+  return guarded([&] {
+    core::Claim claim = api::mint_from(class_name, state);
+    claim.due_at_ms = due_at_ms == TENURE_KEEP_DUE ? 0 : due_at_ms;
+    begin_claim(client, TENURE_CALL_MINT, tag, std::move(claim));
+  });
+}
+
+tenure_code tenure_claim_due(tenure_client client, tenure_bytes class_name, uint32_t wait_ms,
+                             uint64_t tag) {
+  return guarded([&] {
+    core::Claim claim = api::mint_from(class_name, nullptr);
+    claim.patience = milliseconds(wait_ms);
+    begin_claim(client, TENURE_CALL_CLAIM_DUE, tag, std::move(claim));
+  });
 }
 
 tenure_code tenure_cancel(tenure_client client, uint64_t tag) {
@@ -237,6 +258,7 @@ tenure_code tenure_describe(tenure_object object, tenure_object_info* info) {
     filled.session = ownership.session;
     filled.version = shown.saved.version;
     filled.state = api::view_of(*shown.saved.state);
+    filled.due_at_ms = shown.saved.due_at_ms;
     filled.loss = static_cast<int32_t>(ownership.loss.load());
     api::copy_out(filled, info);
   });
@@ -269,15 +291,19 @@ tenure_code tenure_delete_with_letters(tenure_object object, uint64_t tag) {
 }
 
 tenure_code tenure_save(const tenure_part* parts, size_t count, uint32_t flags, uint64_t tag) {
+  return tenure_save_due(parts, nullptr, count, flags, tag);
+}
+
+tenure_code tenure_save_due(const tenure_part* parts, const uint64_t* due_at_ms, size_t count, uint32_t flags, uint64_t tag) {
   if (parts != nullptr && count == 1 && flags <= TENURE_THEN_RELEASE) {
     const int32_t kind = flags == 0 ? TENURE_CALL_WRITE : TENURE_CALL_WRITE_AND_RELEASE;
-    return use(parts->object, kind, tag, parts);
+    return use(parts->object, kind, tag, parts, due_of(due_at_ms, 0));
   }
   return guarded([&] {
     api::require(parts != nullptr && count > 0 && count <= core::kMaxAtomicObjects,
                  "a save has one to eight parts");
     api::require(flags == 0, "a save's only flag is TENURE_THEN_RELEASE, and only with one part");
-    begin_atomic_write(parts, count, tag);
+    begin_atomic_write(parts, due_at_ms, count, tag);
   });
 }
 
@@ -299,8 +325,15 @@ tenure_code tenure_look(tenure_client client, tenure_bytes class_name, tenure_by
 
 tenure_code tenure_update(tenure_client client, tenure_bytes class_name, tenure_bytes id,
                           tenure_bytes state_tag, tenure_bytes state, uint64_t tag) {
+  return tenure_update_due(client, class_name, id, state_tag, state, TENURE_KEEP_DUE, tag);
+}
+
+tenure_code tenure_update_due(tenure_client client, tenure_bytes class_name, tenure_bytes id,
+                          tenure_bytes state_tag, tenure_bytes state, uint64_t due_at_ms, uint64_t tag) {
   return guarded([&] {
-    ask(client, TENURE_CALL_UPDATE, tag, api::update_from(class_name, id, state_tag, state));
+    tenure::Request request = api::update_from(class_name, id, state_tag, state);
+    if (due_at_ms != TENURE_KEEP_DUE) request.mutable_update()->set_due_at_ms(due_at_ms);
+    ask(client, TENURE_CALL_UPDATE, tag, std::move(request));
   });
 }
 

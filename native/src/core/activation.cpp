@@ -81,6 +81,7 @@ std::shared_ptr<Request> Activation::request() {
     mint.set_session(session().id());
     mint.set_request(number_);
     if (claim.first_state) mint.set_state(*claim.first_state);
+    mint.set_due_at_ms(claim.due_at_ms);
     return request;
   }
   auto request = plain();

@@ -67,7 +67,7 @@ void AtomicWrite::finish(const std::shared_ptr<Request>& request, Response verdi
   if (!verdict.has_failure()) {
     int index = 0;
     for (const Entry& entry : entries_)
-      entry.holding->saved_together({request, &request->transact().parts(index++).write()});
+      entry.holding->saved_together({request, &request->transact().parts(index++)});
   } else if (ends_grant(last) && last.part() < entries_.size()) {
     entries_[last.part()].holding->lose(Loss::kTaken);
   }

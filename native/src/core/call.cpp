@@ -110,7 +110,7 @@ void Call::attempt() {
                              "group runs release 0.4.0; `tenure status` shows which do not"));
     return;
   }
-  if (session_->api_level() < kLevelOf05 && kind_ == Request::kUpdate) {
+  if (session_->api_level() < kLevelOf05 && needs_level_of_05(*next)) {
     attempt->answered(failed(UNAVAILABLE,
                              "this call begins once every host of the group runs release 0.5.0; "
                              "`tenure status` shows which do not"));

@@ -12,9 +12,10 @@ namespace tenure::core {
 /// Which object is wanted, and what to do if it is owned, absent or lost.
 struct Claim {
   std::string class_name;
-  /// With no id, one is minted, and may be given a first state.
+  /// With no id, one is minted, and may be given a first state and a due time.
   std::optional<std::string> id;
   std::optional<std::string> first_state;
+  uint64_t due_at_ms = 0;
   IfOwned if_owned = FAIL;
   Duration patience = 30s;
   bool create = false;

@@ -59,6 +59,13 @@ std::weak_ptr<JointClaim> Client::claim_together(std::vector<Claim> claims, Join
   return joint;
 }
 
+std::weak_ptr<DueClaim> Client::claim_due(std::string class_name, Duration wait, DueReply reply) {
+  const auto due = std::make_shared<DueClaim>(*this, context_, keeper_, std::move(class_name), wait,
+                                              std::move(reply));
+  due->ask();
+  return due;
+}
+
 void Client::prefetch(const ObjectName& name, bool create, const Reply& reply) {
   const auto session = keeper_.current();
   if (!session) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/due_claim.h"
 #include "core/joint_claim.h"
 #include "core/updating.h"
 
@@ -20,6 +21,8 @@ class Client {
   std::weak_ptr<Claimant> claim(Claim claim, ClaimReply reply);
   /// Activates all or none. The claims are for different objects, and otherwise alike.
   std::weak_ptr<JointClaim> claim_together(std::vector<Claim> claims, JointReply reply);
+  /// Activates an object that is due, if one is within the wait.
+  std::weak_ptr<DueClaim> claim_due(std::string class_name, Duration wait, DueReply reply);
   /// For the grant of a mint that was given up. Nobody else knows its id, to delete it by.
   void delete_unclaimed(Holding& minted) { Claimant::delete_orphan(context_, keeper_, minted); }
   /// Succeeds with `done` if the cluster takes it on, and with no answer if it cannot just now. It

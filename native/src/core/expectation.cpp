@@ -28,6 +28,8 @@ bool Expectation::is_met_by(const Response& response) const {
       return response.has_posted();
     case Request::kUpdate:
       return response.has_updated();
+    case Request::kDue:
+      return response.has_due();
     case Request::kRead:
     case Request::kLook:
       return response.has_contents();

@@ -61,7 +61,7 @@ void Holding::listen(std::function<void(Demand)> on_wanted, std::function<void(L
 
 void Holding::save(Part draft, Reply reply) {
   auto request = std::make_shared<Request>();
-  if (draft.send().empty() && draft.consume().empty()) {
+  if (draft.send().empty() && draft.consume().empty() && !draft.has_due_at_ms()) {
     request->set_allocated_write(draft.release_write());
   } else {
     *request->mutable_transact()->add_parts() = std::move(draft);
@@ -301,7 +301,7 @@ void Holding::note_answer(const std::shared_ptr<Request>& request, const Respons
   if (answer.has_inbox()) letters_ = static_cast<uint32_t>(answer.inbox().letters_size());
   if (!answer.has_written()) return;
   supersede_settled(*request);
-  note_saved({request, &write_of(*request)});
+  note_saved({request, &write_of(*request)}, request->has_write() ? Part::default_instance() : request->transact().parts(0));
   // A notice can be lost, so a count that has risen tells of mail too.
   const uint32_t known = answer.written().has_inbox() ? 0 : letters_;
   letters_ = answer.written().letters();
@@ -315,15 +315,16 @@ void Holding::supersede_settled(const Request& save) {
   if (!stays) settled_.reset();
 }
 
-void Holding::note_saved(const std::shared_ptr<const Write>& write) {
-  ownership_.set_saved({write->version(), {write, &write->state()}});
+void Holding::note_saved(const std::shared_ptr<const Write>& write, const Part& with) {
+  const uint64_t due_at_ms = with.has_due_at_ms() ? with.due_at_ms() : ownership_.saved().due_at_ms;
+  ownership_.set_saved({write->version(), {write, &write->state()}, due_at_ms});
   unsettled_.reset();
   unattended_ = false;
   saved_together_ = false;
 }
 
-void Holding::saved_together(const std::shared_ptr<const Write>& write) {
-  note_saved(write);
+void Holding::saved_together(const std::shared_ptr<const Part>& part) {
+  note_saved({part, &part->write()}, *part);
   settled_.reset();
   saved_together_ = true;
   letters_ = 0;

@@ -79,8 +79,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Then telling(Reply reply);
   void end_call(const Reply& reply, Response verdict);
   void note_answer(const std::shared_ptr<Request>& request, const Response& answer);
-  void note_saved(const std::shared_ptr<const Write>& write);
-  void saved_together(const std::shared_ptr<const Write>& write);
+  void note_saved(const std::shared_ptr<const Write>& write, const Part& with);
+  void saved_together(const std::shared_ptr<const Part>& part);
 
   const std::shared_ptr<Slot> slot_;
   /// How many letters the inbox had when this was last told.

@@ -22,6 +22,7 @@ bool has_small_answer(const Request& request) {
     case Request::kRoutes:
     case Request::kMint:
     case Request::kReserve:
+    case Request::kDue:
     case Request::kPrefetch:
     case Request::kWrite:
     case Request::kRelease:
@@ -130,7 +131,7 @@ void Link::transmit(Outgoing call) {
   const bool bulky = bytes > 0 || !has_small_answer(request);
   attempts_.emplace_hint(
       attempts_.end(), last_id_,
-      Attempt{Expectation(request), now, now + call.timeout, request.activate().wait_ms() * 1ms,
+      Attempt{Expectation(request), now, now + call.timeout, (request.activate().wait_ms() + request.due().wait_ms()) * 1ms,
               bytes, bulky, request.call_case() == Request::CALL_NOT_SET,
               request.has_renew() ? std::make_shared<Request>(request) : nullptr,
               std::move(call.recipient)});

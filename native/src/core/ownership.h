@@ -25,10 +25,11 @@ enum class Loss {
 /// The strongest claim that is known to stand behind a grant.
 enum class Demand { kNone, kWait, kTake };
 
-/// A state and its version. The bytes never change, so threads share them.
+/// A state, its version and its due time. The bytes never change, so threads share them.
 struct Saved {
   uint64_t version = 0;
   std::shared_ptr<const std::string> state;
+  uint64_t due_at_ms = 0;
 };
 
 /// What any thread may know of one grant. Its Holding keeps it up to date.
@@ -44,7 +45,7 @@ class Ownership {
         taken_over(grant.taken_over()),
         terms_(terms),
         needs_standing_(grant.needs_standing()),
-        saved_{grant.version(), std::make_shared<std::string>(std::move(*grant.mutable_state()))} {}
+        saved_{grant.version(), std::make_shared<std::string>(std::move(*grant.mutable_state())), grant.due_at_ms()} {}
 
   /// The lease is read first, since a renewal records its revocations before it extends the lease.
   bool is_owned() const { return is_covered() && loss == Loss::kNone && !letting_go; }

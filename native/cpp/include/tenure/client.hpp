@@ -113,13 +113,31 @@ class Client {
 
   /// Creates and owns an object under an id that Tenure chooses.
   Ticket mint(std::string_view class_name, Callback<Owned> done) {
-    return start_mint(class_name, nullptr, std::move(done));
+    return start_mint(class_name, nullptr, std::nullopt, std::move(done));
   }
 
   /// The same, with a state that is saved as version 1 in the same commit.
   Ticket mint(std::string_view class_name, std::string_view state, Callback<Owned> done) {
+    return mint(class_name, state, std::nullopt, std::move(done));
+  }
+
+  /// The same, with a due time.
+  Ticket mint(std::string_view class_name, std::string_view state, DueTime due_at, Callback<Owned> done) {
     const tenure_bytes first = detail::bytes_of(state);
-    return start_mint(class_name, &first, std::move(done));
+    return start_mint(class_name, &first, due_at, std::move(done));
+  }
+
+  /// Becomes the owner of an object whose due time has come, if there is one within the wait. See
+  /// tenure_claim_due.
+  Ticket claim_due(std::string_view class_name, std::chrono::milliseconds wait,
+                   Callback<std::optional<Owned>> done) {
+    const auto begin = [&](uint64_t tag) {
+      return tenure_claim_due(handle_, detail::bytes_of(class_name), detail::ms_of(wait, 0), tag);
+    };
+    const auto own = [dispatcher = dispatcher_](const tenure_event& event) {
+      return event.object == 0 ? std::optional<Owned>() : Owned(dispatcher, event.object);
+    };
+    return Ticket{dispatcher_->start(std::move(done), begin, own)};
   }
 
   /// Gives up a claim, whose callback then gets TENURE_CANCELLED. False if it is too late.
@@ -145,12 +163,15 @@ class Client {
   void write_all(const std::vector<std::pair<const Owned&, Save>>& saves, Callback<> done) {
     std::vector<std::vector<tenure_outgoing>> letters(saves.size());
     std::vector<tenure_part> parts;
-    for (const auto& [object, draft] : saves)
+    std::vector<uint64_t> times;
+    for (const auto& [object, draft] : saves) {
       parts.push_back(draft.part(object.handle_, letters[parts.size()]));
+      times.push_back(draft.due_at_ms_);
+    }
     // The outcome comes through the objects' own client.
     (saves.empty() ? dispatcher_ : saves.front().first.dispatcher_)
         ->start(std::move(done),
-                [&](uint64_t tag) { return tenure_save(parts.data(), parts.size(), 0, tag); });
+                [&](uint64_t tag) { return tenure_save_due(parts.data(), times.data(), parts.size(), 0, tag); });
   }
 
   /// Puts a letter in the inbox of an object that this client need not own. It is safe to repeat
@@ -190,6 +211,12 @@ class Client {
     updater(class_name, id).update(tag, state, std::move(done));
   }
 
+  /// The same, and sets or clears the due time.
+  void update(std::string_view class_name, std::string_view id, std::string_view tag,
+              std::string_view state, DueTime due_at, Callback<Revision> done) {
+    updater(class_name, id).update(tag, state, std::move(done), detail::ms_of(due_at));
+  }
+
   /// Ends all ownership at once, and the session after the writes under way. Go on polling until
   /// that gives false.
   void close(Callback<> done = {}) {
@@ -218,9 +245,9 @@ class Client {
     return Ticket{dispatcher_->start(std::move(done), begin, own)};
   }
 
-  Ticket start_mint(std::string_view class_name, const tenure_bytes* state, Callback<Owned> done) {
+  Ticket start_mint(std::string_view class_name, const tenure_bytes* state, DueTime due_at, Callback<Owned> done) {
     return start_claim(std::move(done), [&](uint64_t tag) {
-      return tenure_mint(handle_, detail::bytes_of(class_name), state, tag);
+      return tenure_mint_due(handle_, detail::bytes_of(class_name), state, detail::ms_of(due_at), tag);
     });
   }
 

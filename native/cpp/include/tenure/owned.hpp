@@ -44,7 +44,7 @@ class Owned {
   /// As granted or last acknowledged, which may be by a write whose callback has yet to run.
   Snapshot snapshot() const {
     const tenure_object_info info = describe();
-    return {info.version, detail::copy_of(info.state), {}};
+    return {info.version, detail::copy_of(info.state), {}, detail::due_time_of(info.due_at_ms)};
   }
 
   /// After TENURE_UNKNOWN the state may have been saved: see tenure_write.
@@ -54,7 +54,7 @@ class Owned {
 
   void write(const Save& draft, Callback<Saved> done) {
     std::vector<tenure_outgoing> letters;
-    save(draft.part(handle_, letters), 0, std::move(done));
+    save(draft.part(handle_, letters), 0, std::move(done), draft.due_at_ms_);
   }
 
   /// Saves a last state and lets go, in one commit. Ownership ends at once, however it fails.
@@ -64,7 +64,7 @@ class Owned {
 
   void write_and_release(const Save& draft, Callback<Saved> done) {
     std::vector<tenure_outgoing> letters;
-    save(draft.part(handle_, letters), TENURE_THEN_RELEASE, std::move(done));
+    save(draft.part(handle_, letters), TENURE_THEN_RELEASE, std::move(done), draft.due_at_ms_);
   }
 
   /// The letters that no saved write has consumed, in no order.
@@ -147,9 +147,9 @@ class Owned {
     return {handle_, detail::bytes_of(state), nullptr, 0, nullptr, 0};
   }
 
-  void save(const tenure_part& part, uint32_t flags, Callback<Saved> done) {
+  void save(const tenure_part& part, uint32_t flags, Callback<Saved> done, uint64_t due_at_ms = TENURE_KEEP_DUE) {
     dispatcher_->start(
-        std::move(done), [&](uint64_t tag) { return tenure_save(&part, 1, flags, tag); },
+        std::move(done), [&](uint64_t tag) { return tenure_save_due(&part, &due_at_ms, 1, flags, tag); },
         [](const tenure_event& event) {
           return Saved{event.version, (event.flags & TENURE_RELAXED) != 0};
         });

@@ -8,7 +8,7 @@ namespace tenure {
 
 class Owned;
 
-/// One object's next write, with the letters that it sends and consumes. All of that takes effect
+/// One object's next write, with its due time and the letters that it sends and consumes. All of that takes effect
 /// in one commit, or none of it does. See tenure_save.
 ///
 ///   ann.write(Save(without_sword).send("inventory", "bob", sword), done);
@@ -30,6 +30,14 @@ class Save {
     consumed_.push_back(letter.id);
     return *this;
   }
+
+  /// From then on Client::claim_due gives the object out. Other writes keep the time.
+  Save& due_at(DueTime when) {
+    due_at_ms_ = detail::ms_of(when);
+    return *this;
+  }
+
+  Save& not_due() { return due_at(std::nullopt); }
 
  private:
   friend class Owned;
@@ -56,6 +64,7 @@ class Save {
   std::string state_;
   std::vector<Sending> sent_;
   std::vector<uint64_t> consumed_;
+  uint64_t due_at_ms_ = TENURE_KEEP_DUE;
 };
 
 }  // namespace tenure

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -13,7 +14,22 @@
 #include "tenure.h"
 
 namespace tenure {
+
+/// When an object falls due; nothing for never.
+using DueTime = std::optional<std::chrono::system_clock::time_point>;
+
 namespace detail {
+
+/// A time that is not after 1970 has passed, and is taken for neither never nor TENURE_KEEP_DUE.
+inline uint64_t ms_of(DueTime when) {
+  if (!when) return 0;
+  return static_cast<uint64_t>(
+      std::max<int64_t>(1, when->time_since_epoch() / std::chrono::milliseconds(1)));
+}
+
+inline DueTime due_time_of(uint64_t ms) {
+  return ms == 0 ? DueTime() : std::chrono::system_clock::time_point(std::chrono::milliseconds(ms));
+}
 
 inline tenure_bytes bytes_of(std::string_view text) { return {text.data(), text.size()}; }
 
@@ -141,6 +157,7 @@ struct Snapshot {
   std::string state;
   /// Only from a look: names what was seen, for Client::update.
   std::string tag;
+  DueTime due_at;
 };
 
 /// What an update made.
@@ -169,7 +186,7 @@ struct Delivered {
 namespace detail {
 
 inline Snapshot snapshot_of(const tenure_event& event) {
-  return {event.version, copy_of(event.state), copy_of(event.state_tag)};
+  return {event.version, copy_of(event.state), copy_of(event.state_tag), due_time_of(event.due_at_ms)};
 }
 
 }  // namespace detail

@@ -1,6 +1,5 @@
 package io.tenure.client;
 
-import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -81,14 +80,10 @@ final class Activation extends Call {
 
   @Override
   Request.Builder request() {
-    if (claimant.mints()) {
-      var mint =
-          Mint.newBuilder()
-              .setClassName(slot.name().className())
-              .setSession(session.id())
-              .setRequest(number);
-      ByteString state = claimant.firstState();
-      return Request.newBuilder().setMint(state != null ? mint.setState(state) : mint);
+    Mint mint = claimant.mint();
+    if (mint != null) {
+      return Request.newBuilder()
+          .setMint(mint.toBuilder().setSession(session.id()).setRequest(number));
     }
     Claim claim = claimant.claim();
     return Request.newBuilder()

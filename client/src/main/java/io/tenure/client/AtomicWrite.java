@@ -109,7 +109,7 @@ public final class AtomicWrite {
     void finish(Response verdict) {
       if (!verdict.hasFailure()) {
         for (int i = 0; i < entries.size(); i++) {
-          entries.get(i).holding().savedTogether(request.getTransact().getParts(i).getWrite());
+          entries.get(i).holding().savedTogether(request.getTransact().getParts(i));
         }
         end(() -> callback.done(verdict.getWritten()));
         return;

@@ -133,7 +133,7 @@ abstract class Call {
       attempt.accept(Failures.response(Failures.NO_TRANSFERS_YET));
       return;
     }
-    if (request.hasUpdate() && !session.hasCallsOf05()) {
+    if (!session.hasCallsOf05() && Requests.needsLevelOf05(request)) {
       attempt.accept(Failures.response(ErrorCode.UNAVAILABLE, Requests.NOT_YET_0_5));
       return;
     }
@@ -214,7 +214,8 @@ abstract class Call {
   private boolean onlyReads() {
     return kind == Request.CallCase.READ
         || kind == Request.CallCase.INBOX
-        || kind == Request.CallCase.LOOK;
+        || kind == Request.CallCase.LOOK
+        || kind == Request.CallCase.DUE;
   }
 
   private boolean primaryFailed() {

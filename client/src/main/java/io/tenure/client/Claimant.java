@@ -1,6 +1,6 @@
 package io.tenure.client;
 
-import com.google.protobuf.ByteString;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -16,7 +16,7 @@ final class Claimant implements Callback<Session> {
   private final SessionKeeper keeper;
   private final String className;
   private final @Nullable String id;
-  private final @Nullable ByteString firstState;
+  private final @Nullable Mint mint;
   private final Claim claim;
   private final Callback<Holding> callback;
   private final long began;
@@ -31,20 +31,20 @@ final class Claimant implements Callback<Session> {
   private @Nullable Failure untoldRefusal;
   private int renumberings;
 
-  /** With no id, one is minted, and may be given a first state. */
+  /** It has an id, or else a mint with any first state and due time. */
   Claimant(
       Context context,
       SessionKeeper keeper,
       String className,
       @Nullable String id,
-      @Nullable ByteString firstState,
+      @Nullable Mint mint,
       Claim claim,
       Callback<Holding> callback) {
     this.context = context;
     this.keeper = keeper;
     this.className = className;
     this.id = id;
-    this.firstState = firstState;
+    this.mint = mint;
     this.claim = claim;
     this.callback = callback;
     began = context.now();
@@ -56,8 +56,8 @@ final class Claimant implements Callback<Session> {
     return claim;
   }
 
-  @Nullable ByteString firstState() {
-    return firstState;
+  @Nullable Mint mint() {
+    return mint;
   }
 
   boolean mints() {
@@ -183,7 +183,7 @@ final class Claimant implements Callback<Session> {
 
   /** What this mint may have made under that name. */
   Orphan orphan(ObjectName name) {
-    return new Orphan(context, keeper, name, firstState == null ? 0 : 1);
+    return new Orphan(context, keeper, name, mint != null && mint.hasState() ? 1 : 0);
   }
 
   void submit() {

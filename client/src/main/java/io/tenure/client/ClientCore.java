@@ -1,5 +1,9 @@
 package io.tenure.client;
 
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.time.Duration;
+import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
@@ -81,16 +85,28 @@ public final class ClientCore {
 
   /** Creates and activates an object under an id that Tenure chooses. Returns what withdraws it. */
   public Runnable mint(String className, Callback<Holding> callback) {
-    return claim(className, null, null, Claim.FAIL, callback);
+    return mint(Mint.newBuilder().setClassName(className).build(), callback);
   }
 
   /** The same, with a state that is saved as version 1. */
   public Runnable mint(String className, ByteString state, Callback<Holding> callback) {
-    if (state.size() > Limits.STATE_BYTES) {
-      callback.failed(Failures.tooLarge(state));
+    return mint(Mint.newBuilder().setClassName(className).setState(state).build(), callback);
+  }
+
+  /** The same, for a draft that lacks only its session and request number. */
+  public Runnable mint(Mint draft, Callback<Holding> callback) {
+    if (draft.getState().size() > Limits.STATE_BYTES) {
+      callback.failed(Failures.tooLarge(draft.getState()));
       return () -> {};
     }
-    return claim(className, null, state, Claim.FAIL, callback);
+    return claim(draft.getClassName(), null, draft, Claim.FAIL, callback);
+  }
+
+  /** Activates an object that is due, if one is in time. Returns what cancels it. */
+  public Runnable claimDue(String className, Duration wait, Callback<Optional<Holding>> callback) {
+    var claim = new DueClaim(this, context, keeper, className, wait.toNanos(), callback);
+    claim.ask();
+    return claim::cancel;
   }
 
   /** For the grant of a mint that was given up. Nobody else knows its id, to delete it by. */
@@ -168,6 +184,12 @@ public final class ClientCore {
   /** Saves the next version of an object that has no owner, if it is as the tag says. */
   public void update(
       String className, String id, String tag, ByteString state, Callback<Updated> callback) {
+    update(className, id, tag, state, OptionalLong.empty(), callback);
+  }
+
+  /** The same, and sets or clears its due time. */
+  public void update(
+      String className, String id, String tag, ByteString state, OptionalLong dueAtMs, Callback<Updated> callback) {
     if (!Ids.isUnicode(id)) {
       callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
     } else if (state.size() > Limits.STATE_BYTES) {
@@ -177,7 +199,7 @@ public final class ClientCore {
     } else if (Tag.parse(tag).isEmpty()) {
       callback.failed(Failures.of(ErrorCode.INVALID, Tag.MALFORMED));
     } else {
-      updating.start(new ObjectName(className, id), tag, state, callback);
+      updating.start(new ObjectName(className, id), tag, state, dueAtMs, callback);
     }
   }
 
@@ -208,7 +230,7 @@ public final class ClientCore {
   private Runnable claim(
       String className,
       @Nullable String id,
-      @Nullable ByteString firstState,
+      @Nullable Mint mint,
       Claim claim,
       Callback<Holding> callback) {
     if (openClaims >= MAX_OPEN_CLAIMS) {
@@ -239,7 +261,7 @@ public final class ClientCore {
             callback.failed(failure);
           }
         };
-    var claimant = new Claimant(context, keeper, className, id, firstState, claim, counted);
+    var claimant = new Claimant(context, keeper, className, id, mint, claim, counted);
     claimant.submit();
     return claimant::cancel;
   }

@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import io.tenure.protocol.Requests;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Contents;
@@ -83,7 +84,7 @@ public final class Holding {
     this.session = slot.session();
     this.grant = grant;
     proof = slot.proof(grant.getEpoch());
-    contents = contents(grant.getVersion(), grant.getState());
+    contents = contents(grant.getVersion(), grant.getState(), grant.getDueAtMs());
     noteLetters(grant.getLetters());
   }
 
@@ -104,7 +105,7 @@ public final class Holding {
     return grant;
   }
 
-  /** The version and state as of the last acknowledged write. */
+  /** The version, state and due time as of the last acknowledged write. */
   public Contents contents() {
     return contents;
   }
@@ -157,7 +158,7 @@ public final class Holding {
     enqueueWrite(state, callback::failed, () -> save(release -> request(state, release), callback));
   }
 
-  /** The same, with letters. In the draft's write only the state is set. */
+  /** The same, with letters or a due time. In the draft's write only the state is set. */
   public void write(Part draft, Callback<Written> callback) {
     enqueueWrite(
         draft.getWrite().getState(),
@@ -242,8 +243,8 @@ public final class Holding {
     return draft.toBuilder().setWrite(nextWrite(draft.getWrite().getState()));
   }
 
-  void savedTogether(Write write) {
-    contents = contents(write.getVersion(), write.getState());
+  void savedTogether(Part part) {
+    adopt(part.getWrite(), part);
     settled = null;
     savedTogether = true;
     letters = 0;
@@ -402,7 +403,7 @@ public final class Holding {
   }
 
   private Request.Builder request(Part draft, boolean release) {
-    if (draft.getSendCount() + draft.getConsumeCount() == 0) {
+    if (Requests.isOnlyAState(draft)) {
       return request(draft.getWrite().getState(), release);
     }
     Part.Builder part = next(draft);
@@ -411,9 +412,8 @@ public final class Holding {
   }
 
   private void noteSaved(Request.Builder request, Written written) {
-    Write write =
-        request.hasWrite() ? request.getWrite() : request.getTransact().getParts(0).getWrite();
-    contents = contents(write.getVersion(), write.getState());
+    Part part = request.hasWrite() ? Part.getDefaultInstance() : request.getTransact().getParts(0);
+    adopt(request.hasWrite() ? request.getWrite() : part.getWrite(), part);
     unsettled = null;
     supersedeSettled(request);
     unattended = false;
@@ -516,8 +516,13 @@ public final class Holding {
     advance();
   }
 
-  private static Contents contents(long version, ByteString state) {
-    return Contents.newBuilder().setVersion(version).setState(state).build();
+  private void adopt(Write saved, Part with) {
+    long dueAtMs = with.hasDueAtMs() ? with.getDueAtMs() : contents.getDueAtMs();
+    contents = contents(saved.getVersion(), saved.getState(), dueAtMs);
+  }
+
+  private static Contents contents(long version, ByteString state, long dueAtMs) {
+    return Contents.newBuilder().setVersion(version).setState(state).setDueAtMs(dueAtMs).build();
   }
 
   /** A write that gets its version when its turn comes. */

@@ -80,6 +80,7 @@ final class Link implements Connection.Listener {
             case TRANSACT -> response.hasWritten();
             case INBOX -> response.hasInbox();
             case UPDATE -> response.hasUpdated();
+            case DUE -> response.hasDue();
             case POST -> response.hasPosted();
             case OPEN_SESSION, RENEW -> response.hasLease();
             case ROUTES -> response.hasRoutes();
@@ -247,7 +248,7 @@ final class Link implements Connection.Listener {
     }
     int bytes = Requests.stateBytes(request);
     probes.sent(bytes);
-    long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs());
+    long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs() + Requests.waitMs(request.getDue()));
     boolean bulky = bytes > 0 || !hasSmallAnswer(request);
     attempts.put(
         request.getId(),
@@ -269,7 +270,7 @@ final class Link implements Connection.Listener {
   private static boolean hasSmallAnswer(Request request) {
     return switch (request.getCallCase()) {
       case CALL_NOT_SET, OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES -> true;
-      case MINT, RESERVE, PREFETCH, WRITE, RELEASE, DELETE -> true;
+      case MINT, RESERVE, PREFETCH, WRITE, RELEASE, DELETE, DUE -> true;
       default -> false;
     };
   }

@@ -1,5 +1,7 @@
 package io.tenure.client;
 
+import java.util.Optional;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
@@ -69,6 +71,13 @@ public final class Owned implements AutoCloseable {
     return holding.contents().getState().toByteArray();
   }
 
+  /** When the object falls due, as granted or last saved. */
+  public Optional<Instant> dueAt() {
+    return Optional.of(holding.contents().getDueAtMs())
+        .filter(ms -> ms != 0)
+        .map(Instant::ofEpochMilli);
+  }
+
   /** Turns false, for good, before anyone else can be granted the object. It makes no call. */
   public boolean isOwned() {
     return holding.isOwned();
@@ -132,7 +141,7 @@ public final class Owned implements AutoCloseable {
         (Callback<Written> done) -> holding.writeAndRelease(copy, done), written -> written);
   }
 
-  /** Begins a write that sends or consumes letters, or is part of {@link Tenure#writeAll}. */
+  /** Begins a write that has letters or a due time, or is part of {@link Tenure#writeAll}. */
   public Save saving(byte[] state) {
     return new Save(bridge, holding, state);
   }

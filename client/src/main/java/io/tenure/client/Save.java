@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Requests;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One object's next write, with the letters that it sends and consumes. All of that takes effect in
+ * One object's next write, with its due time and the letters that it sends and consumes. All of that takes effect in
  * one commit, or none of it does.
  *
  * <pre>{@code
@@ -56,6 +57,16 @@ public final class Save {
   public Save consume(Letter letter) {
     draft.addConsume(letter.getId());
     return this;
+  }
+
+  /** From then on {@link Tenure#claimDue} gives the object out. Other writes keep the time. */
+  public Save dueAt(Instant when) {
+    draft.setDueAtMs(when.toEpochMilli());
+    return this;
+  }
+
+  public Save notDue() {
+    return dueAt(Tenure.NOT_DUE);
   }
 
   /**

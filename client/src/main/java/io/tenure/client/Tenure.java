@@ -1,5 +1,8 @@
 package io.tenure.client;
 
+import java.util.OptionalLong;
+import java.util.Optional;
+import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Contents;
@@ -34,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  * stage that blocks or runs long needs an executor.
  */
 public final class Tenure implements AutoCloseable {
+  /** In place of a due time, this clears it. */
+  public static final Instant NOT_DUE = Instant.EPOCH;
+
+  private static final Duration LONGEST_DUE_WAIT = Duration.ofDays(1);
+
   private final Bridge bridge;
   private final ClientCore core;
   private final Duration timeout;
@@ -196,9 +204,45 @@ public final class Tenure implements AutoCloseable {
   }
 
   public CompletableFuture<Owned> mintAsync(String className, byte[] state) {
+    return mintAsync(className, state, NOT_DUE);
+  }
+
+  /** The same, with a {@linkplain Save#dueAt due time}. */
+  public Owned mint(String className, byte[] state, Instant dueAt) {
+    return bridge.await(() -> mintAsync(className, state, dueAt));
+  }
+
+  public CompletableFuture<Owned> mintAsync(String className, byte[] state, Instant dueAt) {
+    Mint draft =
+        Mint.newBuilder()
+            .setClassName(Objects.requireNonNull(className, "className"))
+            .setState(ByteString.copyFrom(state))
+            .setDueAtMs(dueAt.toEpochMilli())
+            .build();
+    return claimOne(done -> core.mint(draft, done), core::deleteUnclaimed);
+  }
+
+  /**
+   * Becomes the owner of an object of this cluster whose {@linkplain Save#dueAt due time} has come,
+   * and which has no owner. It stays due, and is given out again, until it is deleted or a write
+   * changes its time.
+   *
+   * @param wait how long to wait for one; a day at most
+   */
+  public Optional<Owned> claimDue(String className, Duration wait) {
+    return bridge.await(() -> claimDueAsync(className, wait));
+  }
+
+  /** If the future is given up, any grant is released, and its object is offered again in 30 s. */
+  public CompletableFuture<Optional<Owned>> claimDueAsync(String className, Duration wait) {
     Objects.requireNonNull(className, "className");
-    ByteString copy = ByteString.copyFrom(state);
-    return claimOne(done -> core.mint(className, copy, done), core::deleteUnclaimed);
+    if (wait.isNegative() || wait.compareTo(LONGEST_DUE_WAIT) > 0) {
+      throw new IllegalArgumentException("claimDue waits between 0 and a day, not " + wait);
+    }
+    return claim(
+        (Callback<Optional<Holding>> done) -> core.claimDue(className, wait, done),
+        due -> due.map(holding -> new Owned(bridge, holding)),
+        unclaimed -> unclaimed.ifPresent(Holding::releaseUnwatched));
   }
 
   /**
@@ -313,12 +357,27 @@ public final class Tenure implements AutoCloseable {
 
   public CompletableFuture<Updated> updateAsync(
       String className, String id, String tag, byte[] state) {
+    return sendUpdate(className, id, tag, state, OptionalLong.empty());
+  }
+
+  /** The same, with a new {@linkplain Save#dueAt due time} or {@link #NOT_DUE}. */
+  public Updated update(String className, String id, String tag, byte[] state, Instant dueAt) {
+    return bridge.await(() -> updateAsync(className, id, tag, state, dueAt));
+  }
+
+  public CompletableFuture<Updated> updateAsync(
+      String className, String id, String tag, byte[] state, Instant dueAt) {
+    return sendUpdate(className, id, tag, state, OptionalLong.of(dueAt.toEpochMilli()));
+  }
+
+  private CompletableFuture<Updated> sendUpdate(
+      String className, String id, String tag, byte[] state, OptionalLong dueAtMs) {
     Objects.requireNonNull(className, "className");
     Objects.requireNonNull(id, "id");
     Objects.requireNonNull(tag, "tag");
     ByteString copy = ByteString.copyFrom(state);
     return bridge.call(
-        (Callback<Updated> done) -> core.update(className, id, tag, copy, done), made -> made);
+        (Callback<Updated> done) -> core.update(className, id, tag, copy, dueAtMs, done), made -> made);
   }
 
   /**

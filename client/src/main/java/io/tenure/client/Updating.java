@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
@@ -24,17 +25,17 @@ final class Updating {
     this.keeper = keeper;
   }
 
-  void start(ObjectName name, String tag, ByteString state, Callback<Updated> callback) {
+  void start(ObjectName name, String tag, ByteString state, OptionalLong dueAtMs, Callback<Updated> callback) {
     String caller = idleCallers.isEmpty() ? random() : idleCallers.pop();
-    Update update =
+    Update.Builder update =
         Update.newBuilder()
             .setOf(Requests.name(name.className(), name.id()))
             .setTag(tag)
             .setKey(random())
             .setCaller(caller)
             .setState(state)
-            .setWriter(context.options().label())
-            .build();
+            .setWriter(context.options().label());
+    dueAtMs.ifPresent(update::setDueAtMs);
     Errand.run(
         keeper,
         context.deadline(),

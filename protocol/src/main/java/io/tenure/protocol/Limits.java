@@ -23,6 +23,18 @@ public final class Limits {
   /** Objects that one call activates or prefetches. */
   public static final int JOINT_OBJECTS = 100;
 
+  /** Due objects that one call is offered. */
+  public static final int DUE_IDS = 100;
+
+  /** An object that stays due is offered again after so long. */
+  public static final int DUE_AGAIN_MS = 30_000;
+
+  /** In the year 2109. A time in a smaller unit is past it. */
+  public static final long LAST_DUE_MS = (1L << 42) - 1;
+
+  public static final String NO_DUE_TIME =
+      "dueAt is in milliseconds since 1970, and before the year 2109; 0 means never";
+
   /** The largest state, with room for one letter. */
   public static final int TRANSACTION_BYTES = STATE_BYTES + (32 << 10);
 

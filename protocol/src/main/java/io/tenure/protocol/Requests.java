@@ -1,5 +1,6 @@
 package io.tenure.protocol;
 
+import io.tenure.protocol.wire.AskDue;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Part;
@@ -19,7 +20,34 @@ public final class Requests {
       "this call begins once every host of the group runs release 0.5.0; `tenure status` shows"
           + " which do not";
 
+  /** A class's due objects are asked for at the shard of this id. */
+  public static final String DUE_DESK = "due";
+
   private Requests() {}
+
+  /** Whether a host of release 0.4.1 would refuse the call, or take it for another. */
+  public static boolean needsLevelOf05(RequestOrBuilder request) {
+    return switch (request.getCallCase()) {
+      case UPDATE, DUE -> true;
+      case ACTIVATE -> request.getActivate().getErase();
+      case MINT -> request.getMint().getDueAtMs() != 0;
+      case WRITE -> request.getWrite().hasPatch();
+      case TRANSACT ->
+          request.getTransact().getPartsList().stream()
+              .anyMatch(part -> part.hasDueAtMs() || part.getWrite().hasPatch());
+      default -> false;
+    };
+  }
+
+  /** Whether a plain write can stand for the part. */
+  public static boolean isOnlyAState(Part part) {
+    return part.getSendCount() + part.getConsumeCount() == 0 && !part.hasDueAtMs();
+  }
+
+  /** How long the host may keep the call waiting. */
+  public static int waitMs(AskDue call) {
+    return (int) Math.min(Integer.toUnsignedLong(call.getWaitMs()), Limits.WAIT_MS);
+  }
 
   /** The size of the states and letters that it carries. */
   public static int stateBytes(RequestOrBuilder request) {

@@ -89,10 +89,21 @@ public final class JavaAdapter {
       }
       case "prefetch" -> Boolean.toString(tenure.prefetch(words.get(1), words.get(2), true));
       case "mint" ->
-          keep(words.size() > 2
-                  ? tenure.mint(words.get(1), words.get(2).getBytes(UTF_8))
-                  : tenure.mint(words.get(1)))
+          keep(switch (words.size()) {
+                case 2 -> tenure.mint(words.get(1));
+                case 3 -> tenure.mint(words.get(1), bytes(words, 2));
+                default -> tenure.mint(words.get(1), bytes(words, 2), time(words, 3));
+              })
               .id();
+      case "write-due" ->
+          Long.toString(object.saving(bytes(words, 2)).dueAt(time(words, 3)).write().getVersion());
+      case "due" -> Long.toString(object.dueAt().orElse(Tenure.NOT_DUE).toEpochMilli());
+      case "look-due" -> Long.toString(tenure.look(words.get(1), words.get(2)).getDueAtMs());
+      case "claim-due" ->
+          tenure
+              .claimDue(words.get(1), Duration.ofMillis(Long.parseLong(words.get(2))))
+              .map(granted -> keep(granted).id())
+              .orElse("");
       case "write" -> Long.toString(object.write(words.get(2).getBytes(UTF_8)).getVersion());
       case "write-and-release" ->
           Long.toString(object.writeAndRelease(words.get(2).getBytes(UTF_8)).getVersion());
@@ -123,13 +134,13 @@ public final class JavaAdapter {
         yield Long.toString(save.write().getVersion());
       }
       case "write-all" -> {
+        Save other = held.get(words.get(3)).saving(bytes(words, 4));
         tenure.writeAll(
-            object.saving(bytes(words, 2)), held.get(words.get(3)).saving(bytes(words, 4)));
+            object.saving(bytes(words, 2)), words.size() > 5 ? other.dueAt(time(words, 5)) : other);
         yield "";
       }
       case "post" -> {
-        Instant issued = Instant.ofEpochMilli(Long.parseLong(words.get(4)));
-        yield tenure.post(words.get(1), words.get(2), words.get(3), issued, bytes(words, 5))
+        yield tenure.post(words.get(1), words.get(2), words.get(3), time(words, 4), bytes(words, 5))
             ? "new"
             : "repeat";
       }
@@ -139,7 +150,7 @@ public final class JavaAdapter {
       }
       case "tag" -> tenure.look(words.get(1), words.get(2)).getTag();
       case "update" ->
-          shown(tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4)));
+          shown(words.size() > 5 ? tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4), time(words, 5)) : tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4)));
       case "add" ->
           shown(tenure.update(words.get(1), words.get(2), sum -> plus(sum, words.get(3))));
       default -> throw new IllegalArgumentException("no such command: " + words);
@@ -157,6 +168,10 @@ public final class JavaAdapter {
 
   private static byte[] bytes(List<String> words, int index) {
     return words.get(index).getBytes(UTF_8);
+  }
+
+  private static Instant time(List<String> words, int index) {
+    return Instant.ofEpochMilli(Long.parseLong(words.get(index)));
   }
 
   private Owned keep(Owned granted) {

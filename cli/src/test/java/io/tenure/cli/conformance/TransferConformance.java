@@ -11,6 +11,8 @@ import io.tenure.client.Claim;
 import io.tenure.client.Owned;
 import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.Due;
+import io.tenure.protocol.wire.DueList;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
@@ -23,7 +25,9 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.time.Instant;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -348,6 +352,71 @@ abstract class TransferConformance extends Conformance {
     assertThat(client.ask("write", id, large)).isEqualTo("ok 1");
     assertThat(client.ask("write", id, large + "!")).isEqualTo("ok 2");
     assertThat(sent).noneMatch(Patches::isIn);
+  }
+
+  @Case
+  void setsKeepsAndClearsADueTimeInEveryKindOfWrite() {
+    long later = Instant.now().plusSeconds(3600).toEpochMilli();
+    String minted = client.ask("mint inventory first", "" + later).substring("ok ".length());
+    assertThat(client.ask("due", minted)).isEqualTo("ok " + later);
+    assertRepeatedUnchanged(Response::hasWritten, "write-due " + minted + " second " + (later + 1));
+    assertThat(client.ask("write", minted, "third")).isEqualTo("ok 3");
+    assertThat(client.ask("due", minted)).isEqualTo("ok " + (later + 1));
+    assertThat(client.ask("write-due", minted, "x", later + "000")).isEqualTo("error INVALID");
+    assertThat(client.ask("write-due", minted, "fourth 0")).isEqualTo("ok 4");
+    assertThat(client.ask("look-due inventory", minted)).isEqualTo("ok 0");
+
+    create();
+    assertThat(client.ask("write-all", minted, "fifth", id, "x " + later)).isEqualTo("ok");
+    assertThat(client.ask("due", id)).isEqualTo("ok " + later);
+    assertThat(client.ask("due", minted)).isEqualTo("ok 0");
+    assertThat(client.ask("release", id)).isEqualTo("ok");
+    assertThat(client.ask(update(rival.look("inventory", id).getTag(), "1 " + (later + 2))))
+        .startsWith("ok 2 ");
+    assertThat(client.ask("add inventory", id, "1")).startsWith("ok 3 ");
+    assertThat(client.ask("look-due inventory", id)).isEqualTo("ok " + (later + 2));
+  }
+
+  @Case
+  void takesAWriteWithAnotherDueTimeForANewOne() {
+    create();
+    long later = Instant.now().plusSeconds(3600).toEpochMilli();
+    saveUnknown("write-due " + id + " same " + later);
+    assertThat(client.ask("write-due", id, "same " + (later + 1))).isEqualTo("ok 2");
+    assertThat(rival.look("inventory", id).getDueAtMs()).isEqualTo(later + 1);
+  }
+
+  @Case
+  void claimsWhatIsDueAndPassesOverOffersThatAreOutOfDate() {
+    assertThat(client.ask("claim-due inventory 50")).isEqualTo("ok");
+    tagOfSaved("not due");
+    Queue<String> stale = new ConcurrentLinkedQueue<>(List.of(id, "nobody"));
+    tap.filter(
+        call ->
+            call.response().hasDue() && !stale.isEmpty() && call.response().getDue().getDueCount() == 0
+                ? call.response().toBuilder()
+                    .setDue(DueList.newBuilder().addDue(Due.newBuilder().setId(stale.remove()).setDueAtMs(1)))
+                    .build()
+                : call.response());
+    assertThat(client.ask("claim-due inventory 0")).isEqualTo("ok");
+    assertThat(stale).isEmpty();
+    rival.activate("inventory", id, Claim.WAIT).close();
+
+    Instant soon = Instant.now().plusMillis(500);
+    Owned escrow = rival.mint("inventory", "sword".getBytes(UTF_8), soon);
+    escrow.close();
+    assertThat(client.ask("claim-due inventory 20000")).isEqualTo("ok " + escrow.id());
+    assertThat(Instant.now().toEpochMilli()).isGreaterThanOrEqualTo(soon.toEpochMilli());
+    assertThat(client.ask("delete", escrow.id())).isEqualTo("ok");
+  }
+
+  @Case
+  void sendsNoDueTimeToAClusterWithOlderHosts() throws IOException {
+    var sent = new CopyOnWriteArrayList<Request>();
+    reconnectAtLevel3(sent);
+    create();
+    assertThat(client.ask("write-due", id, "x 5")).isEqualTo("error UNAVAILABLE");
+    assertThat(sent).noneMatch(Requests::needsLevelOf05);
   }
 
   private void reconnectAtLevel3(List<Request> sent) throws IOException {

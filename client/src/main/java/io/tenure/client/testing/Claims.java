@@ -71,7 +71,9 @@ final class Claims {
     leases.reachable(mint.getSession(), connection);
     String id = Ids.mint(leases.mintPrefix(mint.getSession()), mint.getRequest());
     Stored object = shelves.find(Requests.name(mint.getClassName(), id));
+    Shelves.checkDue(mint.getDueAtMs());
     if (object.epoch == 0) {
+      object.setDue(mint.getDueAtMs());
       grant(object, mint.getSession(), mint.getRequest());
       object.state = mint.getState();
       object.version = mint.hasState() ? 1 : 0;

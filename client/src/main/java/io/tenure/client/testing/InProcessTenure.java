@@ -60,6 +60,7 @@ public final class InProcessTenure implements AutoCloseable {
   private final Leases leases;
   private final Shelves shelves;
   private final Claims claims;
+  private final Offers offers;
   private @Nullable Fault fault;
   private int writesUntilFault;
   private @Nullable Request doomed;
@@ -83,11 +84,12 @@ public final class InProcessTenure implements AutoCloseable {
     leases = new Leases(sessionTtl);
     shelves = new Shelves(Set.of(classes), leases);
     claims = new Claims(leases, shelves);
+    offers = new Offers(leases, shelves);
     for (int i = 0; i < HOSTS; i++) {
       listen();
     }
     var unused =
-        thread.scheduleWithFixedDelay(claims::advance, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(this::advance, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
   }
 
   /** As {@code host:port}, for {@link Options} or a client in another language. */
@@ -132,6 +134,15 @@ public final class InProcessTenure implements AutoCloseable {
     ask(() -> leases.end(shelves.owner(Requests.name(className, id))));
   }
 
+  /** Puts the clock for due times forward. Leases go by the real one. */
+  public void skip(Duration span) {
+    ask(
+        () -> {
+          offers.skip(span);
+          return true;
+        });
+  }
+
   @Override
   public void close() {
     thread.shutdownNow();
@@ -144,6 +155,8 @@ public final class InProcessTenure implements AutoCloseable {
     try {
       if (request.hasActivate()) {
         claims.activate(request.getActivate(), connection, reply);
+      } else if (request.hasDue()) {
+        offers.ask(request.getDue(), reply);
       } else if (Patches.isIn(request)) {
         reply.accept(change(shelves.expand(request), connection));
       } else {
@@ -152,7 +165,12 @@ public final class InProcessTenure implements AutoCloseable {
     } catch (TenureException refusal) {
       reply.accept(Response.newBuilder().setFailure(refusal.failure()));
     }
+    advance();
+  }
+
+  private void advance() {
     claims.advance();
+    offers.advance();
   }
 
   private static boolean changes(Request request) {

@@ -1,5 +1,6 @@
 package io.tenure.client.testing;
 
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.Limits;
@@ -59,6 +60,10 @@ final class Shelves {
         ErrorCode.TOO_LARGE,
         "an id is at most 256 bytes");
     return objects.computeIfAbsent(name, Stored::new);
+  }
+
+  Collection<Stored> all() {
+    return objects.values();
   }
 
   Stored existing(ObjectRef name) {
@@ -142,6 +147,7 @@ final class Shelves {
       object.state = ByteString.EMPTY;
       object.lastWrite = List.of();
       object.letters.clear();
+      object.setDue(0);
     }
   }
 
@@ -167,6 +173,7 @@ final class Shelves {
   Updated update(Update update) {
     require(Tag.parse(update.getTag()).isPresent(), ErrorCode.INVALID, Tag.MALFORMED);
     require(!update.getKey().isEmpty(), ErrorCode.INVALID, "an update needs a random key");
+    checkDue(update.getDueAtMs());
     Stored object = existing(update.getOf());
     return object.updates.computeIfAbsent(
         update.getTag() + update.getKey(),
@@ -183,6 +190,7 @@ final class Shelves {
           object.state = update.getState();
           object.owned = false;
           object.session = 0;
+          object.setDue(update.hasDueAtMs() ? update.getDueAtMs() : object.dueMs);
           object.lastWrite = List.of();
           return Updated.newBuilder().setVersion(object.version).setTag(object.tag()).build();
         });
@@ -218,6 +226,7 @@ final class Shelves {
         part.getSendCount() <= Limits.OUTBOX_LETTERS,
         ErrorCode.TOO_LARGE,
         "too many letters in one write");
+    checkDue(part.getDueAtMs());
     for (Outgoing letter : part.getSendList()) {
       find(letter.getTo());
       checkBody(letter.getBody());
@@ -232,6 +241,7 @@ final class Shelves {
     object.state = write.getState();
     object.owned = !write.getRelease();
     object.lastWrite = List.of();
+    object.setDue(part.hasDueAtMs() ? part.getDueAtMs() : object.dueMs);
     part.getConsumeList().forEach(object.letters::remove);
     for (Outgoing sent : part.getSendList()) {
       Stored to = find(sent.getTo());
@@ -256,6 +266,10 @@ final class Shelves {
   private static boolean hasRoom(Stored to, ByteString body) {
     return to.letters.size() < Limits.INBOX_LETTERS
         && to.inbox().getSerializedSize() + body.size() <= Limits.INBOX_BYTES;
+  }
+
+  static void checkDue(long ms) {
+    require(Long.compareUnsigned(ms, Limits.LAST_DUE_MS) <= 0, ErrorCode.INVALID, Limits.NO_DUE_TIME);
   }
 
   private static void checkBody(ByteString body) {

@@ -33,6 +33,8 @@ final class Stored {
   long request;
   long epoch;
   long version;
+  long dueMs;
+  long offerAgainMs;
   ByteString state = ByteString.EMPTY;
 
   /** The call that made this version. */
@@ -42,8 +44,13 @@ final class Stored {
     this.name = name;
   }
 
+  void setDue(long ms) {
+    dueMs = ms;
+    offerAgainMs = 0;
+  }
+
   Contents contents() {
-    return Contents.newBuilder().setVersion(version).setState(state).build();
+    return Contents.newBuilder().setVersion(version).setState(state).setDueAtMs(dueMs).build();
   }
 
   String tag() {
@@ -59,7 +66,7 @@ final class Stored {
         .setEpoch(epoch)
         .setVersion(version)
         .setState(state)
-        .setCreated(created)
+        .setCreated(created).setDueAtMs(dueMs)
         .setLetters(letters.size());
   }
 

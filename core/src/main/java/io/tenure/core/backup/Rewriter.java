@@ -6,6 +6,7 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.LossRules;
 import io.tenure.core.record.PostFence;
@@ -99,7 +100,7 @@ final class Rewriter {
     String id = object.getId();
     Refusals.checkId(id);
     if (bodyOf(object).wrapping() != Head.Wrapping.BARE) {
-      Refusals.requireEnvelopes(configView);
+      DueTimes.requireFit(configView, bodyOf(object).envelope());
     }
     Envelope saved = bodyOf(object).envelope();
     return lostErasureMs(table, id)

@@ -8,6 +8,7 @@ import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
+import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
@@ -83,7 +84,7 @@ public final class Restorer {
       EraFence fence) {
     Refusals.checkState(body.state().size());
     if (body.wrapping() != Head.Wrapping.BARE) {
-      Refusals.requireEnvelopes(configView);
+      DueTimes.requireFit(configView, body.envelope());
     }
     var contents = Contents.newBuilder().setVersion(version).setState(body.body());
     var request = ClusterRequest.newBuilder().setRestore(contents).setWrapping(body.wrapping());

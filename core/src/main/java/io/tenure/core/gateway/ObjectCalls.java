@@ -115,7 +115,7 @@ record ObjectCalls(
       case READ -> ownerCalls.read(served, request.getRead());
       case RELEASE -> ownerCalls.release(served, request.getRelease());
       case DELETE -> delete(served, request.getDelete()).map(_ -> Done.DONE);
-      case TRANSACT, INBOX -> transfers.perform(served, request);
+      case TRANSACT, INBOX, DUE -> transfers.perform(served, request);
       default -> throw new IllegalStateException("not about an object: " + request.getCallCase());
     };
   }

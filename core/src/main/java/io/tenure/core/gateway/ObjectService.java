@@ -142,6 +142,7 @@ public final class ObjectService {
     var transfers =
         new Transfers(
             ports,
+            work,
             configView,
             rpc,
             callers,

@@ -8,6 +8,7 @@ import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
@@ -46,7 +47,7 @@ record Router(ConfigView configView, ServedShards servedShards, Origins origins,
         ForwardedCall.newBuilder()
             .setRequest(request.toBuilder().setRoutesPosition(configView.view().position()))
             .setPrincipal(caller.principal());
-    int timeoutMs = Timings.FORWARD_MS + Target.waitMs(request.getActivate());
+    int timeoutMs = Timings.FORWARD_MS + Target.waitMs(request.getActivate()) + Requests.waitMs(request.getDue());
     return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)
         .map(Response::toBuilder)

@@ -2,13 +2,14 @@ package io.tenure.core.gateway;
 
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
-import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.AskDue;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
@@ -26,8 +27,7 @@ record Target(String className, String id, long session) {
 
   static Target of(Request request, ConfigView configView) {
     // Before the call is passed on, as an older primary would see a plain claim or an empty state.
-    if ((request.getActivate().getErase() || Patches.isIn(request))
-        && !configView.groupRuns(Release.V0_5)) {
+    if (Requests.needsLevelOf05(request) && !configView.groupRuns(Release.V0_5)) {
       throw Refusals.unavailable(Requests.NOT_YET_0_5);
     }
     return switch (request.getCallCase()) {
@@ -45,8 +45,9 @@ record Target(String className, String id, long session) {
       case MINT, RESERVE -> {
         Mint call = request.hasMint() ? request.getMint() : request.getReserve();
         Refusals.checkState(call.getState().size());
-        if (request.getReserve().hasState()) {
-          throw new Refusal(ErrorCode.INVALID, "a reservation has no state; the mint brings that");
+        DueTimes.require(configView, call.getDueAtMs());
+        if (request.getReserve().hasState() || request.getReserve().getDueAtMs() != 0) {
+          throw new Refusal(ErrorCode.INVALID, "a reservation has no state or due time; the mint brings those");
         }
         String id = Ids.mint(configView.mintPrefix(call.getSession()), call.getRequest());
         yield new Target(call.getClassName(), id, call.getSession());
@@ -60,6 +61,10 @@ record Target(String className, String id, long session) {
           throw new Refusal(ErrorCode.INVALID, "an atomic write names at least one object");
         }
         yield of(request.getTransact().getParts(0).getWrite().getHold());
+      }
+      case DUE -> {
+        AskDue call = request.getDue();
+        yield new Target(call.getClassName(), Requests.DUE_DESK, call.getSession());
       }
       case INBOX -> of(request.getInbox());
       case READ -> of(request.getRead());

@@ -2,10 +2,12 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.Heads;
 import io.tenure.core.record.SeatRecord;
 import io.tenure.core.record.SeatRecords;
 import io.tenure.core.record.ServedShard;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -42,8 +44,10 @@ public record Mints(SeatRecords records, Grants grants) {
           }
 
           requireNotForgotten(record, call);
-          Head fresh = Heads.fresh(head).setVersion(call.hasState() ? 1 : 0).build();
-          return grants.install(record, fresh, call.getState(), claim);
+          Wrapped first = DueTimes.firstBody(call);
+          Head.Builder fresh = Heads.fresh(head).setVersion(call.hasState() ? 1 : 0);
+          return grants.install(
+              record, fresh.setWrapping(first.wrapping()).build(), first.body(), claim);
         });
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.core.transfer;
 
+import io.tenure.protocol.wire.AskDue;
+import io.tenure.core.record.DueTimes;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.PostFence;
@@ -40,6 +42,7 @@ final class CallLimits {
       Write write = part.getWrite();
       check(Requests.nameOf(part), configView);
       Refusals.checkState(write.getState().size());
+      DueTimes.require(configView, part.getDueAtMs());
       require(
           write.getHold().getSession() == parts.getFirst().getWrite().getHold().getSession(),
           ErrorCode.INVALID,
@@ -85,6 +88,7 @@ final class CallLimits {
   static void check(Update update, ConfigView configView) {
     check(update.getOf(), configView);
     Refusals.checkState(update.getState().size());
+    DueTimes.require(configView, update.getDueAtMs());
     tagOf(update);
     require(!update.getKey().isEmpty(), ErrorCode.INVALID, "an update needs a random key");
     require(
@@ -92,6 +96,13 @@ final class CallLimits {
             .allMatch(text -> text.size() <= Limits.LABEL_BYTES),
         ErrorCode.TOO_LARGE,
         "an update's key, caller and writer are at most 256 bytes of UTF-8 each");
+  }
+
+  static void check(AskDue call) {
+    require(
+        Integer.compareUnsigned(call.getMost(), Limits.DUE_IDS) <= 0,
+        ErrorCode.TOO_LARGE,
+        "a call asks for at most 100 due objects");
   }
 
   static void checkPatch(Write write) {

@@ -195,7 +195,7 @@ final class Courier {
   /**
    * For the next primary. Nothing waits for it, and if it is refused, the next round tries again.
    */
-  private static void hintAtTickets(ServedShard served) {
+  static void hintAtTickets(ServedShard served) {
     var _ =
         Async.attempt(() -> served.raise(ServedShard.SHARD_MARK, mark -> mark.setHadTickets(true)));
   }

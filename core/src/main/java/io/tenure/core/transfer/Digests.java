@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import io.tenure.protocol.Requests;
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.wire.Part;
@@ -18,10 +19,10 @@ final class Digests {
 
   private Digests() {}
 
-  /** Empty for a write with no letters and no others, whose state tells its repeat. */
+  /** Empty for a write with nothing but a state, which tells its repeat. */
   static ByteString of(List<Part> parts) {
     Part first = parts.getFirst();
-    if (parts.size() == 1 && first.getSendCount() + first.getConsumeCount() == 0) {
+    if (parts.size() == 1 && Requests.isOnlyAState(first)) {
       return ByteString.EMPTY;
     }
     var rest = Transaction.newBuilder().addAllParts(parts);

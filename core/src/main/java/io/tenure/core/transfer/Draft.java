@@ -66,7 +66,7 @@ final class Draft {
   }
 
   Contents contents() {
-    return Contents.newBuilder().setVersion(head.getVersion()).setState(state).build();
+    return Contents.newBuilder().setVersion(head.getVersion()).setState(state).setDueAtMs(envelope.getDueMs()).build();
   }
 
   /** Makes the next version, and forgets how the last one came about. */
@@ -95,6 +95,9 @@ final class Draft {
     PreparedWrite part = envelope.getPrepared();
     write(part.getState());
     envelope.clearPrepared().setAtomicEpoch(part.getEpoch());
+    if (part.hasDueMs()) {
+      envelope.setDueMs(part.getDueMs());
+    }
     appliedTicket = part.getTicket();
   }
 
@@ -102,6 +105,7 @@ final class Draft {
   void startAfresh() {
     write(ByteString.EMPTY);
     head.clearVersion().setCreated(true);
+    envelope.clearDueMs();
   }
 
   /** Which posts this object, or an earlier one of its name, may have taken and forgotten. */

@@ -194,6 +194,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
   Async<Grant.Builder> unwrap(ServedShard served, Hold hold, Activate claim, Grant.Builder grant) {
     Wrapped body = Wrapped.parse(grant.getState());
     grant.clearWrapped().setState(body.state()).setLetters(body.envelope().getInboxCount());
+    grant.setDueAtMs(body.envelope().getDueMs());
     if (body.wrapping() == Head.Wrapping.BUSY) {
       courier.note(place(served, hold));
     }
@@ -209,7 +210,7 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
                     hold,
                     draft ->
                         Grants.withContents(grant, draft.record.head(), draft.state())
-                            .setLetters(draft.envelope.getInboxCount())))
+                            .setLetters(draft.envelope.getInboxCount()).setDueAtMs(draft.envelope.getDueMs())))
         .recover(
             refusal ->
                 (refusal.code() == ErrorCode.LOST && !acceptsLoss
@@ -250,6 +251,9 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
     mail.send(draft, part.getSendList());
     draft.write(part.getWrite().getState());
     draft.envelope.setLastWrite(digest);
+    if (part.hasDueAtMs()) {
+      draft.envelope.setDueMs(part.getDueAtMs());
+    }
     if (decision != null) {
       draft.envelope.setDecided(decision).setAtomicEpoch(part.getWrite().getHold().getEpoch());
     }
@@ -282,6 +286,9 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
             .addAllConsume(step.getPart().getConsumeList())
             .setEpoch(write.getHold().getEpoch())
             .setAwaited(true);
+    if (step.getPart().hasDueAtMs()) {
+      part.setDueMs(step.getPart().getDueAtMs());
+    }
     draft.prepare(step.hasSiblings() ? part.setSiblings(step.getSiblings()) : part);
     return draft
         .commit()

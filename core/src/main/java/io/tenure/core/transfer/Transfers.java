@@ -1,5 +1,6 @@
 package io.tenure.core.transfer;
 
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Grants;
@@ -44,9 +45,11 @@ public final class Transfers {
   private final Courier courier;
   private final Saves saves;
   private final AtomicWrites atomicWrites;
+  private final DueDesks desks;
 
   public Transfers(
       Ports ports,
+      WorkScheduler work,
       ConfigView configView,
       ClusterRpc rpc,
       ClosableSessions sessions,
@@ -66,6 +69,9 @@ public final class Transfers {
     courier = new Courier(ports, configView, steps, finder, owed);
     saves = new Saves(configView, ownerCalls, mail, courier);
     atomicWrites = new AtomicWrites(configView, rpc, mail, tickets, saves);
+    desks = new DueDesks(ports, configView);
+    rpc.serve(ClusterRequest.KindCase.DUE, desks::offer);
+    records.onChange(new DueOffers(ports, work, configView, rpc, records, owners, owed)::note);
     steps.onMade(courier::follow);
     records.onChange(this::note);
     rpc.serve(
@@ -80,7 +86,7 @@ public final class Transfers {
     }
   }
 
-  /** A write, read or delete that has met an envelope, or a call that is about letters. */
+  /** A write, read or delete that has met an envelope, or a call about letters or due times. */
   public Async<Response.Builder> perform(ServedShard served, Request request) {
     Response.Builder response = Response.newBuilder();
     return switch (request.getCallCase()) {
@@ -93,6 +99,7 @@ public final class Transfers {
       }
       case READ -> saves.read(served, request.getRead()).map(response::setContents);
       case INBOX -> saves.inbox(served, request.getInbox()).map(response::setInbox);
+      case DUE -> desks.ask(served, request.getDue()).map(response::setDue);
       case DELETE ->
           delete(served, request.getDelete())
               .map(_ -> response.setDone(Empty.getDefaultInstance()));

@@ -46,6 +46,9 @@ record Updates(ConfigView configView, Owners owners, Grants grants) {
     requireMayGrant(draft);
     grants.rememberLast(draft.record);
     draft.update(update.getState(), update.getWriter(), step.getPrincipal());
+    if (update.hasDueAtMs()) {
+      draft.envelope.setDueMs(update.getDueAtMs());
+    }
     UpdateKey made =
         UpdateKey.newBuilder()
             .setKey(key)

@@ -20,5 +20,8 @@
  *
  * <p>An update is such a step too, with its rules in {@code Updates}. A prepared object is settled
  * before any grant, read, write, look or update.
+ *
+ * <p>The envelope has the object's due time too. {@code DueOffers} takes the objects whose time has
+ * come to {@code DueDesks}, where game servers ask for them.
  */
 package io.tenure.core.transfer;

@@ -60,7 +60,7 @@ public final class ObjectRoutes {
   }
 
   record NewObject(
-      String session, @Count String request, byte @Nullable [] state, @Nullable String position) {}
+      String session, @Count String request, byte @Nullable [] state, @Nullable Long dueAt, @Nullable String position) {}
 
   record Reservation(String session, @Count String request) {}
 
@@ -75,7 +75,8 @@ public final class ObjectRoutes {
       byte[] state,
       boolean release,
       @Nullable List<TransferRoutes.Sending> send,
-      @Nullable List<String> consume) {}
+      @Nullable List<String> consume,
+      @Nullable Long dueAt) {}
 
   record Removal(
       String session,
@@ -95,7 +96,8 @@ public final class ObjectRoutes {
       byte[] state,
       boolean created,
       boolean needsStanding,
-      @Nullable Integer letters)
+      @Nullable Integer letters,
+      @Nullable Long dueAt)
       implements Bulky {
     @Override
     public int bytes() {
@@ -153,7 +155,7 @@ public final class ObjectRoutes {
                             .setReserve(
                                 mint(
                                     call,
-                                    new NewObject(body.session(), body.request(), null, null))))
+                                    new NewObject(body.session(), body.request(), null, null, null))))
                     .map(_ -> Done.DONE))
         .describe("reserve", Done.class, "Keeps a request number for a later mint");
     router
@@ -251,7 +253,8 @@ public final class ObjectRoutes {
         Mint.newBuilder()
             .setClassName(call.path("class"))
             .setSession(unsigned("session", body.session()))
-            .setRequest(unsigned("request", body.request()));
+            .setRequest(unsigned("request", body.request()))
+            .setDueAtMs(Objects.requireNonNullElse(body.dueAt(), 0L));
     return body.state() == null
         ? mint
         : mint.setState(UnsafeByteOperations.unsafeWrap(body.state()));
@@ -274,10 +277,10 @@ public final class ObjectRoutes {
             .setVersion(unsigned("version", save.version()))
             .setRelease(save.release())
             .setState(UnsafeByteOperations.unsafeWrap(save.state()));
-    if (save.send() == null && save.consume() == null) {
+    if (save.send() == null && save.consume() == null && save.dueAt() == null) {
       return Request.newBuilder().setWrite(write);
     }
-    Part.Builder part = TransferRoutes.part(write, save.send(), save.consume());
+    Part.Builder part = TransferRoutes.part(write, save.send(), save.consume(), save.dueAt());
     return Request.newBuilder().setTransact(Transaction.newBuilder().addParts(part));
   }
 
@@ -328,6 +331,7 @@ public final class ObjectRoutes {
         grant.getState().toByteArray(),
         grant.getCreated(),
         grant.getNeedsStanding(),
-        grant.getLetters() == 0 ? null : grant.getLetters());
+        grant.getLetters() == 0 ? null : grant.getLetters(),
+ grant.getDueAtMs() == 0 ? null : grant.getDueAtMs());
   }
 }

@@ -2,6 +2,8 @@ package io.tenure.host.api;
 
 import static io.tenure.host.api.GameCalls.unsigned;
 
+import io.tenure.protocol.wire.DueList;
+import io.tenure.protocol.wire.AskDue;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
@@ -29,7 +31,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Atomic writes, inboxes, posts, looks and updates. Letters are sent with {@link ObjectRoutes}'
+ * Atomic writes, inboxes, posts, looks, updates and due objects. Letters are sent with {@link ObjectRoutes}'
  * write.
  */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
@@ -65,13 +67,14 @@ public final class TransferRoutes {
       String epoch,
       @Count String version,
       byte[] state,
-      @Nullable List<String> consume) {}
+      @Nullable List<String> consume,
+      @Nullable Long dueAt) {}
 
   record Writes(String session, List<OneWrite> writes) {}
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag)
+  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag, @Nullable Long dueAt)
       implements Shown {
     @Override
     public int bytes() {
@@ -82,11 +85,23 @@ public final class TransferRoutes {
   record Posting(String key, String issuedAt, byte[] body) {}
 
   record Change(
-      String tag, String key, byte[] state, @Nullable String caller, @Nullable String writer) {}
+      String tag, String key, byte[] state, @Nullable String caller, @Nullable String writer, @Nullable Long dueAt) {}
 
   record Changed(long version, String tag) {}
 
   record Delivered(boolean repeat) {}
+
+  record Asking(String session, int most, int waitMs) {
+    Asking {
+      if (most < 0 || waitMs < 0) {
+        throw new IllegalArgumentException("most and waitMs must not be negative");
+      }
+    }
+  }
+
+  record Offer(String id, long dueAt) {}
+
+  record Offers(List<Offer> due) {}
 
   public void addTo(Router router, Gateway gateway) {
     var calls = new GameCalls(gateway);
@@ -141,7 +156,7 @@ public final class TransferRoutes {
                                 seen.getState().toByteArray(),
                                 seen.getChangedAtMs(),
                                 seen.getWriter(),
-                                seen.getTag().isEmpty() ? null : seen.getTag())))
+                                seen.getTag().isEmpty() ? null : seen.getTag(), seen.getDueAtMs() == 0 ? null : seen.getDueAtMs())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
     router
         .post(
@@ -154,14 +169,37 @@ public final class TransferRoutes {
                     .map(Response::getUpdated)
                     .map(made -> new Changed(made.getVersion(), made.getTag())))
         .describe("update", Changed.class, "Saves an object with no owner, if it is as a look saw");
+    router
+        .post(
+            "/v1/due/{class}",
+            Role.GAME_SERVER,
+            Asking.class,
+            (call, body) ->
+                calls
+                    .send(call, Request.newBuilder().setDue(asking(call, body)))
+                    .map(response -> offers(response.getDue())))
+        .describe("due", Offers.class, "Names objects that are due and have no owner");
+  }
+
+  private static AskDue.Builder asking(Call call, Asking body) {
+    return AskDue.newBuilder()
+        .setClassName(call.path("class"))
+        .setSession(unsigned("session", body.session()))
+        .setMost(body.most())
+        .setWaitMs(body.waitMs());
+  }
+
+  private static Offers offers(DueList list) {
+    return new Offers(
+        list.getDueList().stream().map(due -> new Offer(due.getId(), due.getDueAtMs())).toList());
   }
 
   static Part.Builder part(
-      Write.Builder write, @Nullable List<Sending> send, @Nullable List<String> consume) {
+      Write.Builder write, @Nullable List<Sending> send, @Nullable List<String> consume, @Nullable Long dueAt) {
     Part.Builder part = Part.newBuilder().setWrite(write);
     listed("send", send).forEach(letter -> part.addSend(letter.toWire()));
     listed("consume", consume).forEach(id -> part.addConsume(unsigned("a letter to consume", id)));
-    return part;
+    return dueAt == null ? part : part.setDueAtMs(dueAt);
   }
 
   static List<Received> received(Inbox inbox) {
@@ -199,7 +237,7 @@ public final class TransferRoutes {
               .setHold(hold)
               .setVersion(unsigned("version", each.version()))
               .setState(UnsafeByteOperations.unsafeWrap(each.state()));
-      transaction.addParts(part(write, null, each.consume()));
+      transaction.addParts(part(write, null, each.consume(), each.dueAt()));
     }
     return transaction;
   }
@@ -213,7 +251,8 @@ public final class TransferRoutes {
   }
 
   private static Update.Builder update(Call call, Change body) {
-    return Update.newBuilder()
+    var update = Update.newBuilder();
+    return (body.dueAt() == null ? update : update.setDueAtMs(body.dueAt()))
         .setOf(nameIn(call))
         .setTag(body.tag())
         .setKey(body.key())

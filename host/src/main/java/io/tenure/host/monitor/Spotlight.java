@@ -78,6 +78,9 @@ public final class Spotlight implements Probe {
   @Override
   public void answered(Call call) {
     open--;
+    if (call.kind().equals("DUE")) {
+      return; // It is meant to wait, and is about no object.
+    }
     if (--untilSample < 0) {
       untilSample = HotObjects.SAMPLED_ONE_IN - 1;
       String object = nameOf(call);

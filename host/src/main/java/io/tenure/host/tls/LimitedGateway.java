@@ -46,6 +46,7 @@ public record LimitedGateway(Gateway gateway) implements Gateway {
       case UPDATE -> rights.allow(Use.UPDATE, request.getUpdate().getOf().getClassName());
       case ACTIVATE -> rights.allow(Use.OWN, request.getActivate().getClassName());
       case PREFETCH -> rights.allow(Use.OWN, request.getPrefetch().getClassName());
+      case DUE -> rights.allow(Use.OWN, request.getDue().getClassName());
       case MINT -> rights.allow(Use.OWN, request.getMint().getClassName());
       case RESERVE -> rights.allow(Use.OWN, request.getReserve().getClassName());
       case WRITE -> rights.allow(Use.OWN, request.getWrite().getHold().getClassName());

@@ -41,7 +41,7 @@ public record LoggedGateway(Gateway gateway) implements Gateway {
   private static @Nullable String change(Request request) {
     return switch (request.getCallCase()) {
       case OPEN_SESSION, RENEW, CLOSE_SESSION, ROUTES, CALL_NOT_SET -> null;
-      case LOOK, READ, INBOX, RELEASE, RESERVE -> null;
+      case LOOK, READ, INBOX, RELEASE, RESERVE, DUE -> null;
       case ACTIVATE -> claim(request.getActivate());
       case PREFETCH ->
           "prefetch " + name(request.getPrefetch().getClassName(), request.getPrefetch().getId());

@@ -1,5 +1,9 @@
 package io.tenure.sim.group;
 
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.time.Duration;
+import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.check.Call;
 import io.tenure.client.AtomicWrite;
@@ -103,6 +107,15 @@ public final class SimClient {
     return ask(callback -> machine.get().core().mint(className, state, callback));
   }
 
+  public Async<Holding> mint(String className, ByteString state, long dueAtMs) {
+    var draft = Mint.newBuilder().setClassName(className).setState(state).setDueAtMs(dueAtMs);
+    return ask(callback -> machine.get().core().mint(draft.build(), callback));
+  }
+
+  public Async<Optional<Holding>> claimDue(String className, Duration wait) {
+    return ask(callback -> machine.get().core().claimDue(className, wait, callback));
+  }
+
   public Async<Boolean> prefetch(String className, String id, boolean create) {
     return ask(callback -> machine.get().core().prefetch(className, id, create, callback));
   }
@@ -146,7 +159,12 @@ public final class SimClient {
   }
 
   public Async<Updated> update(String className, String id, String tag, ByteString state) {
-    return ask(callback -> machine.get().core().update(className, id, tag, state, callback));
+    return update(className, id, tag, state, OptionalLong.empty());
+  }
+
+  public Async<Updated> update(
+      String className, String id, String tag, ByteString state, OptionalLong dueAtMs) {
+    return ask(callback -> machine.get().core().update(className, id, tag, state, dueAtMs, callback));
   }
 
   public Async<Contents> read(Holding holding) {

@@ -68,7 +68,7 @@ public final class Recorder implements Observer {
           .map(part -> began(Request.newBuilder().setWrite(part.getWrite()).build()))
           .reduce(verdict -> {}, Consumer::andThen);
     }
-    if (request.hasInbox() || request.hasPost()) {
+    if (request.hasInbox() || request.hasPost() || request.hasDue()) {
       return verdict -> {};
     }
     Call described = describe(request);
@@ -167,6 +167,7 @@ public final class Recorder implements Observer {
       case TRANSACT,
           INBOX,
           POST,
+          DUE,
           MINT,
           RESERVE,
           OPEN_SESSION,

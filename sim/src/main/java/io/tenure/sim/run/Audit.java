@@ -39,6 +39,7 @@ final class Audit {
     requireActiveHosts();
     SeatWatch.check(group);
     List<SimClient> clients = joined.stream().map(name -> group.client(name, PROMPT)).toList();
+    load.dues().requireAllOffered(clients, load.catalog().touched());
     var visits = new ArrayList<Async<Done>>();
     for (Catalog.Name name : load.catalog().touched()) {
       visits.add(visit(load.dice().pick(clients), name, Claim.FAIL));

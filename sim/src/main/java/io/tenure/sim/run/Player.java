@@ -7,6 +7,7 @@ import io.tenure.client.ObjectName;
 import io.tenure.core.rpc.Async;
 import io.tenure.protocol.Patches;
 import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
@@ -69,6 +70,10 @@ final class Player {
       update(name).always(this::next);
       return;
     }
+    if (load.dues().inUse() && dice.oneIn(8)) {
+      claimDue(name.className());
+      return;
+    }
     Async<Holding> claimed;
     if (dice.oneIn(6)) {
       claimed = mint(load.catalog().anyClass());
@@ -79,6 +84,17 @@ final class Player {
       claimed = client.activate(name.className(), name.id(), anyClaim(name));
     }
     claimed.whenDone(this::hold, refusal -> next());
+  }
+
+  private void claimDue(String className) {
+    client
+        .claimDue(className, dice.millis(1, 3000))
+        .whenDone(
+            due -> {
+              due.ifPresent(load.dues()::claimed);
+              due.ifPresentOrElse(this::hold, this::next);
+            },
+            refusal -> next());
   }
 
   /** Sometimes so long after the look that much has happened to the object. */
@@ -94,7 +110,7 @@ final class Player {
             looked::refuse);
     ByteString state = load.copies().stamp(load.padding());
     return looked
-        .then(tag -> client.update(name.className(), name.id(), tag, state))
+        .then(tag -> client.update(name.className(), name.id(), tag, state, load.dues().drawFor(state)))
         .map(
             made -> {
               world.count("updated");
@@ -130,7 +146,7 @@ final class Player {
       return client.mint(className);
     }
     ByteString state = load.copies().stamp(load.padding());
-    Async<Holding> minted = client.mint(className, state);
+    Async<Holding> minted = client.mint(className, state, load.dues().drawFor(state).orElse(0));
     minted.whenDone(holding -> load.copies().acknowledged(className, state), refusal -> {});
     return minted;
   }
@@ -144,6 +160,7 @@ final class Player {
   }
 
   private void hold(Holding holding) {
+    load.dues().see(holding);
     // A few owners are slow and deaf, so that objects must be taken from them.
     boolean stubborn = dice.oneIn(12);
     if (!stubborn) {
@@ -185,15 +202,18 @@ final class Player {
   }
 
   private Async<?> save(
-      Holding holding, int padding, BiFunction<Holding, ByteString, Async<Written>> call) {
+      Holding holding, int padding, BiFunction<Holding, Part, Async<Written>> call) {
     // A large state mostly stays so, and is then saved by a patch.
     int last = holding.contents().getState().size();
     boolean edits = last >= Patches.LEAST_STATE_BYTES && !dice.oneIn(3);
     ByteString state = load.copies().stamp(edits ? last - CopyWatch.STAMP_BYTES : padding);
-    return call.apply(holding, state)
+    Part.Builder draft = Part.newBuilder().setWrite(Write.newBuilder().setState(state));
+    load.dues().drawFor(state).ifPresent(draft::setDueAtMs);
+    return call.apply(holding, draft.build())
         .map(
             written -> {
               load.copies().acknowledged(holding.className(), state);
+              load.dues().see(holding);
               return written;
             });
   }

@@ -14,6 +14,7 @@ final class Workload {
   private final Plan plan;
   private final Catalog catalog;
   private final CopyWatch copies;
+  private final DueWatch dues;
   private final List<SimClient> servers = new ArrayList<>();
   private boolean healed;
   private boolean stopped;
@@ -24,6 +25,7 @@ final class Workload {
     this.plan = plan;
     catalog = new Catalog(dice, plan);
     copies = new CopyWatch(group);
+    dues = new DueWatch(group, dice, plan);
   }
 
   void start() {
@@ -131,6 +133,10 @@ final class Workload {
 
   CopyWatch copies() {
     return copies;
+  }
+
+  DueWatch dues() {
+    return dues;
   }
 
   /** Mostly none, to keep runs cheap. Sizes are even on a log scale, and a few are the largest. */

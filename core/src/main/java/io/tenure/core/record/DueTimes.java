@@ -1,0 +1,49 @@
+package io.tenure.core.record;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Envelope;
+import io.tenure.core.wire.Head;
+import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Mint;
+
+/**
+ * An object's due time lies in its envelope, and so goes wherever its state does. Its head repeats
+ * it for the sake of scans, and takes it from each new body, so that nothing need carry that over.
+ */
+public final class DueTimes {
+  private DueTimes() {}
+
+  /** For a time that a call or an imported line brings. A host of 0.4.1 would never offer it. */
+  public static void require(ConfigView configView, long dueMs) {
+    if (Long.compareUnsigned(dueMs, Limits.LAST_DUE_MS) > 0) {
+      throw new Refusal(ErrorCode.INVALID, Limits.NO_DUE_TIME);
+    }
+    if (dueMs != 0 && !configView.groupRuns(Release.V0_5)) {
+      throw Refusals.unavailable("the object has a due time, and " + Requests.NOT_YET_0_5);
+    }
+  }
+
+  /** Refuses an envelope from a file if the group cannot take it. */
+  public static void requireFit(ConfigView configView, Envelope imported) {
+    Refusals.requireEnvelopes(configView);
+    require(configView, imported.getDueMs());
+    require(configView, imported.getPrepared().getDueMs());
+  }
+
+  public static Wrapped firstBody(Mint call) {
+    return new Wrapped(Envelope.newBuilder().setDueMs(call.getDueAtMs()).build(), call.getState());
+  }
+
+  /** An object that is in doubt is lost, and so never due. */
+  static Head.Builder noted(Head.Builder draft, ByteString body) {
+    if (draft.getWrapping() == Head.Wrapping.BARE || draft.getKind() != Head.Kind.HELD) {
+      return draft.clearDueMs();
+    }
+    Envelope envelope = Wrapped.of(draft.getWrapping(), body).envelope();
+    return draft.setDueMs(envelope.getPrepared().getInDoubt() ? 0 : envelope.getDueMs());
+  }
+}
