@@ -1,6 +1,8 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Envelope;
@@ -9,6 +11,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Mint;
+import java.io.IOException;
 
 /**
  * An object's due time lies in its envelope, and so goes wherever its state does. Its head repeats
@@ -40,10 +43,29 @@ public final class DueTimes {
 
   /** An object that is in doubt is lost, and so never due. */
   static Head.Builder noted(Head.Builder draft, ByteString body) {
-    if (draft.getWrapping() == Head.Wrapping.BARE || draft.getKind() != Head.Kind.HELD) {
+    if (draft.getWrapping() == Head.Wrapping.BARE
+        || draft.getKind() != Head.Kind.HELD
+        || !hasOne(body)) {
       return draft.clearDueMs();
     }
     Envelope envelope = Wrapped.of(draft.getWrapping(), body).envelope();
     return draft.setDueMs(envelope.getPrepared().getInDoubt() ? 0 : envelope.getDueMs());
+  }
+
+  /** Without parsing the envelope, which may have thousands of letters. */
+  private static boolean hasOne(ByteString wrapped) {
+    try {
+      CodedInputStream in = wrapped.newCodedInput();
+      in.pushLimit(wrapped.isEmpty() ? 0 : Integer.reverseBytes(in.readFixed32()));
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == Envelope.DUE_MS_FIELD_NUMBER) {
+          return true;
+        }
+        in.skipField(tag);
+      }
+      return false;
+    } catch (IOException e) {
+      throw new IllegalStateException("a record passed its checksum but does not parse", e);
+    }
   }
 }

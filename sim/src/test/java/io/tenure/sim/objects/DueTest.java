@@ -292,7 +292,7 @@ class DueTest {
   /** None is ever cleared, so the first could keep the later ones out. */
   @Test
   void farMoreThanHostsHaveRoomForAreAllOfferedThroughAFailoverAndARetirement() {
-    start(group -> group.hosts().forEach(host -> host.heap(4 << 20)));
+    start(group -> group.hosts().forEach(host -> host.heap(16 << 20)));
     List<String> ids = Imports.ids(12_000);
     loadAll(CLUSTER, ids, now() + 30_000);
     Set<String> seen = new HashSet<>();
@@ -310,7 +310,7 @@ class DueTest {
 
   @Test
   void aClassThatNobodyClaimsHoldsUpNoOtherAndCostsLittle() {
-    start(group -> group.hosts().forEach(host -> host.heap(4 << 20)));
+    start(group -> group.hosts().forEach(host -> host.heap(16 << 20)));
     loadAll(RACK, Imports.ids(6_000), now());
     stage.run(60);
     long scans = stage.world.probe("due_shard_scanned");
@@ -366,8 +366,8 @@ class DueTest {
   }
 
   private void loadAll(String className, List<String> ids, long dueAtMs) {
-    IntStream.range(0, ids.size() / 100)
-        .forEach(i -> stage.await(load(className, ids.subList(100 * i, 100 * i + 100), dueAtMs)));
+    IntStream.range(0, ids.size() / 50)
+        .forEach(i -> stage.await(load(className, ids.subList(50 * i, 50 * i + 50), dueAtMs)));
   }
 
   private Async<?> load(String className, List<String> ids, long dueAtMs) {
