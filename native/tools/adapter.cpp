@@ -95,8 +95,7 @@ class Adapter {
       Save other(words.at(4));
       if (words.size() > 5) other.due_at(due_time(words[5]));
       const auto start = [&](auto done) {
-        client_.write_all({{object, Save(words.at(2))}, {held_.at(words.at(3)), other}},
-                          done);
+        client_.write_all({{object, Save(words.at(2))}, {held_.at(words.at(3)), other}}, done);
       };
       return call(start, nothing);
     }

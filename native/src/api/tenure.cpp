@@ -81,8 +81,8 @@ void begin_claim(tenure_client client, int32_t kind, uint64_t tag, core::Claim c
 }
 
 /// Starts a call on an object. If one that lets go is refused, the object is released all the same.
-tenure_code use(tenure_object handle, int32_t kind, uint64_t tag,
-                const tenure_part* part = nullptr, uint64_t due_at_ms = TENURE_KEEP_DUE) {
+tenure_code use(tenure_object handle, int32_t kind, uint64_t tag, const tenure_part* part = nullptr,
+                uint64_t due_at_ms = TENURE_KEEP_DUE) {
   return guarded([&] {
     const auto object = live(Objects::all().find(handle));
     const api::EventPtr call = api::new_call(kind, tag);
@@ -106,7 +106,8 @@ uint64_t due_of(const uint64_t* times, size_t index) {
   return times == nullptr ? TENURE_KEEP_DUE : times[index];
 }
 
-void begin_atomic_write(const tenure_part* parts, const uint64_t* due_at_ms, size_t count, uint64_t tag) {
+void begin_atomic_write(const tenure_part* parts, const uint64_t* due_at_ms, size_t count,
+                        uint64_t tag) {
   const api::EventPtr call = api::new_call(TENURE_CALL_ATOMIC_WRITE, tag);
   const auto client = live(Objects::all().find(parts->object))->client;
   size_t bytes = 0;
@@ -197,8 +198,8 @@ tenure_code tenure_mint(tenure_client client, tenure_bytes class_name, const ten
   return tenure_mint_due(client, class_name, state, 0, tag);
 }
 
-tenure_code tenure_mint_due(tenure_client client, tenure_bytes class_name, const tenure_bytes* state,
-                        uint64_t due_at_ms, uint64_t tag) {
+tenure_code tenure_mint_due(tenure_client client, tenure_bytes class_name,
+                            const tenure_bytes* state, uint64_t due_at_ms, uint64_t tag) {
   return guarded([&] {
     core::Claim claim = api::mint_from(class_name, state);
     claim.due_at_ms = due_at_ms == TENURE_KEEP_DUE ? 0 : due_at_ms;
@@ -294,7 +295,8 @@ tenure_code tenure_save(const tenure_part* parts, size_t count, uint32_t flags, 
   return tenure_save_due(parts, nullptr, count, flags, tag);
 }
 
-tenure_code tenure_save_due(const tenure_part* parts, const uint64_t* due_at_ms, size_t count, uint32_t flags, uint64_t tag) {
+tenure_code tenure_save_due(const tenure_part* parts, const uint64_t* due_at_ms, size_t count,
+                            uint32_t flags, uint64_t tag) {
   if (parts != nullptr && count == 1 && flags <= TENURE_THEN_RELEASE) {
     const int32_t kind = flags == 0 ? TENURE_CALL_WRITE : TENURE_CALL_WRITE_AND_RELEASE;
     return use(parts->object, kind, tag, parts, due_of(due_at_ms, 0));
@@ -329,7 +331,8 @@ tenure_code tenure_update(tenure_client client, tenure_bytes class_name, tenure_
 }
 
 tenure_code tenure_update_due(tenure_client client, tenure_bytes class_name, tenure_bytes id,
-                          tenure_bytes state_tag, tenure_bytes state, uint64_t due_at_ms, uint64_t tag) {
+                              tenure_bytes state_tag, tenure_bytes state, uint64_t due_at_ms,
+                              uint64_t tag) {
   return guarded([&] {
     tenure::Request request = api::update_from(class_name, id, state_tag, state);
     if (due_at_ms != TENURE_KEEP_DUE) request.mutable_update()->set_due_at_ms(due_at_ms);

@@ -94,7 +94,8 @@ void DueClaim::claim(const Due& offer) {
 }
 
 void DueClaim::end(std::shared_ptr<Holding> holding, std::optional<Failure> why) {
-  if (const DueReply told = std::exchange(reply_, nullptr)) told(std::move(holding), std::move(why));
+  if (const DueReply told = std::exchange(reply_, nullptr))
+    told(std::move(holding), std::move(why));
 }
 
 }  // namespace tenure::core

@@ -301,7 +301,8 @@ void Holding::note_answer(const std::shared_ptr<Request>& request, const Respons
   if (answer.has_inbox()) letters_ = static_cast<uint32_t>(answer.inbox().letters_size());
   if (!answer.has_written()) return;
   supersede_settled(*request);
-  note_saved({request, &write_of(*request)}, request->has_write() ? Part::default_instance() : request->transact().parts(0));
+  note_saved({request, &write_of(*request)},
+             request->has_write() ? Part::default_instance() : request->transact().parts(0));
   // A notice can be lost, so a count that has risen tells of mail too.
   const uint32_t known = answer.written().has_inbox() ? 0 : letters_;
   letters_ = answer.written().letters();

@@ -129,12 +129,12 @@ void Link::transmit(Outgoing call) {
   const size_t bytes = call.state_bytes();
   probes_.sent(bytes);
   const bool bulky = bytes > 0 || !has_small_answer(request);
-  attempts_.emplace_hint(
-      attempts_.end(), last_id_,
-      Attempt{Expectation(request), now, now + call.timeout, (request.activate().wait_ms() + request.due().wait_ms()) * 1ms,
-              bytes, bulky, request.call_case() == Request::CALL_NOT_SET,
-              request.has_renew() ? std::make_shared<Request>(request) : nullptr,
-              std::move(call.recipient)});
+  attempts_.emplace_hint(attempts_.end(), last_id_,
+                         Attempt{Expectation(request), now, now + call.timeout,
+                                 (request.activate().wait_ms() + request.due().wait_ms()) * 1ms,
+                                 bytes, bulky, request.call_case() == Request::CALL_NOT_SET,
+                                 request.has_renew() ? std::make_shared<Request>(request) : nullptr,
+                                 std::move(call.recipient)});
   if (bulky) bulky_unanswered_++;
 
   keep_ticking();

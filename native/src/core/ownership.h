@@ -45,7 +45,8 @@ class Ownership {
         taken_over(grant.taken_over()),
         terms_(terms),
         needs_standing_(grant.needs_standing()),
-        saved_{grant.version(), std::make_shared<std::string>(std::move(*grant.mutable_state())), grant.due_at_ms()} {}
+        saved_{grant.version(), std::make_shared<std::string>(std::move(*grant.mutable_state())),
+               grant.due_at_ms()} {}
 
   /// The lease is read first, since a renewal records its revocations before it extends the lease.
   bool is_owned() const { return is_covered() && loss == Loss::kNone && !letting_go; }

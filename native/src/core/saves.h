@@ -12,7 +12,8 @@ inline bool is_save(Request::CallCase kind) {
 }
 
 inline bool only_reads(Request::CallCase kind) {
-  return kind == Request::kRead || kind == Request::kInbox || kind == Request::kLook || kind == Request::kDue;
+  return kind == Request::kRead || kind == Request::kInbox || kind == Request::kLook ||
+         kind == Request::kDue;
 }
 
 /// A lease states this once the calls below are served.
@@ -29,7 +30,8 @@ constexpr uint32_t kLevelOf05 = 4;
 inline bool needs_level_of_05(const Request& request) {
   const auto& parts = request.transact().parts();
   return request.has_update() || request.has_due() || request.mint().due_at_ms() != 0 ||
-         std::any_of(parts.begin(), parts.end(), [](const Part& part) { return part.has_due_at_ms(); });
+         std::any_of(parts.begin(), parts.end(),
+                     [](const Part& part) { return part.has_due_at_ms(); });
 }
 
 /// The object of a post, look or update.
@@ -52,7 +54,8 @@ inline Write& write_in(Request& save) {
                                : save.mutable_write());
 }
 
-/// Whether two saves of one object have the same state and due time, and send and consume the same letters.
+/// Whether two saves of one object have the same state and due time, and send and consume the same
+/// letters.
 inline bool are_alike(const Request& one, const Request& other) {
   if (one.call_case() != other.call_case() || write_of(one).state() != write_of(other).state())
     return false;
@@ -62,7 +65,8 @@ inline bool are_alike(const Request& one, const Request& other) {
   const auto same = [](const auto& x, const auto& y) {
     return x.SerializeAsString() == y.SerializeAsString();
   };
-  return a.has_due_at_ms() == b.has_due_at_ms() && a.due_at_ms() == b.due_at_ms() && std::equal(a.send().begin(), a.send().end(), b.send().begin(), b.send().end(), same) &&
+  return a.has_due_at_ms() == b.has_due_at_ms() && a.due_at_ms() == b.due_at_ms() &&
+         std::equal(a.send().begin(), a.send().end(), b.send().begin(), b.send().end(), same) &&
          std::equal(a.consume().begin(), a.consume().end(), b.consume().begin(), b.consume().end());
 }
 

@@ -122,7 +122,8 @@ class Client {
   }
 
   /// The same, with a due time.
-  Ticket mint(std::string_view class_name, std::string_view state, DueTime due_at, Callback<Owned> done) {
+  Ticket mint(std::string_view class_name, std::string_view state, DueTime due_at,
+              Callback<Owned> done) {
     const tenure_bytes first = detail::bytes_of(state);
     return start_mint(class_name, &first, due_at, std::move(done));
   }
@@ -170,8 +171,9 @@ class Client {
     }
     // The outcome comes through the objects' own client.
     (saves.empty() ? dispatcher_ : saves.front().first.dispatcher_)
-        ->start(std::move(done),
-                [&](uint64_t tag) { return tenure_save_due(parts.data(), times.data(), parts.size(), 0, tag); });
+        ->start(std::move(done), [&](uint64_t tag) {
+          return tenure_save_due(parts.data(), times.data(), parts.size(), 0, tag);
+        });
   }
 
   /// Puts a letter in the inbox of an object that this client need not own. It is safe to repeat
@@ -245,9 +247,11 @@ class Client {
     return Ticket{dispatcher_->start(std::move(done), begin, own)};
   }
 
-  Ticket start_mint(std::string_view class_name, const tenure_bytes* state, DueTime due_at, Callback<Owned> done) {
+  Ticket start_mint(std::string_view class_name, const tenure_bytes* state, DueTime due_at,
+                    Callback<Owned> done) {
     return start_claim(std::move(done), [&](uint64_t tag) {
-      return tenure_mint_due(handle_, detail::bytes_of(class_name), state, detail::ms_of(due_at), tag);
+      return tenure_mint_due(handle_, detail::bytes_of(class_name), state, detail::ms_of(due_at),
+                             tag);
     });
   }
 

@@ -147,9 +147,11 @@ class Owned {
     return {handle_, detail::bytes_of(state), nullptr, 0, nullptr, 0};
   }
 
-  void save(const tenure_part& part, uint32_t flags, Callback<Saved> done, uint64_t due_at_ms = TENURE_KEEP_DUE) {
+  void save(const tenure_part& part, uint32_t flags, Callback<Saved> done,
+            uint64_t due_at_ms = TENURE_KEEP_DUE) {
     dispatcher_->start(
-        std::move(done), [&](uint64_t tag) { return tenure_save_due(&part, &due_at_ms, 1, flags, tag); },
+        std::move(done),
+        [&](uint64_t tag) { return tenure_save_due(&part, &due_at_ms, 1, flags, tag); },
         [](const tenure_event& event) {
           return Saved{event.version, (event.flags & TENURE_RELAXED) != 0};
         });

@@ -8,8 +8,8 @@ namespace tenure {
 
 class Owned;
 
-/// One object's next write, with its due time and the letters that it sends and consumes. All of that takes effect
-/// in one commit, or none of it does. See tenure_save.
+/// One object's next write, with its due time and the letters that it sends and consumes. All of
+/// that takes effect in one commit, or none of it does. See tenure_save.
 ///
 ///   ann.write(Save(without_sword).send("inventory", "bob", sword), done);
 ///   bob.write(Save(with_sword).consume(letter), done);

@@ -22,12 +22,13 @@ struct Updater {
         snapshot_of);
   }
 
-  void update(std::string_view state_tag, std::string_view state, Callback<Revision> done, uint64_t due_at_ms = TENURE_KEEP_DUE) const {
+  void update(std::string_view state_tag, std::string_view state, Callback<Revision> done,
+              uint64_t due_at_ms = TENURE_KEEP_DUE) const {
     dispatcher->start(
         std::move(done),
         [&](uint64_t tag) {
           return tenure_update_due(client, bytes_of(class_name), bytes_of(id), bytes_of(state_tag),
-                               bytes_of(state), due_at_ms, tag);
+                                   bytes_of(state), due_at_ms, tag);
         },
         [](const tenure_event& event) {
           return Revision{event.version, copy_of(event.state_tag)};

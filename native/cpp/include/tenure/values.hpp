@@ -186,7 +186,8 @@ struct Delivered {
 namespace detail {
 
 inline Snapshot snapshot_of(const tenure_event& event) {
-  return {event.version, copy_of(event.state), copy_of(event.state_tag), due_time_of(event.due_at_ms)};
+  return {event.version, copy_of(event.state), copy_of(event.state_tag),
+          due_time_of(event.due_at_ms)};
 }
 
 }  // namespace detail
