@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.client.Claim;
 import io.tenure.client.Owned;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.Patches;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Due;
@@ -362,7 +363,7 @@ abstract class TransferConformance extends Conformance {
     assertRepeatedUnchanged(Response::hasWritten, "write-due " + minted + " second " + (later + 1));
     assertThat(client.ask("write", minted, "third")).isEqualTo("ok 3");
     assertThat(client.ask("due", minted)).isEqualTo("ok " + (later + 1));
-    assertThat(client.ask("write-due", minted, "x", later + "000")).isEqualTo("error INVALID");
+    assertThat(client.ask("write-due", minted, "x " + (Limits.LAST_DUE_MS + 1))).isEqualTo("error INVALID");
     assertThat(client.ask("write-due", minted, "fourth 0")).isEqualTo("ok 4");
     assertThat(client.ask("look-due inventory", minted)).isEqualTo("ok 0");
 

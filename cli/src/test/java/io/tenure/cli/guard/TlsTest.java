@@ -309,7 +309,7 @@ class TlsTest {
       assertThatThrownBy(() -> shop.update("inventory", "updated", _ -> new byte[2]))
           .hasMessageStartingWith("FORBIDDEN");
       assertThat(tool.update("inventory", "updated", _ -> new byte[3]).getVersion()).isEqualTo(2);
-      assertThatThrownBy(() -> tool.claimDue("inventory", java.time.Duration.ZERO))
+      assertThatThrownBy(() -> tool.claimDue("inventory", Duration.ZERO))
           .hasMessageStartingWith("FORBIDDEN");
     }
     Path ann = file("operator-ann");

@@ -91,9 +91,9 @@ public final class TransferRoutes {
 
   record Delivered(boolean repeat) {}
 
-  record Asking(String session, int most, int waitMs) {
+  record Asking(String session, @Nullable Integer most, @Nullable Integer waitMs) {
     Asking {
-      if (most < 0 || waitMs < 0) {
+      if ((most != null && most < 0) || (waitMs != null && waitMs < 0)) {
         throw new IllegalArgumentException("most and waitMs must not be negative");
       }
     }
@@ -185,8 +185,8 @@ public final class TransferRoutes {
     return AskDue.newBuilder()
         .setClassName(call.path("class"))
         .setSession(unsigned("session", body.session()))
-        .setMost(body.most())
-        .setWaitMs(body.waitMs());
+        .setMost(Objects.requireNonNullElse(body.most(), 0))
+        .setWaitMs(Objects.requireNonNullElse(body.waitMs(), 0));
   }
 
   private static Offers offers(DueList list) {
