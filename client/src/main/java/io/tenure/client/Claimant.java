@@ -1,10 +1,10 @@
 package io.tenure.client;
 
-import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.IfOwned;
+import io.tenure.protocol.wire.Mint;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

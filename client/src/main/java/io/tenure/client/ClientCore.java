@@ -1,9 +1,5 @@
 package io.tenure.client;
 
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.time.Duration;
-import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.client.port.ClientPorts;
 import io.tenure.protocol.Ids;
@@ -14,6 +10,7 @@ import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Posted;
@@ -21,7 +18,10 @@ import io.tenure.protocol.wire.Prefetch;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Updated;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +189,12 @@ public final class ClientCore {
 
   /** The same, and sets or clears its due time. */
   public void update(
-      String className, String id, String tag, ByteString state, OptionalLong dueAtMs, Callback<Updated> callback) {
+      String className,
+      String id,
+      String tag,
+      ByteString state,
+      OptionalLong dueAtMs,
+      Callback<Updated> callback) {
     if (!Ids.isUnicode(id)) {
       callback.failed(Failures.of(ErrorCode.INVALID, Ids.NOT_UNICODE));
     } else if (state.size() > Limits.STATE_BYTES) {

@@ -1,8 +1,8 @@
 package io.tenure.client;
 
-import io.tenure.protocol.Requests;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;

@@ -248,7 +248,9 @@ final class Link implements Connection.Listener {
     }
     int bytes = Requests.stateBytes(request);
     probes.sent(bytes);
-    long waitNanos = TimeUnit.MILLISECONDS.toNanos(request.getActivate().getWaitMs() + Requests.waitMs(request.getDue()));
+    long waitNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            request.getActivate().getWaitMs() + Requests.waitMs(request.getDue()));
     boolean bulky = bytes > 0 || !hasSmallAnswer(request);
     attempts.put(
         request.getId(),

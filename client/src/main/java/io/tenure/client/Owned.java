@@ -1,7 +1,5 @@
 package io.tenure.client;
 
-import java.util.Optional;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.Empty;
@@ -9,7 +7,9 @@ import io.tenure.protocol.wire.IfOwned;
 import io.tenure.protocol.wire.Inbox;
 import io.tenure.protocol.wire.Letter;
 import io.tenure.protocol.wire.Written;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

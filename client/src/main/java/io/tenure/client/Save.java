@@ -1,6 +1,5 @@
 package io.tenure.client;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Requests;
@@ -10,11 +9,12 @@ import io.tenure.protocol.wire.Outgoing;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Written;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One object's next write, with its due time and the letters that it sends and consumes. All of that takes effect in
- * one commit, or none of it does.
+ * One object's next write, with its due time and the letters that it sends and consumes. All of
+ * that takes effect in one commit, or none of it does.
  *
  * <pre>{@code
  * ann.saving(withoutSword).send("inventory", "bob", sword).write();

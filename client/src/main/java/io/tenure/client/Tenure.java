@@ -1,11 +1,9 @@
 package io.tenure.client;
 
-import java.util.OptionalLong;
-import java.util.Optional;
-import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.client.net.EventLoop;
 import io.tenure.protocol.wire.Contents;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Written;
 import java.time.Duration;
@@ -14,6 +12,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -377,7 +377,8 @@ public final class Tenure implements AutoCloseable {
     Objects.requireNonNull(tag, "tag");
     ByteString copy = ByteString.copyFrom(state);
     return bridge.call(
-        (Callback<Updated> done) -> core.update(className, id, tag, copy, dueAtMs, done), made -> made);
+        (Callback<Updated> done) -> core.update(className, id, tag, copy, dueAtMs, done),
+        made -> made);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tenure.client;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
@@ -11,6 +10,7 @@ import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Updated;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 
 /** Sends updates, each under a key of its own, and as a caller that has no other under way. */
 final class Updating {
@@ -25,7 +25,12 @@ final class Updating {
     this.keeper = keeper;
   }
 
-  void start(ObjectName name, String tag, ByteString state, OptionalLong dueAtMs, Callback<Updated> callback) {
+  void start(
+      ObjectName name,
+      String tag,
+      ByteString state,
+      OptionalLong dueAtMs,
+      Callback<Updated> callback) {
     String caller = idleCallers.isEmpty() ? random() : idleCallers.pop();
     Update.Builder update =
         Update.newBuilder()

@@ -24,7 +24,12 @@ class ExpiringEscrowTest {
   private static final Duration DAY = Duration.ofDays(1);
 
   @ParameterizedTest
-  @CsvSource({"UNKNOWN_AND_SAVED,false", "UNKNOWN_AND_LOST,false", "UNKNOWN_AND_SAVED,true", "UNKNOWN_AND_LOST,true"})
+  @CsvSource({
+    "UNKNOWN_AND_SAVED,false",
+    "UNKNOWN_AND_LOST,false",
+    "UNKNOWN_AND_SAVED,true",
+    "UNKNOWN_AND_LOST,true"
+  })
   void aFaultAtAnyWriteLeavesTheItemWithOnePlayer(Fault fault, boolean collected) {
     var holders = new HashSet<String>();
     boolean struck = true;

@@ -139,18 +139,21 @@ public final class JavaAdapter {
             object.saving(bytes(words, 2)), words.size() > 5 ? other.dueAt(time(words, 5)) : other);
         yield "";
       }
-      case "post" -> {
-        yield tenure.post(words.get(1), words.get(2), words.get(3), time(words, 4), bytes(words, 5))
-            ? "new"
-            : "repeat";
-      }
+      case "post" ->
+          tenure.post(words.get(1), words.get(2), words.get(3), time(words, 4), bytes(words, 5))
+              ? "new"
+              : "repeat";
       case "look" -> {
         Contents seen = tenure.look(words.get(1), words.get(2));
         yield seen.getVersion() + " " + seen.getState().toStringUtf8();
       }
       case "tag" -> tenure.look(words.get(1), words.get(2)).getTag();
       case "update" ->
-          shown(words.size() > 5 ? tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4), time(words, 5)) : tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4)));
+          shown(
+              words.size() > 5
+                  ? tenure.update(
+                      words.get(1), words.get(2), words.get(3), bytes(words, 4), time(words, 5))
+                  : tenure.update(words.get(1), words.get(2), words.get(3), bytes(words, 4)));
       case "add" ->
           shown(tenure.update(words.get(1), words.get(2), sum -> plus(sum, words.get(3))));
       default -> throw new IllegalArgumentException("no such command: " + words);

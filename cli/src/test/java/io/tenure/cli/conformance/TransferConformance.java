@@ -363,7 +363,8 @@ abstract class TransferConformance extends Conformance {
     assertRepeatedUnchanged(Response::hasWritten, "write-due " + minted + " second " + (later + 1));
     assertThat(client.ask("write", minted, "third")).isEqualTo("ok 3");
     assertThat(client.ask("due", minted)).isEqualTo("ok " + (later + 1));
-    assertThat(client.ask("write-due", minted, "x " + (Limits.LAST_DUE_MS + 1))).isEqualTo("error INVALID");
+    assertThat(client.ask("write-due", minted, "x " + (Limits.LAST_DUE_MS + 1)))
+        .isEqualTo("error INVALID");
     assertThat(client.ask("write-due", minted, "fourth 0")).isEqualTo("ok 4");
     assertThat(client.ask("look-due inventory", minted)).isEqualTo("ok 0");
 
@@ -394,9 +395,13 @@ abstract class TransferConformance extends Conformance {
     Queue<String> stale = new ConcurrentLinkedQueue<>(List.of(id, "nobody"));
     tap.filter(
         call ->
-            call.response().hasDue() && !stale.isEmpty() && call.response().getDue().getDueCount() == 0
+            call.response().hasDue()
+                    && !stale.isEmpty()
+                    && call.response().getDue().getDueCount() == 0
                 ? call.response().toBuilder()
-                    .setDue(DueList.newBuilder().addDue(Due.newBuilder().setId(stale.remove()).setDueAtMs(1)))
+                    .setDue(
+                        DueList.newBuilder()
+                            .addDue(Due.newBuilder().setId(stale.remove()).setDueAtMs(1)))
                     .build()
                 : call.response());
     assertThat(client.ask("claim-due inventory 0")).isEqualTo("ok");

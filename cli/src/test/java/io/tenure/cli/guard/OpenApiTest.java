@@ -88,15 +88,28 @@ class OpenApiTest {
     call("listSessions", null);
     call("release", proof, "inventory", "ada");
     String tag = call("look", null, "inventory", "ada").get("tag").asString();
-    var change = Map.of("tag", tag, "key", "k", "state", "BA==", "caller", "c", "writer", "w", "dueAt", 5);
+    var change =
+        Map.of("tag", tag, "key", "k", "state", "BA==", "caller", "c", "writer", "w", "dueAt", 5);
     assertThat(call("update", change, "inventory", "ada").get("version").asLong()).isEqualTo(2);
     JsonNode due = call("due", Map.of("session", session, "waitMs", 9_000), "inventory").get("due");
     assertThat(due).hasToString("[{\"id\":\"ada\",\"dueAt\":5}]");
     assertThat(call("look", null, "inventory", "ada").get("dueAt").asLong()).isEqualTo(5);
-    JsonNode minted = call("mint", Map.of("session", session, "request", 2, "dueAt", 7), "inventory");
+    JsonNode minted =
+        call("mint", Map.of("session", session, "request", 2, "dueAt", 7), "inventory");
     assertThat(minted.get("dueAt").asLong()).isEqualTo(7);
     String id = minted.get("id").asString();
-    var clear = Map.of("session", session, "epoch", minted.get("epoch"), "version", 1, "state", "", "dueAt", 0);
+    var clear =
+        Map.of(
+            "session",
+            session,
+            "epoch",
+            minted.get("epoch"),
+            "version",
+            1,
+            "state",
+            "",
+            "dueAt",
+            0);
     call("write", clear, "inventory", id);
     assertThat(call("look", null, "inventory", id).has("dueAt")).isFalse();
     call("renewSession", null, session);

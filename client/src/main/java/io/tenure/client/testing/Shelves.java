@@ -1,6 +1,5 @@
 package io.tenure.client.testing;
 
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.tenure.client.TenureException;
 import io.tenure.protocol.Limits;
@@ -22,6 +21,7 @@ import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Write;
 import io.tenure.protocol.wire.Written;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -269,7 +269,8 @@ final class Shelves {
   }
 
   static void checkDue(long ms) {
-    require(Long.compareUnsigned(ms, Limits.LAST_DUE_MS) <= 0, ErrorCode.INVALID, Limits.NO_DUE_TIME);
+    require(
+        Long.compareUnsigned(ms, Limits.LAST_DUE_MS) <= 0, ErrorCode.INVALID, Limits.NO_DUE_TIME);
   }
 
   private static void checkBody(ByteString body) {

@@ -66,7 +66,8 @@ final class Stored {
         .setEpoch(epoch)
         .setVersion(version)
         .setState(state)
-        .setCreated(created).setDueAtMs(dueMs)
+        .setCreated(created)
+        .setDueAtMs(dueMs)
         .setLetters(letters.size());
   }
 

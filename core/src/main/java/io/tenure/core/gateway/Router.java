@@ -47,7 +47,10 @@ record Router(ConfigView configView, ServedShards servedShards, Origins origins,
         ForwardedCall.newBuilder()
             .setRequest(request.toBuilder().setRoutesPosition(configView.view().position()))
             .setPrincipal(caller.principal());
-    int timeoutMs = Timings.FORWARD_MS + Target.waitMs(request.getActivate()) + Requests.waitMs(request.getDue());
+    int timeoutMs =
+        Timings.FORWARD_MS
+            + Target.waitMs(request.getActivate())
+            + Requests.waitMs(request.getDue());
     return servedShards
         .forward(shard, caller instanceof Forwarded, call.build(), Response.class, timeoutMs)
         .map(Response::toBuilder)

@@ -47,7 +47,8 @@ record Target(String className, String id, long session) {
         Refusals.checkState(call.getState().size());
         DueTimes.require(configView, call.getDueAtMs());
         if (request.getReserve().hasState() || request.getReserve().getDueAtMs() != 0) {
-          throw new Refusal(ErrorCode.INVALID, "a reservation has no state or due time; the mint brings those");
+          throw new Refusal(
+              ErrorCode.INVALID, "a reservation has no state or due time; the mint brings those");
         }
         String id = Ids.mint(configView.mintPrefix(call.getSession()), call.getRequest());
         yield new Target(call.getClassName(), id, call.getSession());

@@ -1,15 +1,15 @@
 package io.tenure.core.transfer;
 
-import io.tenure.protocol.wire.AskDue;
-import io.tenure.core.record.DueTimes;
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.Tag;
+import io.tenure.protocol.wire.AskDue;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.ObjectRef;
 import io.tenure.protocol.wire.Outgoing;

@@ -1,8 +1,8 @@
 package io.tenure.core.transfer;
 
-import io.tenure.protocol.Requests;
 import com.google.protobuf.ByteString;
 import io.tenure.core.wire.Configuration;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Post;
 import io.tenure.protocol.wire.Transaction;

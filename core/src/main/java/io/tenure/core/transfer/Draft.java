@@ -66,7 +66,11 @@ final class Draft {
   }
 
   Contents contents() {
-    return Contents.newBuilder().setVersion(head.getVersion()).setState(state).setDueAtMs(envelope.getDueMs()).build();
+    return Contents.newBuilder()
+        .setVersion(head.getVersion())
+        .setState(state)
+        .setDueAtMs(envelope.getDueMs())
+        .build();
   }
 
   /** Makes the next version, and forgets how the last one came about. */

@@ -68,7 +68,8 @@ final class DueDesks {
       throw new Refusal(
           ErrorCode.OVERLOADED, "too many calls wait for due objects; make fewer at once", 1_000);
     }
-    Async<DueList> given = desk.queue(desk.callers, Requests.waitMs(call)).map(_ -> desk.give(call));
+    Async<DueList> given =
+        desk.queue(desk.callers, Requests.waitMs(call)).map(_ -> desk.give(call));
     desk.advance();
     return given;
   }

@@ -234,7 +234,8 @@ final class DueOffers {
       var offer = DueList.newBuilder();
       first.forEach((key, ms) -> offer.addDue(Due.newBuilder().setId(key.id()).setDueAtMs(ms)));
       int seat = configView.ownSeat();
-      return rpc.ask(seat, ClusterRpc.request(served.table(), seat, Requests.DUE_DESK).setDue(offer))
+      return rpc.ask(
+              seat, ClusterRpc.request(served.table(), seat, Requests.DUE_DESK).setDue(offer))
           .map(
               _ -> {
                 first.forEach(ripe::remove);

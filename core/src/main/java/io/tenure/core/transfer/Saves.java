@@ -210,7 +210,8 @@ record Saves(ConfigView configView, OwnerCalls ownerCalls, Mail mail, Courier co
                     hold,
                     draft ->
                         Grants.withContents(grant, draft.record.head(), draft.state())
-                            .setLetters(draft.envelope.getInboxCount()).setDueAtMs(draft.envelope.getDueMs())))
+                            .setLetters(draft.envelope.getInboxCount())
+                            .setDueAtMs(draft.envelope.getDueMs())))
         .recover(
             refusal ->
                 (refusal.code() == ErrorCode.LOST && !acceptsLoss

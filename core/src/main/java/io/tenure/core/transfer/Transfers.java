@@ -1,6 +1,5 @@
 package io.tenure.core.transfer;
 
-import io.tenure.core.work.WorkScheduler;
 import io.tenure.core.catalog.Inspector;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.ownership.Grants;
@@ -23,6 +22,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
+import io.tenure.core.work.WorkScheduler;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Empty;

@@ -60,7 +60,11 @@ public final class ObjectRoutes {
   }
 
   record NewObject(
-      String session, @Count String request, byte @Nullable [] state, @Nullable Long dueAt, @Nullable String position) {}
+      String session,
+      @Count String request,
+      byte @Nullable [] state,
+      @Nullable Long dueAt,
+      @Nullable String position) {}
 
   record Reservation(String session, @Count String request) {}
 
@@ -155,7 +159,8 @@ public final class ObjectRoutes {
                             .setReserve(
                                 mint(
                                     call,
-                                    new NewObject(body.session(), body.request(), null, null, null))))
+                                    new NewObject(
+                                        body.session(), body.request(), null, null, null))))
                     .map(_ -> Done.DONE))
         .describe("reserve", Done.class, "Keeps a request number for a later mint");
     router
@@ -332,6 +337,6 @@ public final class ObjectRoutes {
         grant.getCreated(),
         grant.getNeedsStanding(),
         grant.getLetters() == 0 ? null : grant.getLetters(),
- grant.getDueAtMs() == 0 ? null : grant.getDueAtMs());
+        grant.getDueAtMs() == 0 ? null : grant.getDueAtMs());
   }
 }

@@ -2,8 +2,6 @@ package io.tenure.host.api;
 
 import static io.tenure.host.api.GameCalls.unsigned;
 
-import io.tenure.protocol.wire.DueList;
-import io.tenure.protocol.wire.AskDue;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
@@ -14,6 +12,8 @@ import io.tenure.host.http.Router;
 import io.tenure.host.http.Shown;
 import io.tenure.host.json.Count;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.AskDue;
+import io.tenure.protocol.wire.DueList;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Inbox;
@@ -31,8 +31,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Atomic writes, inboxes, posts, looks, updates and due objects. Letters are sent with {@link ObjectRoutes}'
- * write.
+ * Atomic writes, inboxes, posts, looks, updates and due objects. Letters are sent with {@link
+ * ObjectRoutes}' write.
  */
 @SuppressWarnings("ArrayRecordComponent") // The records are only carried, never compared.
 public final class TransferRoutes {
@@ -74,7 +74,13 @@ public final class TransferRoutes {
 
   record AllSaved(List<Long> versions) {}
 
-  record Seen(long version, byte[] state, long changedAt, String writer, @Nullable String tag, @Nullable Long dueAt)
+  record Seen(
+      long version,
+      byte[] state,
+      long changedAt,
+      String writer,
+      @Nullable String tag,
+      @Nullable Long dueAt)
       implements Shown {
     @Override
     public int bytes() {
@@ -85,7 +91,12 @@ public final class TransferRoutes {
   record Posting(String key, String issuedAt, byte[] body) {}
 
   record Change(
-      String tag, String key, byte[] state, @Nullable String caller, @Nullable String writer, @Nullable Long dueAt) {}
+      String tag,
+      String key,
+      byte[] state,
+      @Nullable String caller,
+      @Nullable String writer,
+      @Nullable Long dueAt) {}
 
   record Changed(long version, String tag) {}
 
@@ -156,7 +167,8 @@ public final class TransferRoutes {
                                 seen.getState().toByteArray(),
                                 seen.getChangedAtMs(),
                                 seen.getWriter(),
-                                seen.getTag().isEmpty() ? null : seen.getTag(), seen.getDueAtMs() == 0 ? null : seen.getDueAtMs())))
+                                seen.getTag().isEmpty() ? null : seen.getTag(),
+                                seen.getDueAtMs() == 0 ? null : seen.getDueAtMs())))
         .describe("look", Seen.class, "Gives the last saved state without owning the object");
     router
         .post(
@@ -195,7 +207,10 @@ public final class TransferRoutes {
   }
 
   static Part.Builder part(
-      Write.Builder write, @Nullable List<Sending> send, @Nullable List<String> consume, @Nullable Long dueAt) {
+      Write.Builder write,
+      @Nullable List<Sending> send,
+      @Nullable List<String> consume,
+      @Nullable Long dueAt) {
     Part.Builder part = Part.newBuilder().setWrite(write);
     listed("send", send).forEach(letter -> part.addSend(letter.toWire()));
     listed("consume", consume).forEach(id -> part.addConsume(unsigned("a letter to consume", id)));

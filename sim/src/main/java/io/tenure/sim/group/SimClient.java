@@ -1,9 +1,5 @@
 package io.tenure.sim.group;
 
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.time.Duration;
-import io.tenure.protocol.wire.Mint;
 import com.google.protobuf.ByteString;
 import io.tenure.check.Call;
 import io.tenure.client.AtomicWrite;
@@ -25,6 +21,7 @@ import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Inbox;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Posted;
 import io.tenure.protocol.wire.Request;
@@ -33,7 +30,10 @@ import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Written;
 import io.tenure.sim.history.Recorder;
 import io.tenure.sim.world.Machine;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A game server: the client library on a machine of its own, with its calls recorded. */
@@ -164,7 +164,8 @@ public final class SimClient {
 
   public Async<Updated> update(
       String className, String id, String tag, ByteString state, OptionalLong dueAtMs) {
-    return ask(callback -> machine.get().core().update(className, id, tag, state, dueAtMs, callback));
+    return ask(
+        callback -> machine.get().core().update(className, id, tag, state, dueAtMs, callback));
   }
 
   public Async<Contents> read(Holding holding) {

@@ -110,7 +110,9 @@ final class Player {
             looked::refuse);
     ByteString state = load.copies().stamp(load.padding());
     return looked
-        .then(tag -> client.update(name.className(), name.id(), tag, state, load.dues().drawFor(state)))
+        .then(
+            tag ->
+                client.update(name.className(), name.id(), tag, state, load.dues().drawFor(state)))
         .map(
             made -> {
               world.count("updated");

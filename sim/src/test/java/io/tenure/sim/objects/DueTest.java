@@ -356,7 +356,8 @@ class DueTest {
   private void update(String id, long dueAtMs) {
     SimClient far = stage.client("b");
     String tag = stage.await(far.look(RACK, id)).getTag();
-    stage.await(far.update(RACK, id, tag, ByteString.copyFromUtf8("new"), OptionalLong.of(dueAtMs)));
+    stage.await(
+        far.update(RACK, id, tag, ByteString.copyFromUtf8("new"), OptionalLong.of(dueAtMs)));
   }
 
   private Response write(Hold proof, long dueAtMs) {
@@ -372,7 +373,8 @@ class DueTest {
 
   private Async<?> load(String className, List<String> ids, long dueAtMs) {
     var body = new Wrapped(Envelope.newBuilder().setDueMs(dueAtMs).build(), SWORD);
-    List<Importer.Line> lines = ids.stream().map(id -> new Importer.Line(id, body, 1, null)).toList();
+    List<Importer.Line> lines =
+        ids.stream().map(id -> new Importer.Line(id, body, 1, null)).toList();
     Node node = stage.group.node("a");
     return node.objects().importer().load(className, lines, false).then(Async::all);
   }
