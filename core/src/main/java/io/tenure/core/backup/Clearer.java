@@ -137,10 +137,7 @@ final class Clearer {
     Async<?> others =
         Survey.LATEST.compare(own, latest) < 0
             ? Async.DONE
-            : Async.all(
-                all.all().stream()
-                    .map(each -> clearIfEarlier(table, id, each, own, restore))
-                    .toList());
+            : Async.each(all.all(), each -> clearIfEarlier(table, id, each, own, restore));
     return others.then(cleared -> clearRecord(served, seat, id, restore));
   }
 

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -126,7 +127,7 @@ public final class Restores {
   /** The clusters that would have to save the tombstones of these absent ids. */
   public Async<List<String>> homesOf(String className, List<String> ids) {
     int table = configView.objectClass(className).getTable();
-    return Async.all(ids.stream().map(id -> rewriter.firstHome(table, id)).toList())
+    return Async.each(ids, id -> rewriter.firstHome(table, id))
         .map(
             seats ->
                 seats.stream()
@@ -166,17 +167,10 @@ public final class Restores {
 
   /** Refuses as {@code RULES_UNMET} unless every heap can take its share of so many new objects. */
   public Async<Done> requireHeaps(List<Growth> growth) {
-    return Async.all(
-            configView.joined().stream()
-                .map(
-                    seat ->
-                        musters.ask(
-                            seat,
-                            count()
-                                .putAllNewRecords(Growth.recordsIn(seat, growth, configView))
-                                .build()))
-                .toList())
-        .map(all -> Done.DONE);
+    Function<Seat, Muster> needs =
+        seat -> count().putAllNewRecords(Growth.recordsIn(seat, growth, configView)).build();
+    return Async.each(configView.joined(), seat -> musters.ask(seat, needs.apply(seat)))
+        .map(_ -> Done.DONE);
   }
 
   /** Refuses as {@link #begin} would, and changes nothing. */

@@ -15,18 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The group as one host knew it at one moment, and what that host may do in it. Immutable: leases
  * are deadlines, so a view that is late allows less, and never more.
- *
- * @param cluster this one's name
- * @param seat this cluster's, or null while the configuration does not join it
  */
-public record GroupView(
-    String cluster,
-    Release release,
-    Held held,
-    @Nullable Seat seat,
-    LeaseDeadlines leases,
-    Map<Integer, Long> protectionKnownNanos,
-    Reach reach) {
+public final class GroupView {
   /**
    * What changes only with the configuration, or with news of finished lists.
    *
@@ -44,9 +34,44 @@ public record GroupView(
     }
   }
 
+  private final String cluster;
+  private final Release release;
+  private final Held held;
+  private final @Nullable Seat seat;
+  private final LeaseDeadlines leases;
+  private final Map<Integer, Long> protectionKnownNanos;
+  private final Reach reach;
+
+  GroupView(
+      String cluster,
+      Release release,
+      Held held,
+      @Nullable Seat seat,
+      LeaseDeadlines leases,
+      Map<Integer, Long> protectionKnownNanos,
+      Reach reach) {
+    this.cluster = cluster;
+    this.release = release;
+    this.held = held;
+    this.seat = seat;
+    this.leases = leases;
+    this.protectionKnownNanos = protectionKnownNanos;
+    this.reach = reach;
+  }
+
+  /** This cluster's name. */
+  public String cluster() {
+    return cluster;
+  }
+
   /** The latest that this host has synced; version 0 and empty before the first. */
   public Configuration configuration() {
     return held.configuration();
+  }
+
+  /** This cluster's seat, or null while the configuration does not join it. */
+  public @Nullable Seat seat() {
+    return seat;
   }
 
   /**
@@ -109,5 +134,9 @@ public record GroupView(
   public boolean ownersNeedStanding(int table, long nowNanos) {
     Long from = protectionKnownNanos.get(table);
     return from != null && nowNanos - from >= 0;
+  }
+
+  public Reach reach() {
+    return reach;
   }
 }

@@ -37,33 +37,21 @@ public final class RebuildMachine
       boolean keepsVote) {
     List<Integer> unsure =
         survivors.stream().flatMap(host -> host.getUnsureTablesList().stream()).distinct().toList();
-    return ControlCommand.newBuilder()
-        .setMachine(NAME)
-        .setBody(
-            PendingRebuild.newBuilder()
-                .setEra(era)
-                .addAllLost(lost)
-                .addAllForgetful(forgetful)
-                .setUnchanged(words.getUnchanged() || lost.isEmpty())
-                .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
-                .addAllUnsureTables(unsure)
-                .setKeepsVote(keepsVote)
-                .build()
-                .toByteString())
-        .build();
+    return StateMachines.command(
+        NAME,
+        PendingRebuild.newBuilder()
+            .setEra(era)
+            .addAllLost(lost)
+            .addAllForgetful(forgetful)
+            .setUnchanged(words.getUnchanged() || lost.isEmpty())
+            .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
+            .addAllUnsureTables(unsure)
+            .setKeepsVote(keepsVote));
   }
 
   static ControlCommand putBack(long era, int aboveEra) {
-    var command =
-        PendingRebuild.newBuilder()
-            .setEra(era)
-            .setRolledBack(true)
-            .setUnnoticed(true)
-            .setAboveEra(aboveEra);
-    return ControlCommand.newBuilder()
-        .setMachine(NAME)
-        .setBody(command.build().toByteString())
-        .build();
+    var command = PendingRebuild.newBuilder().setEra(era).setRolledBack(true).setUnnoticed(true);
+    return StateMachines.command(NAME, command.setAboveEra(aboveEra));
   }
 
   /** Whether the rebuild that is under way has cost the cluster none of its votes. */

@@ -31,10 +31,7 @@ final class ReleaseFloor implements StateMachine<LeastRelease, LeastRelease, Lea
   }
 
   static ControlCommand command(Release release) {
-    return ControlCommand.newBuilder()
-        .setMachine(NAME)
-        .setBody(raiseTo(release).toByteString())
-        .build();
+    return StateMachines.command(NAME, raiseTo(release).toBuilder());
   }
 
   Release get() {

@@ -47,10 +47,7 @@ final class RosterMachine
   }
 
   static ControlCommand command(RosterCommand.Builder change) {
-    return ControlCommand.newBuilder()
-        .setMachine(NAME)
-        .setBody(change.build().toByteString())
-        .build();
+    return StateMachines.command(NAME, change);
   }
 
   /** The roster that an image leads to, with no other state machine touched. */

@@ -91,6 +91,13 @@ final class StateMachines implements Machine {
     }
   }
 
+  static ControlCommand command(String machine, Message.Builder body) {
+    return ControlCommand.newBuilder()
+        .setMachine(machine)
+        .setBody(body.build().toByteString())
+        .build();
+  }
+
   /** Called after each entry or image. */
   void onApplied(Runnable listener) {
     listeners.add(listener);

@@ -215,11 +215,7 @@ public final class Acceptor {
       }
       case LEARN -> {
         if (offered.getDecided()) {
-          next.clearPromised()
-              .clearBallot()
-              .clearOldestList()
-              .setFirstHome(offered.getFirstHome())
-              .setDecided(true);
+          return Entries.decision(next.setFirstHome(offered.getFirstHome()).build());
         }
       }
       case LOOK, READ_EARLIER, UNRECOGNIZED -> {}

@@ -23,7 +23,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** The directory as its users see it, from any host. */
 public final class Directory {
@@ -106,12 +105,9 @@ public final class Directory {
         .recover(
             refusal ->
                 resolve(name, 0, way, 1, 0)
-                    .handle(
-                        entry ->
-                            entry.getFirstHome() != 0
-                                ? Async.of(entry.getFirstHome())
-                                : Async.refused(refusal),
-                        _ -> Async.refused(refusal)));
+                    .map(DirectoryEntry::getFirstHome)
+                    .orElse(0)
+                    .require(seat -> seat != 0, () -> refusal));
   }
 
   /** Enters a name that the seat has a record of, if its entry may have been lost. */
@@ -165,16 +161,9 @@ public final class Directory {
       throw Refusals.unavailable("the name's keepers may lack some of its hints");
     }
     var look = DirectoryCall.newBuilder().setEntry(slot.blank()).setCertain(true);
-    List<List<Async<DirectoryEntry>>> answers = slot.askAll(look);
-    return Async.all(
-            IntStream.range(0, answers.size())
-                .mapToObj(at -> Async.first(slot.quorum(slot.voting.get(at)), answers.get(at)))
-                .toList())
-        .map(
-            quorums ->
-                Collections.max(
-                    quorums.stream().flatMap(List::stream).toList(),
-                    Comparator.comparingLong(DirectoryEntry::getHintGeneration)));
+    var byHint = Comparator.comparingLong(DirectoryEntry::getHintGeneration);
+    return slot.votes(slot.askAll(look), slot::quorum)
+        .map(votes -> Collections.max(votes.all(), byHint));
   }
 
   /**
@@ -211,13 +200,10 @@ public final class Directory {
   public Async<Long> erasedMs(int table, String id, int sinceEra) {
     Slot slot = slot(name(table, id));
     var answers = slot.askAll(DirectoryCall.Step.LOOK, slot.blank()).getLast();
-    List<Async<Long>> marks =
-        answers.stream()
-            .map(each -> each.map(one -> one.getErasedEra() < sinceEra ? 0 : one.getErasedMs()))
-            .map(each -> each.recover(_ -> Async.of(0L)))
-            .toList();
+    Function<DirectoryEntry, Long> mark =
+        one -> one.getErasedEra() < sinceEra ? 0 : one.getErasedMs();
     return Async.first(slot.quorum(slot.current), answers)
-        .then(_ -> Async.all(marks))
+        .then(_ -> Async.each(answers, each -> each.map(mark).orElse(0L)))
         .map(Collections::max);
   }
 

@@ -71,7 +71,7 @@ public final class EntryScan implements Store.Keys {
     if (fetched == null) {
       fetched =
           Async.attempt(() -> trees.getFirst().fetch(List.of(from)).map(_ -> Done.DONE))
-              .recover(_ -> Async.DONE);
+              .orElse(Done.DONE);
     }
     return fetched;
   }

@@ -8,7 +8,6 @@ import io.tenure.core.wire.DirectoryCall.Step;
 import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -131,12 +130,8 @@ final class Proposer {
   private Async<Votes> round(
       Step step, DirectoryEntry.Builder offer, ToIntFunction<KeeperList> quorum) {
     List<List<Async<DirectoryEntry>>> answers = slot.askAll(step, offer);
-    var quorums = new ArrayList<Async<List<DirectoryEntry>>>();
-    for (int i = 0; i < answers.size(); i++) {
-      answers.get(i).forEach(answer -> answer.whenDone(this::hear, this::hear));
-      quorums.add(Async.first(quorum.applyAsInt(slot.voting.get(i)), answers.get(i)));
-    }
-    return Async.all(quorums).map(Votes::new);
+    answers.forEach(ofList -> ofList.forEach(answer -> answer.whenDone(this::hear, this::hear)));
+    return slot.votes(answers, quorum);
   }
 
   private void hear(Refusal refusal) {

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** The clusters that keep one name's entry under one configuration, and the calls to them. */
 final class Slot {
@@ -88,6 +89,15 @@ final class Slot {
       answers.addFirst(ofList);
     }
     return answers;
+  }
+
+  /** Completes once so many of each list have given those answers. */
+  Async<Votes> votes(List<List<Async<DirectoryEntry>>> answers, ToIntFunction<KeeperList> quorum) {
+    var quorums = new ArrayList<Async<List<DirectoryEntry>>>();
+    for (int i = 0; i < answers.size(); i++) {
+      quorums.add(Async.first(quorum.applyAsInt(voting.get(i)), answers.get(i)));
+    }
+    return Async.all(quorums).map(Votes::new);
   }
 
   List<Async<DirectoryEntry>> readEarlier(KeeperList list) {

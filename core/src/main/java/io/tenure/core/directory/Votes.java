@@ -25,7 +25,7 @@ record Votes(List<List<DirectoryEntry>> byList) {
     return Collections.max(homes, Comparator.comparingInt(h -> Collections.frequency(homes, h)));
   }
 
-  private List<DirectoryEntry> all() {
+  List<DirectoryEntry> all() {
     return byList.size() == 1 ? byList.getFirst() : byList.stream().flatMap(List::stream).toList();
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Handovers;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
@@ -118,8 +119,7 @@ public final class Gossip {
    * calls the joined ones. While one of those is dark too, this host's version may be outdated.
    */
   public boolean isSwitchedOff(long cluster) {
-    if (!contacts.seemsDark(cluster)
-        || held.get().getSeatsList().stream().noneMatch(seat -> seat.getClusterId() == cluster)) {
+    if (!contacts.seemsDark(cluster) || !Seats.everJoined(held.get(), cluster)) {
       return false;
     }
     Set<Long> needed = Handovers.needed(held.get(), knowledge.facts()::finished);

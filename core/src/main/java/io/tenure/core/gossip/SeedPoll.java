@@ -84,15 +84,13 @@ public final class SeedPoll {
             new TreeSet<>(),
             new TreeSet<>());
     return gather(result.silentHosts())
-        .then(seeds -> Async.all(seeds.stream().map(seed -> ask(seed, result)).toList()))
+        .then(seeds -> Async.each(seeds, seed -> ask(seed, result)))
         .map(all -> result);
   }
 
   private Async<Set<Address>> gather(Set<String> silent) {
     var seeds = new LinkedHashSet<>(ownSeeds);
-    List<Async<SeedList>> lists =
-        roster.hosts().stream().map(host -> seedsOf(host, silent)).toList();
-    return Async.all(lists)
+    return Async.each(roster.hosts(), host -> seedsOf(host, silent))
         .map(
             all -> {
               all.forEach(list -> list.getAddressesList().forEach(a -> seeds.add(new Address(a))));
@@ -106,18 +104,11 @@ public final class SeedPoll {
     if (!host.up()) {
       return Async.of(SeedList.getDefaultInstance());
     }
-    return messenger
-        .call(
-            host.peer().address(),
-            SeedListRequest.getDefaultInstance(),
-            SeedList.class,
-            TIMEOUT_NANOS)
-        .handle(
-            list -> {
-              silent.remove(host.peer().name());
-              return Async.of(list);
-            },
-            _ -> Async.of(SeedList.getDefaultInstance()));
+    var request = SeedListRequest.getDefaultInstance();
+    Async<SeedList> list =
+        messenger.call(host.peer().address(), request, SeedList.class, TIMEOUT_NANOS);
+    list.whenDone(_ -> silent.remove(host.peer().name()), _ -> {});
+    return list.orElse(SeedList.getDefaultInstance());
   }
 
   private Async<Done> ask(Address seed, Result result) {

@@ -1,5 +1,6 @@
 package io.tenure.core.history;
 
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.SeatRecords;
@@ -45,7 +46,7 @@ public final class Feeds {
   private final StoredEnds ends;
   private final Set<ServedShard> opened = new LinkedHashSet<>();
   private final Map<ServedShard, FeedReading> feeds = new LinkedHashMap<>();
-  private boolean tidyIsDue;
+  private final Coalesced tidying;
 
   /**
    * How far the archivers are behind this host.
@@ -69,6 +70,7 @@ public final class Feeds {
     this.records = records;
     allowance = new Allowance(ports.heapBytes());
     ends = new StoredEnds(configView);
+    tidying = new Coalesced(ports.scheduler(), TIDY_NANOS, this::tidyAll);
     servedShards.onOpen(this::open);
     configView.views().onListsChange(this::followClasses);
   }
@@ -201,7 +203,9 @@ public final class Feeds {
     var feed = new ShardFeed(ports, configView, allowance, served, found);
     served.feed(feed);
     feeds.put(served, new FeedReading(ports.scheduler(), work, configView, records, feed));
-    tidySoon();
+    if (feeds.size() == 1) {
+      tidySoon();
+    }
   }
 
   private void end(ServedShard served) {
@@ -212,20 +216,15 @@ public final class Feeds {
   }
 
   private void tidySoon() {
-    if (tidyIsDue || feeds.isEmpty()) {
-      return;
-    }
-    tidyIsDue = true;
     allowance.noteFreeDisk(ports.disk().freeBytes());
-    ports
-        .scheduler()
-        .after(
-            TIDY_NANOS,
-            () -> {
-              tidyIsDue = false;
-              List.copyOf(feeds.values()).forEach(reading -> tidy(reading.feed));
-              tidySoon();
-            });
+    tidying.request();
+  }
+
+  private void tidyAll() {
+    List.copyOf(feeds.values()).forEach(reading -> tidy(reading.feed));
+    if (!feeds.isEmpty()) {
+      tidySoon();
+    }
   }
 
   private void tidy(ShardFeed feed) {

@@ -1,5 +1,6 @@
 package io.tenure.core.move;
 
+import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.EraFence;
 import io.tenure.core.record.Refusals;
@@ -46,7 +47,7 @@ public final class Detours {
 
   private final Map<Name, Async<Finding>> underWay = new HashMap<>();
   private final LinkedHashMap<Name, Finding> findings = new LinkedHashMap<>();
-  private boolean timerSet;
+  private final Coalesced idleTurn;
 
   /** A restore starts minted ids afresh, so what was found in one era is of no use in the next. */
   private record Name(int table, String id, int era) {}
@@ -66,6 +67,7 @@ public final class Detours {
     this.vouching = vouching;
     this.ports = ports;
     this.survey = survey;
+    idleTurn = new Coalesced(ports.scheduler(), IDLE_EARNING_NANOS, this::keepMoving);
   }
 
   /** Called for each activation that this host serves. */
@@ -123,7 +125,7 @@ public final class Detours {
     if (line.size() < MAX_NAMES) {
       line.put(name, block);
     }
-    keepMoving();
+    idleTurn.request();
     return Async.refused(
         block.stranded()
             ? Refusals.unavailable(
@@ -176,17 +178,9 @@ public final class Detours {
   }
 
   private void keepMoving() {
-    if (!timerSet && !line.isEmpty()) {
-      timerSet = true;
-      ports
-          .scheduler()
-          .after(
-              IDLE_EARNING_NANOS,
-              () -> {
-                timerSet = false;
-                earn();
-                keepMoving();
-              });
+    earn();
+    if (!line.isEmpty()) {
+      idleTurn.request();
     }
   }
 

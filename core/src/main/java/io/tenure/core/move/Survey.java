@@ -130,10 +130,6 @@ public final class Survey {
     return ask(table, id, peek, _ -> true);
   }
 
-  Async<Sightings> ask(int table, String id) {
-    return ask(table, id, Peek.getDefaultInstance());
-  }
-
   /**
    * Asks every seat but one, which is known not to answer.
    *
@@ -180,8 +176,7 @@ public final class Survey {
     // A state waits here for the slowest seat.
     Permit permit = rpc.memory().permit(peek.getState() ? Memory.Use.SHOWING : Memory.Use.ARRIVING);
     Async<List<List<Sighting>>> all =
-        Async.all(
-            batches.values().stream().map(seats -> ask(table, id, peek, seats, permit)).toList());
+        Async.each(batches.values(), seats -> ask(table, id, peek, seats, permit));
     // Thousands of askers may share one answer, and each then makes its own copy, in one step.
     all.always(peek.getState() ? () -> rpc.scheduler().soon(permit::close) : permit::close);
     return all.map(parts -> new Sightings(parts.stream().flatMap(List::stream).toList()));
@@ -217,10 +212,9 @@ public final class Survey {
   }
 
   private Async<ClusterAnswer> lookAtEach(ServedShard served, ClusterRequest request) {
-    return Async.all(
-            request.getPeek().getSeatsList().stream()
-                .map(seat -> Refusals.outcome(() -> look(served, request, seat)))
-                .toList())
+    return Async.each(
+            request.getPeek().getSeatsList(),
+            seat -> Refusals.outcome(() -> look(served, request, seat)))
         .map(outcomes -> ClusterAnswer.newBuilder().addAllOutcomes(outcomes).build());
   }
 

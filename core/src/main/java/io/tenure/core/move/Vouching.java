@@ -105,8 +105,7 @@ public final class Vouching {
       throw Refusals.unavailable("the clusters cannot vouch for their hints");
     }
     long hash = servedShards.firstHash(shard.index());
-    return Async.all(
-        configView.joined().stream().map(seat -> ask(seat.getId(), shard, hash, except)).toList());
+    return Async.each(configView.joined(), seat -> ask(seat.getId(), shard, hash, except));
   }
 
   private Async<Done> ask(int seat, ShardId shard, long hash, Set<String> except) {

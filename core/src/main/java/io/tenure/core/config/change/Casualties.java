@@ -49,7 +49,7 @@ public final class Casualties {
         holder.getId() == seat.getId() ? "of" : "that " + holder.getCluster() + " inherited from";
     return "%s objects %s %s (joined at version %d)"
         .formatted(
-            className(configuration, chain.getTable()),
+            Classes.name(configuration, chain.getTable()),
             whose,
             seat.getCluster(),
             seat.getJoinedVersion());
@@ -92,7 +92,7 @@ public final class Casualties {
       lost.add(
           ("%s's older copies of the %s objects, which `tenure cluster recover --keep-older` serves"
                   + " should a standby lack them")
-              .formatted(holder.getCluster(), className(next, table)));
+              .formatted(holder.getCluster(), Classes.name(next, table)));
     }
   }
 
@@ -104,13 +104,13 @@ public final class Casualties {
       if (shards.getRuinedCount() > 0) {
         lost.add(
             "up to %d of the %s objects, whose records are damaged on every replica"
-                .formatted(GivingUp.ruinedRecords(shards), className(next, shards.getTable())));
+                .formatted(GivingUp.ruinedRecords(shards), Classes.name(next, shards.getTable())));
       }
       if (shards.getIndexesCount() > shards.getRuinedCount()) {
         lost.add(
             "the %s objects in %d of the cluster's %d shards"
                 .formatted(
-                    className(next, shards.getTable()),
+                    Classes.name(next, shards.getTable()),
                     shards.getIndexesCount() - shards.getRuinedCount(),
                     loss.getShardCount()));
       }
@@ -126,12 +126,8 @@ public final class Casualties {
       lost.add(
           "the %s objects that both %s and one of its standbys have lost"
               .formatted(
-                  className(next, writeOff.getTable()),
+                  Classes.name(next, writeOff.getTable()),
                   Seats.byId(next, writeOff.getMembers(0)).getCluster()));
     }
-  }
-
-  private static String className(Configuration configuration, int table) {
-    return configuration.getClasses(table - 1).getName();
   }
 }

@@ -1,12 +1,12 @@
 package io.tenure.core.config.change;
 
-import com.google.protobuf.ByteString;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.FoldedChains;
 import io.tenure.core.wire.ListChain;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ public final class ChainIndex {
 
   private @Nullable ListChain unfold(int table, int seat) {
     for (FoldedChains folded : bySeat.getOrDefault(seat, List.of())) {
-      if (hasBit(folded.getTables(), table)) {
+      if (table >= 0 && BitSet.valueOf(folded.getTables().asReadOnlyByteBuffer()).get(table)) {
         return ListChain.newBuilder()
             .setTable(table)
             .setSubject(seat)
@@ -84,12 +84,6 @@ public final class ChainIndex {
       }
     }
     return null;
-  }
-
-  private static boolean hasBit(ByteString bits, int index) {
-    return index >= 0
-        && index / 8 < bits.size()
-        && (bits.byteAt(index / 8) >> (index % 8) & 1) != 0;
   }
 
   private static long key(int table, int subject) {

@@ -3,6 +3,7 @@ package io.tenure.core.config.change;
 import static io.tenure.core.config.change.NextConfiguration.invalid;
 
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ConfigurationOrBuilder;
 import io.tenure.core.wire.NamedStandbys;
 import io.tenure.core.wire.ObjectClass;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ public final class Classes {
   private Classes() {}
 
   /** Classes that are not named stay as they are. Returns what changed, in words. */
-  static String apply(Configuration.Builder next, List<ClassSpec> specs, Surroundings world) {
+  static String apply(Configuration.Builder next, List<ClassSpec> specs) {
     List<String> names = specs.stream().map(ClassSpec::name).toList();
     NextConfiguration.requireDistinct("class", names);
     List<String> present = next.getClassesList().stream().map(ObjectClass::getName).toList();
@@ -68,6 +69,10 @@ public final class Classes {
       }
     }
     return planned;
+  }
+
+  static String name(ConfigurationOrBuilder configuration, int table) {
+    return configuration.getClasses(table - 1).getName();
   }
 
   static boolean isPlacedAnew(Configuration current, ObjectClass type) {

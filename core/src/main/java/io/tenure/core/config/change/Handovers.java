@@ -83,9 +83,7 @@ public final class Handovers {
 
   /** The name of the class that a chain is of; empty for the directory. */
   public String className(ListChain chain) {
-    return ChainId.isDirectory(chain)
-        ? ""
-        : configuration.getClasses(chain.getTable() - 1).getName();
+    return ChainId.isDirectory(chain) ? "" : Classes.name(configuration, chain.getTable());
   }
 
   /** An heir reads the newest list first, and a slot ships its oldest: the others wait for that. */

@@ -141,7 +141,7 @@ public final class NextConfiguration {
       case ConfigChange.Inject(var clusters, var _, var heir) -> inject(clusters, heir);
       case ConfigChange.Add(var clusters) -> add(clusters);
       case ConfigChange.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
-      case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes, world);
+      case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes);
       case ConfigChange.GiveUp shards -> GivingUp.apply(next, shards);
       case ConfigChange.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
       case ConfigChange.Unchanged word -> Rebuilding.unchanged(next, word);
@@ -165,7 +165,7 @@ public final class NextConfiguration {
             .min(Comparator.comparing(Seat::getCluster))
             .orElseThrow()
             .getClusterId());
-    Classes.apply(next.setBoundCertificates(true), classes, world);
+    Classes.apply(next.setBoundCertificates(true), classes);
     return "found the group with " + String.join(", ", clusters);
   }
 
@@ -290,10 +290,7 @@ public final class NextConfiguration {
             .setList(chain.getListsList().getLast().getIndex()));
     String moved =
         "the %s objects of %s go to %s"
-            .formatted(
-                next.getClasses(chain.getTable() - 1).getName(),
-                seat.getCluster(),
-                heir.getCluster());
+            .formatted(Classes.name(next, chain.getTable()), seat.getCluster(), heir.getCluster());
     entry.setSummary(
         entry.getSummary().equals(NO_CHANGE) ? moved : entry.getSummary() + "; " + moved);
   }
