@@ -55,6 +55,10 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
     return state.getPaused();
   }
 
+  boolean hasCells() {
+    return state.getCells().getCellsCount() > 0;
+  }
+
   Cells cells() {
     return new Cells(
         state.getCells().getCellsList().stream()

@@ -8,6 +8,7 @@ import io.tenure.placement.Reshuffle;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ record Turn(
   /** A lost rack fits in this. With tangled rules, the rest is left to the next turn. */
   private static final long RESCUE_EFFORT = 16_384;
 
+  private static final int MOST_THREADS = 4;
+
   /**
    * What should change in one table.
    *
@@ -45,6 +48,20 @@ record Turn(
       return Reshuffle.canHelp(table.policy())
           && moves.stream().anyMatch(move -> !move.placement().getUnmet().isEmpty());
     }
+  }
+
+  /**
+   * The same as several turns that may run side by side, so that no table's calls wait for another's
+   * plan. Only a cap on hosts' replicas ties the tables together.
+   */
+  List<Turn> apart() {
+    if (tables.stream().anyMatch(table -> Reshuffle.canHelp(table.policy()))) {
+      return List.of(this);
+    }
+    return tables.stream()
+        .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(tables.size(), MOST_THREADS))))
+        .map(some -> new Turn(some, shardCount, absent, ages, rescue, nextTerm))
+        .toList();
   }
 
   /**
