@@ -68,6 +68,9 @@ public interface Scheduler {
   /** A change has met another that is under way, so the two could have shared a turn. */
   default void noteCrowd() {}
 
+  /** Another replica took so long to sync a batch and answer. Beside that a rest is little felt. */
+  default void noteAnswer(long nanos) {}
+
   /**
    * Runs a long computation where it holds nothing up, and then hands over its result. It may read
    * only what nothing changes meanwhile, and use no port.

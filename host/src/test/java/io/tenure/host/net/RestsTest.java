@@ -14,6 +14,7 @@ class RestsTest {
   private CoreWaits counted = CoreWaits.NONE;
   private final Rests rests = new Rests(() -> counted, 0);
   private long now;
+  private long answerMicros = 1_000;
   private boolean crowded = true;
   private double ownShare = 0.25;
 
@@ -27,6 +28,20 @@ class RestsTest {
     assertThat(restAfter(5_000, 400)).isBetween(2_900 * MICROS, 3_000 * MICROS);
     assertThat(restAfter(5_000, 20_000)).isBetween(5_900 * MICROS, 6_000 * MICROS);
     assertThat(restAfter(5_000, 20)).isZero();
+  }
+
+  @Test
+  void besideSlowAnswersItIsAThirdOfOneUpToTwelveMilliseconds() {
+    answerMicros = 24_000;
+    assertThat(restAfter(5_000, 400)).isBetween(7_900 * MICROS, 8_000 * MICROS);
+    answerMicros = 500_000;
+    assertThat(restAfter(5_000, 400)).isBetween(11_900 * MICROS, 12_000 * MICROS);
+  }
+
+  @Test
+  void slowAnswersAloneStartNoRest() {
+    answerMicros = 500_000;
+    assertThat(restAfter(5_000, 100)).isZero();
   }
 
   @Test
@@ -69,6 +84,7 @@ class RestsTest {
       if (crowded) {
         rests.noteCrowd();
       }
+      rests.noteAnswer(answerMicros * MICROS);
       rests.review(now);
     }
     return rests.nanos();

@@ -77,6 +77,7 @@ public final class PeerTimer {
     }
     long now = scheduler.nowNanos();
     long took = now - batch.atNanos();
+    scheduler.noteAnswer(took);
     syncedAtNanos = now;
     syncTookNanos = took;
     boolean evidence = batch.atNanos() - nextTimedNanos >= 0;
