@@ -51,8 +51,8 @@ record Turn(
   }
 
   /**
-   * The same as several turns that may run side by side, so that no table's calls wait for another's
-   * plan. Only a cap on hosts' replicas ties the tables together.
+   * The same as several turns that may run side by side, so that no table's calls wait for
+   * another's plan. Only a cap on hosts' replicas ties the tables together.
    */
   List<Turn> apart() {
     if (tables.stream().anyMatch(table -> Reshuffle.canHelp(table.policy()))) {
