@@ -27,7 +27,7 @@ class RestsTest {
   void theRestFollowsTheWaitForACoreUpToSixMilliseconds() {
     assertThat(restAfter(5_000, 400)).isBetween(2_900 * MICROS, 3_000 * MICROS);
     assertThat(restAfter(5_000, 20_000)).isBetween(5_900 * MICROS, 6_000 * MICROS);
-    assertThat(restAfter(5_000, 20)).isZero();
+    assertThat(restAfter(15_000, 20)).isZero();
   }
 
   @Test
@@ -36,6 +36,10 @@ class RestsTest {
     assertThat(restAfter(5_000, 400)).isBetween(7_900 * MICROS, 8_000 * MICROS);
     answerMicros = 500_000;
     assertThat(restAfter(5_000, 400)).isBetween(11_900 * MICROS, 12_000 * MICROS);
+    assertThat(restAfter(5_000, 20))
+        .as("though the rests have ended the waits")
+        .isEqualTo(12_000 * MICROS);
+    assertThat(restAfter(10_000, 20)).isZero();
   }
 
   @Test
