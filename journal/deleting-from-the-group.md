@@ -14,7 +14,7 @@ A model read those packages whole, and also `backup` and the controller's format
 
 ## What went
 
-| Change | Lines, about |
+| Change | Lines, estimated; the sum is counted |
 |---|---|
 | The interface `Group`, which had one implementation | 130 |
 | `FrozenSurvey`. A survey is now frozen as it ends, with the same snapshot as a host's view | 100 |
