@@ -144,6 +144,31 @@ def compiling(sampler: Sampler, since: int) -> str:
     return " ".join(f"{kind} {spent[kind] / 1e9:.1f}" for kind in (*JIT, "core", "core wait"))
 
 
+def unfinished_lists(lab: Lab) -> int:
+    return len(ask(lab.hosts(HEIR)[0], "/v1/config/status")["unfinished"])
+
+
+def storm(lab: Lab) -> None:
+    """Retires the spare cluster and adds it again, 37 changes in all, as fast as they are taken."""
+    began, host = time.time(), lab.hosts(HEIR)[0]
+    for change in range(37):
+        path, more = ("add", {}) if change % 2 else ("retire", {"heir": HEIR})
+        while True:
+            try:
+                ask(host, f"/v1/config/{path}", {"clusters": [SPARE]} | more)
+                break
+            except Failed as refused:
+                if "CHANGE_PENDING" not in str(refused):
+                    raise
+                time.sleep(0.2)
+    left = []
+    print(f"37 changes took {time.time() - began:.0f} s")
+    while len(left) < 18 and left[-1:] != [0]:
+        left.append(unfinished_lists(lab))
+        time.sleep(5)
+    print("unfinished lists, every 5 s:", *left)
+
+
 def act(lab: Lab, event: str) -> None:
     host = lab.hosts(HEIR)[0]
     if event in ("add", "return"):
@@ -156,6 +181,8 @@ def act(lab: Lab, event: str) -> None:
         lab.control(event, RETIRED, *others)
     elif event.startswith(("idle", "nice", "apart")):
         restrain_compilers(lab, event)
+    elif event == "storm":
+        storm(lab)
     elif event == "cold":
         threading.Thread(target=keep_cold, args=(lab,), daemon=True).start()
     elif event == "command":
@@ -250,6 +277,9 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
         "clusters": {cluster: {"hosts": options.hosts} for cluster in [*JOINED, SPARE]},
         "classes": classes(replicas=options.hosts),
     }
+    if options.quota:
+        names = [f"{c}/h{n + 1}" for c in topology["clusters"] for n in range(options.hosts)]
+        topology["hosts"] = {name: {"quota": options.quota} for name in names}
     java = f"-Xlog:safepoint:file={bench.scratch}/pauses-%p:timemillis {options.java}"
     with hosts_of(options.tree, bench, topology, java) as lab, ExitStack() as stack:
         store(lab, RETIRED, options.stored, STATE_BYTES)
@@ -286,7 +316,7 @@ def play(bench: Bench, options: argparse.Namespace) -> None:
             worst = [each.worst_5s(start + since, start + until) for each in reports]
             print(event, *(f"{w / s:.2f}" for w, s in zip(worst, steady, strict=True)), end="; ")
             print(f"{worst[0]:.1f} ms;", compiling(sampler, start + since))
-    print("inherited a second:", *inherited)
+    print("inherited a second:", *inherited, "; refused", reports[0].refused)
     columns = ["all", "jit", "core", "heir core", "load other", "core wait"]
     print(f"second, p99 of heir, rest | tenths of a core: {', '.join(columns)} | pause, turn, sync")
     print("| a bystander's sync, and its waking")
@@ -319,6 +349,7 @@ def main() -> None:
     add("--shards", type=int, default=1_024)
     add("--stored", type=int, default=0, help="idle objects in the cluster that is retired")
     add("--others", type=int, default=0, help="and in each cluster that stays")
+    add("--quota", help="each host's disk, such as 512MiB")
     add("--names", type=int, default=0, help="empty ones elsewhere, for their directory entries")
     add("--profile", action="store_true", help="sample the last event into target/profile")
     add("--every", type=int, default=1, help="after 30 s, show one second in so many")

@@ -138,6 +138,7 @@ public final class HostCommand implements Subcommand, Callable<Integer> {
             host.address(),
             host.httpUrl());
     HeapSizer.start(host.loops());
+    Warming.start();
     var _ = host.metOlderHost().thenRunAsync(() -> restartWithOneLoop(spec));
     // Java runs this at SIGTERM and at Ctrl-C, and ends when it returns.
     var handOver =

@@ -96,6 +96,12 @@ class LauncherTest {
         .contains("preparing", "/home/tenure/");
   }
 
+  @Test
+  void aHostWithAStartUpCacheCompilesItsRareCodeAhead() throws IOException {
+    script("jdk/bin/java", "#!/bin/sh\ncase $2 in *Output=*) touch ${2#*=};; *) echo $*;; esac");
+    assertThat(hostAfter("true")).contains("-XX:+AOTCompileEagerly");
+  }
+
   private String hostAfter(String commands) throws IOException {
     launch(commands);
     return new String(launcher.getInputStream().readAllBytes(), UTF_8);
