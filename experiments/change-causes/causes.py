@@ -161,7 +161,7 @@ def storm(lab: Lab) -> None:
                 if "CHANGE_PENDING" not in str(refused):
                     raise
                 time.sleep(0.2)
-    left = []
+    left: list[int] = []
     print(f"37 changes took {time.time() - began:.0f} s")
     while len(left) < 18 and left[-1:] != [0]:
         left.append(unfinished_lists(lab))

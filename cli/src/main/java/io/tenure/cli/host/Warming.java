@@ -43,14 +43,17 @@ final class Warming {
       for (String name : classesBeside(Node.class.getResource("Node.class"))) {
         long beforeMs = compilers.getTotalCompilationTime();
         Class.forName(name);
-        // A compiler searches its whole queue for each method, so a long one costs several times more.
+        // A compiler searches its whole queue for each method, so a long one costs several times
+        // more.
         Thread.sleep(LEAST_REST_MS);
         Thread.sleep(Math.min(MOST_REST_MS, 4 * (compilers.getTotalCompilationTime() - beforeMs)));
       }
       LoggerFactory.getLogger(Warming.class).info("Its code for failovers and changes is warm");
     } catch (IOException | ClassNotFoundException | InterruptedException failed) {
       LoggerFactory.getLogger(Warming.class)
-          .warn("Its first failover or change will be slower, as warming failed: {}", failed.toString());
+          .warn(
+              "Its first failover or change will be slower, as warming failed: {}",
+              failed.toString());
     }
   }
 
