@@ -50,6 +50,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   private Sessions.@Nullable Session session;
   private @Nullable Async<?> outcome;
   private String passedTo = "";
+  private long servedShard = -1;
   private long admittedNanos;
   private long queuedNanos = Long.MAX_VALUE;
   private long untilServedNanos = Long.MAX_VALUE;
@@ -139,6 +140,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
 
   private Async<?> perform(ServedShard here, Target to) {
     served = here;
+    servedShard = new ShardId(here.table(), here.index()).packed();
     untilServedNanos = ageNanos();
     session = calls.authorize(caller, to);
     return Patches.isIn(request)
@@ -248,7 +250,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
 
   @Override
   public long shard() {
-    return served == null ? -1 : new ShardId(served.table(), served.index()).packed();
+    return servedShard;
   }
 
   @Override

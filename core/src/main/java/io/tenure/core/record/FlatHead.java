@@ -1,12 +1,9 @@
 package io.tenure.core.record;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.tenure.core.wire.Head;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +21,7 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp, 
 
   /** Null unless the head is that of a plain object. */
   static @Nullable FlatHead parse(ByteString stored) {
-    try {
-      return parse(stored.newCodedInput());
-    } catch (IOException e) {
-      throw new IllegalStateException("a record passed its checksum but does not parse", e);
-    }
-  }
-
-  private static @Nullable FlatHead parse(CodedInputStream in) throws IOException {
+    var in = new Fields(stored.toByteArray());
     int kind = 0;
     long generation = 0;
     int grant = 0;
@@ -44,20 +34,20 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp, 
     long sequence = 0;
     ByteString stamp = ByteString.EMPTY;
     boolean hinted = false;
-    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-      switch (tag) {
-        case Head.KIND_FIELD_NUMBER << TAG_BITS -> kind = in.readEnum();
-        case Head.GENERATION_FIELD_NUMBER << TAG_BITS -> generation = in.readUInt64();
-        case Head.GRANT_FIELD_NUMBER << TAG_BITS -> grant = in.readUInt32();
-        case Head.VERSION_FIELD_NUMBER << TAG_BITS -> version = in.readUInt64();
-        case Head.SESSION_FIELD_NUMBER << TAG_BITS -> session = in.readUInt64();
-        case Head.REQUEST_FIELD_NUMBER << TAG_BITS -> request = in.readUInt64();
-        case Head.OWNED_FIELD_NUMBER << TAG_BITS -> owned = in.readBool();
-        case Head.CREATED_FIELD_NUMBER << TAG_BITS -> created = in.readBool();
-        case Head.LIST_FIELD_NUMBER << TAG_BITS -> list = in.readUInt32();
-        case Head.SEQUENCE_FIELD_NUMBER << TAG_BITS -> sequence = in.readUInt64();
+    while (in.at < in.bytes.length) {
+      switch ((int) in.read()) {
+        case Head.KIND_FIELD_NUMBER << TAG_BITS -> kind = (int) in.read();
+        case Head.GENERATION_FIELD_NUMBER << TAG_BITS -> generation = in.read();
+        case Head.GRANT_FIELD_NUMBER << TAG_BITS -> grant = (int) in.read();
+        case Head.VERSION_FIELD_NUMBER << TAG_BITS -> version = in.read();
+        case Head.SESSION_FIELD_NUMBER << TAG_BITS -> session = in.read();
+        case Head.REQUEST_FIELD_NUMBER << TAG_BITS -> request = in.read();
+        case Head.OWNED_FIELD_NUMBER << TAG_BITS -> owned = in.read() != 0;
+        case Head.CREATED_FIELD_NUMBER << TAG_BITS -> created = in.read() != 0;
+        case Head.LIST_FIELD_NUMBER << TAG_BITS -> list = (int) in.read();
+        case Head.SEQUENCE_FIELD_NUMBER << TAG_BITS -> sequence = in.read();
         case STAMP_TAG -> stamp = in.readBytes();
-        case Head.HINTED_FIELD_NUMBER << TAG_BITS -> hinted = in.readBool();
+        case Head.HINTED_FIELD_NUMBER << TAG_BITS -> hinted = in.read() != 0;
         default -> {
           return null;
         }
@@ -70,32 +60,65 @@ record FlatHead(Ownership ownership, int list, long sequence, ByteString stamp, 
   }
 
   ByteString toByteString() {
-    var bytes = new byte[MOST_BYTES_BESIDE_STAMP + stamp.size()];
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
-    try {
-      write(out, Head.KIND_FIELD_NUMBER, Head.Kind.HELD_VALUE);
-      write(out, Head.GENERATION_FIELD_NUMBER, ownership.generation());
-      write(out, Head.GRANT_FIELD_NUMBER, ownership.grant());
-      write(out, Head.VERSION_FIELD_NUMBER, ownership.version());
-      write(out, Head.SESSION_FIELD_NUMBER, ownership.session());
-      write(out, Head.REQUEST_FIELD_NUMBER, ownership.request());
-      write(out, Head.OWNED_FIELD_NUMBER, ownership.owned() ? 1 : 0);
-      write(out, Head.CREATED_FIELD_NUMBER, ownership.created() ? 1 : 0);
-      write(out, Head.LIST_FIELD_NUMBER, list);
-      write(out, Head.SEQUENCE_FIELD_NUMBER, sequence);
-      if (!stamp.isEmpty()) {
-        out.writeBytes(Head.STAMP_FIELD_NUMBER, stamp);
-      }
-      write(out, Head.HINTED_FIELD_NUMBER, hinted ? 1 : 0);
-    } catch (IOException e) {
-      throw new IllegalStateException("a head is larger than its fields allow", e);
+    var out = new Fields(new byte[MOST_BYTES_BESIDE_STAMP + stamp.size()]);
+    out.write(Head.KIND_FIELD_NUMBER, Head.Kind.HELD_VALUE);
+    out.write(Head.GENERATION_FIELD_NUMBER, ownership.generation());
+    out.write(Head.GRANT_FIELD_NUMBER, ownership.grant());
+    out.write(Head.VERSION_FIELD_NUMBER, ownership.version());
+    out.write(Head.SESSION_FIELD_NUMBER, ownership.session());
+    out.write(Head.REQUEST_FIELD_NUMBER, ownership.request());
+    out.write(Head.OWNED_FIELD_NUMBER, ownership.owned() ? 1 : 0);
+    out.write(Head.CREATED_FIELD_NUMBER, ownership.created() ? 1 : 0);
+    out.write(Head.LIST_FIELD_NUMBER, list);
+    out.write(Head.SEQUENCE_FIELD_NUMBER, sequence);
+    if (!stamp.isEmpty()) {
+      out.write(STAMP_TAG);
+      out.write(stamp.size());
+      stamp.copyTo(out.bytes, out.at);
+      out.at += stamp.size();
     }
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, out.getTotalBytesWritten());
+    out.write(Head.HINTED_FIELD_NUMBER, hinted ? 1 : 0);
+    return UnsafeByteOperations.unsafeWrap(out.bytes, 0, out.at);
   }
 
-  private static void write(CodedOutputStream out, int field, long value) throws IOException {
-    if (value != 0) {
-      out.writeUInt64(field, value);
+  /** A cursor over varints. Protobuf's own streams cost more than all the rest of a head. */
+  private static final class Fields {
+    final byte[] bytes;
+    int at;
+
+    Fields(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    long read() {
+      long value = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = bytes[at++];
+        value |= (long) (next & 0x7f) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
+    }
+
+    ByteString readBytes() {
+      int length = (int) read();
+      at += length;
+      return UnsafeByteOperations.unsafeWrap(bytes, at - length, length);
+    }
+
+    void write(int field, long value) {
+      if (value != 0) {
+        write(field << TAG_BITS);
+        write(value);
+      }
+    }
+
+    void write(long value) {
+      for (; value >>> 7 != 0; value >>>= 7) {
+        bytes[at++] = (byte) (value | 0x80);
+      }
+      bytes[at++] = (byte) value;
     }
   }
 }

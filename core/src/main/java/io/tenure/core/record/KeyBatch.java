@@ -81,7 +81,7 @@ public final class KeyBatch {
 
   void release() {
     releaseListeners.forEach(Runnable::run);
-    locked.forEach(served::unlock);
+    locked.forEach(KeyLocks.Lock::release);
   }
 
   void add(Change.Single change) {

@@ -23,7 +23,7 @@ final class KeyLocks {
   private int spaces;
 
   /** A key that is taken, and the work that waits for it. */
-  static final class Lock {
+  final class Lock {
     private final int space;
     private final ByteString key;
     private @Nullable ArrayDeque<Runnable> line;
@@ -41,6 +41,15 @@ final class KeyLocks {
     boolean join(Runnable work) {
       line = line == null ? new ArrayDeque<>(1) : line;
       return line.size() < MOST_WAITING && line.add(work);
+    }
+
+    /** The next in line gets the key, if anything waits. */
+    void release() {
+      if (line == null || line.isEmpty()) {
+        taken.remove(this);
+      } else {
+        scheduler.soon(line.remove());
+      }
     }
 
     @Override
@@ -72,13 +81,5 @@ final class KeyLocks {
   /** Of a key that is in use. */
   Lock held(int space, ByteString key) {
     return requireNonNull(taken.get(new Lock(space, key)));
-  }
-
-  void unlock(Lock lock) {
-    if (lock.isWanted()) {
-      scheduler.soon(requireNonNull(lock.line).remove());
-    } else {
-      taken.remove(lock);
-    }
   }
 }

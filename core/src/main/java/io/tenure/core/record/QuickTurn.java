@@ -68,7 +68,7 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
     }
     FlatHead head = readIfPlain(served, key);
     if (head == null || head.list() > list.getIndex()) {
-      served.unlock(lock);
+      lock.release();
       return null;
     }
     return new QuickTurn<>(countersigns, served, key, lock, head, list.getIndex());
@@ -109,7 +109,7 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
 
   /** Frees the key. */
   public void leave() {
-    served.unlock(lock);
+    lock.release();
   }
 
   /** Has the answer wait for the voters, as {@link SeatRecords#countersign} does. */
@@ -146,7 +146,7 @@ public final class QuickTurn<T> extends Async<T> implements Runnable {
     answer = told;
     Async<Done> begun;
     try {
-      begun = served.commit(change, mayWait);
+      begun = served.commitUnwanted(change, mayWait);
     } catch (Refusal unchanged) {
       begun = Async.refused(unchanged);
     }

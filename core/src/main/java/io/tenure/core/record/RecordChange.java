@@ -9,6 +9,7 @@ import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.StandbyCopy;
 import io.tenure.protocol.wire.Patch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,27 +42,35 @@ record RecordChange(
    * @return the ids that the first standby to answer did not take
    */
   static Async<Set<String>> finish(List<RecordChange> changes, boolean asParcel) {
-    changes.forEach(change -> change.record.committed(change.next));
-    List<RecordChange> copies = changes.stream().filter(change -> change.copied != null).toList();
+    var copies = new ArrayList<RecordChange>(changes.size());
+    // What waits for a standby must not keep the states.
+    var sent = new ArrayList<SeatRecord>(changes.size());
+    for (RecordChange change : changes) {
+      change.record.committed(change.next);
+      if (change.copied != null) {
+        copies.add(change);
+        sent.add(change.record);
+      }
+    }
     if (copies.isEmpty()) {
       return Async.of(Set.of());
     }
     RecordChange first = copies.getFirst();
-    List<Async<Set<String>>> receipts =
-        first.record.standbys(first.next.getList()).stream()
-            .map(asParcel ? parcel(copies) : first.alone())
-            .toList();
-    Async<Set<String>> missed = Async.all(receipts).map(Parcels::union);
-    // What waits for a standby must not keep the states.
-    List<SeatRecord> sent = copies.stream().map(RecordChange::record).toList();
+    Function<Integer, Async<Set<String>>> send = asParcel ? parcel(copies) : first.alone();
+    var receipts = new ArrayList<Async<Set<String>>>(2);
+    first.record.standbys(first.next.getList()).forEach(seat -> receipts.add(send.apply(seat)));
+    Async<Set<String>> missed =
+        receipts.size() == 1 ? receipts.getFirst() : Async.all(receipts).map(Parcels::union);
     sent.forEach(record -> record.willBeOnEveryStandby(unlessLeft(missed, record.id())));
     return Async.first(1, receipts)
         .map(
             receipt -> {
               Set<String> left = receipt.getFirst();
-              sent.stream()
-                  .filter(each -> !left.contains(each.id()))
-                  .forEach(SeatRecord::confirmed);
+              for (SeatRecord record : sent) {
+                if (!left.contains(record.id())) {
+                  record.confirmed();
+                }
+              }
               return left;
             });
   }

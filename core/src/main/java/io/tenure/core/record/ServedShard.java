@@ -42,15 +42,16 @@ public final class ServedShard {
   /** The seats' marks that have been read since any mark last changed. */
   private final Map<Integer, ShardMark> seatMarks = new HashMap<>();
 
-  private final Confirmations confirmations = new Confirmations();
   private final CopyPatches patches = new CopyPatches();
   private final Set<Async<?>> waits = new LinkedHashSet<>();
   private final int table;
+  private final int index;
   private final long leastVersion;
   private final long sincePosition;
   private long stamps;
   private long pinned;
   private @Nullable Witness witness;
+  private @Nullable Confirmations confirmations;
   private @Nullable Feed feed;
 
   /** Sees records before they change, while a backup is taken. */
@@ -74,6 +75,7 @@ public final class ServedShard {
     this.locks = locks;
     lockSpace = locks.newSpace();
     table = primary.shard().table();
+    index = primary.shard().index();
     // Under an earlier configuration, an emptied shard would be believed to have had nothing.
     leastVersion = Math.max(givenUpIn, mark(SHARD_MARK).getVersion());
   }
@@ -121,7 +123,7 @@ public final class ServedShard {
   }
 
   public int index() {
-    return primary.shard().index();
+    return index;
   }
 
   /**
@@ -165,7 +167,7 @@ public final class ServedShard {
     Consumer<KeyLocks.Lock> locked =
         lock -> {
           Async<T> outcome = Async.attempt(work);
-          outcome.always(() -> unlock(lock));
+          outcome.always(lock::release);
           outcome.forwardTo(result);
         };
     return lock(key, locked) ? result : Async.refused(crowded());
@@ -194,13 +196,13 @@ public final class ServedShard {
     if (fetched.isDone()) {
       return lock;
     }
-    fetched.always(() -> unlock(lock));
+    fetched.always(lock::release);
     return null;
   }
 
   /**
    * Runs the work when the key is free, unless the line for it is {@linkplain #crowded too long}.
-   * The work must throw no refusal, and must {@link #unlock}.
+   * The work must throw no refusal, and must release the lock.
    */
   boolean lock(ByteString key, Consumer<KeyLocks.Lock> work) {
     KeyLocks.Lock free = tryLock(key);
@@ -225,7 +227,11 @@ public final class ServedShard {
 
   /** A change that no claim waits for is patient for as long as nothing wants its key's lock. */
   Async<Done> commit(Change.Single change, boolean mayWait) {
-    boolean patient = mayWait && !locks.held(lockSpace, change.key()).isWanted();
+    return commitUnwanted(change, mayWait && !locks.held(lockSpace, change.key()).isWanted());
+  }
+
+  /** For a key that has only just been locked, so that nothing can want it yet. */
+  Async<Done> commitUnwanted(Change.Single change, boolean patient) {
     Async<Done> pause = beforeChange(change);
     return toldAfter(pause, primary().commit(change, patient));
   }
@@ -245,8 +251,15 @@ public final class ServedShard {
     return patches;
   }
 
-  Confirmations confirmations() {
-    return confirmations;
+  /** See {@link Confirmations#addTo}. */
+  Head withConfirmation(ByteString key, Head stored) {
+    return confirmations == null ? stored : confirmations.addTo(key, stored);
+  }
+
+  /** Most classes never have one, and their changes are so spared two waits for memory. */
+  void noteConfirmation(ByteString key, Head confirmed) {
+    confirmations = confirmations == null ? new Confirmations() : confirmations;
+    confirmations.note(key, confirmed);
   }
 
   /** See {@link PrimaryHandle#isCrowded}. */
@@ -290,7 +303,9 @@ public final class ServedShard {
   }
 
   Async<Done> beforeChange(Change.Single change) {
-    confirmations.forget(change.key());
+    if (confirmations != null) {
+      confirmations.forget(change.key());
+    }
     if (change.key().byteAt(0) == Key.Kind.MARK.code()) {
       seatMarks.clear();
     }
@@ -325,7 +340,7 @@ public final class ServedShard {
       KeyLocks.Lock unused = tryLock(seatMark(seat).bytes());
       if (unused != null) {
         seatMarks.put(seat, mark);
-        unlock(unused);
+        unused.release();
       }
     }
     return mark;
@@ -412,9 +427,5 @@ public final class ServedShard {
 
   long leastVersion() {
     return leastVersion;
-  }
-
-  void unlock(KeyLocks.Lock lock) {
-    locks.unlock(lock);
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.core.shard;
 
 import com.google.protobuf.ByteString;
-import io.tenure.core.wire.ShardEntry;
+import io.tenure.core.wire.ShardEntry.Kind;
 import java.util.List;
 
 /**
@@ -12,86 +12,116 @@ import java.util.List;
 public sealed interface Change {
   Need need();
 
-  /** A change to one record. */
-  sealed interface Single extends Change {
-    ByteString key();
+  /**
+   * A change to one record. These are fields, since each commit reads them twenty times, and a call
+   * that may go to any of several types is slow.
+   */
+  abstract sealed class Single implements Change {
+    private final Kind kind;
+    private final Need need;
+    private final ByteString key;
+    private final ByteString head;
+    private final ByteString body;
 
-    ByteString head();
-
-    default ByteString body() {
-      return ByteString.EMPTY;
+    private Single(Kind kind, Need need, ByteString key, ByteString head, ByteString body) {
+      this.kind = kind;
+      this.need = need;
+      this.key = key;
+      this.head = head;
+      this.body = body;
     }
 
-    default ShardEntry.Kind kind() {
-      return ShardEntry.Kind.PUT;
+    public final Kind kind() {
+      return kind;
     }
 
     @Override
-    default Need need() {
-      return Need.MEMBERS;
+    public final Need need() {
+      return need;
+    }
+
+    public final ByteString key() {
+      return key;
+    }
+
+    public final ByteString head() {
+      return head;
+    }
+
+    public final ByteString body() {
+      return body;
     }
   }
 
   /** A record with a state. */
-  record Save(ByteString key, ByteString head, ByteString body) implements Single {
-    @Override
-    public Need need() {
-      return Need.RULES;
+  final class Save extends Single {
+    public Save(ByteString key, ByteString head, ByteString body) {
+      super(Kind.PUT, Need.RULES, key, head, body);
     }
   }
 
   /** An object's record with no state. Full disks do not stop it, so that room can be made. */
-  record SaveHead(ByteString key, ByteString head) implements Single {
-    @Override
-    public Need need() {
-      return Need.REPLICAS;
+  final class SaveHead extends Single {
+    public SaveHead(ByteString key, ByteString head) {
+      super(Kind.PUT, Need.REPLICAS, key, head, ByteString.EMPTY);
     }
   }
 
   /** A new head for an existing record, which keeps its body. */
-  record Amend(ByteString key, ByteString head) implements Single {
-    @Override
-    public ShardEntry.Kind kind() {
-      return ShardEntry.Kind.HEAD;
+  final class Amend extends Single {
+    public Amend(ByteString key, ByteString head) {
+      super(Kind.HEAD, Need.MEMBERS, key, head, ByteString.EMPTY);
     }
   }
 
   /**
    * An {@link Amend} that gives an object an owner. It need not wait behind another key's save.
    *
-   * @param synced is run if every member has synced it while such a save holds up its commit. Only
-   *     a rebuild can then undo it, and that outwaits every owner. So the owner may be told, though
-   *     reads show it only once it commits, and the key must stay locked until then
+   * <p>{@code synced} is run if every member has synced it while such a save holds up its commit.
+   * Only a rebuild can then undo it, and that outwaits every owner. So the owner may be told,
+   * though reads show it only once it commits, and the key must stay locked until then.
    */
-  record Grant(ByteString key, ByteString head, Runnable synced) implements Single {
-    @Override
-    public ShardEntry.Kind kind() {
-      return ShardEntry.Kind.HEAD;
+  final class Grant extends Single {
+    private final Runnable synced;
+
+    public Grant(ByteString key, ByteString head, Runnable synced) {
+      super(Kind.HEAD, Need.MEMBERS, key, head, ByteString.EMPTY);
+      this.synced = synced;
+    }
+
+    public Runnable synced() {
+      return synced;
     }
   }
 
   /** A record that is no object's, and has no body. */
-  record Note(ByteString key, ByteString head) implements Single {}
+  final class Note extends Single {
+    public Note(ByteString key, ByteString head) {
+      super(Kind.PUT, Need.MEMBERS, key, head, ByteString.EMPTY);
+    }
+  }
 
   /** A note of the shard's own, of which there are few. Full memory does not stop it. */
-  record Mark(ByteString key, ByteString head) implements Single {}
+  final class Mark extends Single {
+    public Mark(ByteString key, ByteString head) {
+      super(Kind.PUT, Need.MEMBERS, key, head, ByteString.EMPTY);
+    }
+  }
 
   /**
    * A second copy of what the shard has already. It goes on while a member is short of memory or
    * disk, but only briefly.
    */
-  record Preserve(ByteString key, ByteString head, ByteString body) implements Single {}
+  final class Preserve extends Single {
+    public Preserve(ByteString key, ByteString head, ByteString body) {
+      super(Kind.PUT, Need.MEMBERS, key, head, body);
+    }
+  }
 
   /** Removes a record; in time it costs no disk or memory. */
-  record Remove(ByteString key) implements Single {
-    @Override
-    public ByteString head() {
-      return ByteString.EMPTY;
-    }
-
-    @Override
-    public ShardEntry.Kind kind() {
-      return ShardEntry.Kind.TOMBSTONE;
+  final class Remove extends Single {
+    public Remove(ByteString key) {
+      super(Kind.TOMBSTONE, Need.MEMBERS, key, ByteString.EMPTY, ByteString.EMPTY);
     }
   }
 

@@ -31,6 +31,9 @@ public final class Damage {
 
   /** Throws if the disk's answer for the key would be an outdated one. */
   public void requireKnown(ByteString key) {
+    if (ruins.isEmpty()) {
+      return;
+    }
     // Only its key shows that a ruin was replaced, and every other replica may have the same ruin.
     if (ruins.removeReplaced(replica.disk(), key)) {
       replica.save();

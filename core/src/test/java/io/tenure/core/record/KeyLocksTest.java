@@ -40,7 +40,7 @@ class KeyLocksTest {
       } else {
         assertThat(taken).isNull();
         assertThat(locks.held(space, key)).isSameAs(expected);
-        locks.unlock(expected);
+        expected.release();
       }
     }
   }
@@ -54,11 +54,11 @@ class KeyLocksTest {
     lock.join(() -> ran.add("second"));
 
     for (int waiter = 0; waiter < 2; waiter++) {
-      locks.unlock(lock);
+      lock.release();
       assertThat(locks.tryLock(0, key)).isNull();
       soon.remove().run();
     }
-    locks.unlock(lock);
+    lock.release();
 
     assertThat(ran).containsExactly("first", "second");
     assertThat(locks.tryLock(0, key)).isNotNull();

@@ -10,8 +10,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's commit rule. It is told how far each member has got, and has no disk, link or clock.
- * Nothing moves until the term is open. An entry then passes these stages, in the log's order:
+ * One shard's tail, with the rule by which it commits. It is told how far each member has got, and
+ * has no disk, link or clock. Nothing moves until the term is open. An entry then passes these
+ * stages, in the log's order:
  *
  * <ol>
  *   <li><b>Appended</b> to the {@link Tail}.
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@link io.tenure.core.shard.Change.Grant} that is synced behind a record which is not yet
  * vouched for is told so at once, and commits in its turn.
  */
-final class CommitMachine {
+final class CommitMachine extends Tail {
   /** Members are numbered in the term's order. */
   static final int PRIMARY = 0;
 
@@ -50,7 +51,6 @@ final class CommitMachine {
   private static final int ANSWERED = 2;
   private static final int NUMBERS = 3;
 
-  private final Tail tail;
   private final Effects effects;
 
   private long[] progress = {};
@@ -69,8 +69,8 @@ final class CommitMachine {
   private long lookedForGrants;
   private boolean open;
 
-  CommitMachine(Tail tail, Effects effects) {
-    this.tail = tail;
+  CommitMachine(Tail.Budget shared, long committed, Effects effects) {
+    super(shared, committed);
     this.effects = effects;
   }
 
@@ -81,7 +81,7 @@ final class CommitMachine {
    */
   void beginTerm(int members, long unvouchedFrom) {
     open = false;
-    startsAfter = tail.last();
+    startsAfter = last();
     vouch = unvouchedFrom;
     sealed = -1;
     lookedForWhole = 0;
@@ -91,7 +91,7 @@ final class CommitMachine {
       progress[member * NUMBERS + SYNCED] = -1;
       // The start's word does not count for its tail. A member may take both in one write, and if
       // that were lost, no record would be left to show that a word may be missing.
-      progress[member * NUMBERS + VOUCHED] = Math.min(unvouchedFrom, tail.committed() + 1);
+      progress[member * NUMBERS + VOUCHED] = Math.min(unvouchedFrom, committed() + 1);
     }
     progress[PRIMARY * NUMBERS + ANSWERED] = Long.MAX_VALUE;
   }
@@ -126,7 +126,7 @@ final class CommitMachine {
 
   /** If not, the entry waits for the primary's disk to be {@link #sealed}. */
   boolean needsVouch(long position) {
-    return vouch > 0 && (position <= startsAfter || tail.at(position).mayBeWhole);
+    return vouch > 0 && (position <= startsAfter || at(position).mayBeWhole);
   }
 
   /** The number of the latest question. */
@@ -141,11 +141,11 @@ final class CommitMachine {
 
   /** Grows whenever anything is committed or confirmed. */
   long steps() {
-    return tail.committed() + questions - unconfirmed;
+    return committed() + questions - unconfirmed;
   }
 
   boolean isIdle() {
-    return tail.last() == tail.committed() && unconfirmed == 0;
+    return last() == committed() && unconfirmed == 0;
   }
 
   /** -1 until the member has synced the term's start. */
@@ -198,16 +198,16 @@ final class CommitMachine {
 
   /** Takes every step that the members' words allow. */
   void advance() {
-    while (open && tail.committed() < durable() && !waitsForVouch(tail.committed() + 1)) {
+    while (open && committed() < durable() && !waitsForVouch(committed() + 1)) {
       commitFirst();
     }
     if (open && hasNewlySyncedWhole()) {
       vouch = least(SYNCED) + 1;
       effects.vouch(vouch);
     }
-    while (open && Math.max(lookedForGrants, tail.committed()) < durable()) {
-      lookedForGrants = Math.max(lookedForGrants, tail.committed()) + 1;
-      tail.at(lookedForGrants).overtake();
+    while (open && Math.max(lookedForGrants, committed()) < durable()) {
+      lookedForGrants = Math.max(lookedForGrants, committed()) + 1;
+      at(lookedForGrants).overtake();
     }
     while (open && firstAsked != null && questions - unconfirmed < least(ANSWERED)) {
       takeAsked(firstAsked).complete(Done.DONE);
@@ -219,7 +219,7 @@ final class CommitMachine {
    * yet commit.
    */
   Runnable abandon(String why) {
-    List<Async<Done>> changes = tail.takeResults();
+    List<Async<Done>> changes = takeResults();
     var reads = new ArrayList<Async<Done>>();
     while (firstAsked != null) {
       (firstAsked.need == null ? reads : changes).add(takeAsked(firstAsked));
@@ -231,9 +231,9 @@ final class CommitMachine {
   }
 
   private void commitFirst() {
-    Pending entry = tail.at(tail.committed() + 1);
-    effects.commit(tail.committed() + 1, entry);
-    tail.removeFirst();
+    Pending entry = at(committed() + 1);
+    effects.commit(committed() + 1, entry);
+    removeFirst();
 
     if (entry.need == Need.MEMBERS || (entry.need != null && isAlone())) {
       entry.complete(Done.DONE);
@@ -264,7 +264,7 @@ final class CommitMachine {
   }
 
   private boolean hasNewlySyncedWhole() {
-    long position = Math.max(Math.max(lookedForWhole, tail.committed()) + 1, vouch);
+    long position = Math.max(Math.max(lookedForWhole, committed()) + 1, vouch);
     lookedForWhole = least(SYNCED);
     while (position <= lookedForWhole && !needsVouch(position)) {
       position++;

@@ -271,12 +271,12 @@ final class LiveHandle implements PrimaryHandle {
 
   @Override
   public boolean isShort(ByteString key) {
-    return replica.shortRecords().contains(key);
+    return (!serving || primary.hasShortRecords()) && replica.shortRecords().contains(key);
   }
 
   @Override
   public boolean relaxed() {
-    return primary.term().getRelaxed();
+    return primary.members().relaxed;
   }
 
   @Override

@@ -19,6 +19,8 @@ final class Members {
   /** Immutable: such a list holds two without an array, and each call visits them. */
   List<BackupProgress> backups = List.of();
 
+  final boolean relaxed;
+
   private final ShardId shard;
   private final int table;
   private final boolean unmet;
@@ -29,6 +31,7 @@ final class Members {
     this.shard = shard;
     table = shard.table();
     unmet = !term.getUnmet().isEmpty();
+    relaxed = term.getRelaxed();
     this.term = term;
     this.placementCheck = placementCheck;
     shortHanded = !Terms.canSave(term);
@@ -39,7 +42,8 @@ final class Members {
   }
 
   boolean backupsComplete() {
-    for (BackupProgress backup : backups) {
+    for (int at = 0; at < backups.size(); at++) {
+      BackupProgress backup = backups.get(at);
       if (!backup.complete()) {
         return false;
       }
@@ -80,7 +84,8 @@ final class Members {
     if (!own.isEmpty() && !term.getMembers(0).getLeaving()) {
       return objected(term.getMembers(0), own);
     }
-    for (BackupProgress backup : backups) {
+    for (int at = 0; at < backups.size(); at++) {
+      BackupProgress backup = backups.get(at);
       if (!backup.objection.isEmpty() && !backup.member.getLeaving()) {
         return objected(backup.member, backup.objection);
       }
@@ -99,7 +104,8 @@ final class Members {
     if (placementCheck.isOvergrown()) {
       return objected(term.getMembers(0), PlacementCheck.NO_ROOM_FOR_RECORDS);
     }
-    for (BackupProgress backup : backups) {
+    for (int at = 0; at < backups.size(); at++) {
+      BackupProgress backup = backups.get(at);
       if (backup.memory.compareTo(limit) >= 0) {
         return outOfMemory(backup.member);
       }

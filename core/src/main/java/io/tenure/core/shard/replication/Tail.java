@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's uncommitted entries, in a ring by position. */
-final class Tail {
+sealed class Tail permits CommitMachine {
   /** Counts the changes that callers wait for in all of a host's tails. */
   static final class Budget {
     private int entries;

@@ -261,8 +261,8 @@ class CommitMachineTest {
   /** A machine, with a record of what it has had its shard do. */
   private static final class Shard implements CommitMachine.Effects {
     final List<String> told = new ArrayList<>();
-    final Tail tail = new Tail(new Tail.Budget(), 0);
-    final CommitMachine machine = new CommitMachine(tail, this);
+    final CommitMachine machine = new CommitMachine(new Tail.Budget(), 0, this);
+    final Tail tail = machine;
 
     void openTerm(int members) {
       machine.beginTerm(members, 1);
