@@ -26,15 +26,11 @@ public final class Prefetcher {
   /** Does the work for each item in order, prefetching a group at a time. */
   public static <T> void inGroups(List<T> items, Consumer<List<T>> prefetch, Consumer<T> work) {
     for (int index = 0; index < items.size(); index++) {
-      ahead(items, index, prefetch);
+      if (index % GROUP == 0 && items.size() - index >= LEAST) {
+        prefetch.accept(
+            new ArrayList<>(items.subList(index, Math.min(items.size(), index + GROUP))));
+      }
       work.accept(items.get(index));
-    }
-  }
-
-  /** Call before working on each item in turn. At the first of a group, it prefetches that. */
-  public static <T> void ahead(List<T> items, int index, Consumer<List<T>> prefetch) {
-    if (index % GROUP == 0 && items.size() - index >= LEAST) {
-      prefetch.accept(new ArrayList<>(items.subList(index, Math.min(items.size(), index + GROUP))));
     }
   }
 

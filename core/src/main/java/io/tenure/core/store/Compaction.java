@@ -5,7 +5,6 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.work.Work;
-import io.tenure.core.work.WorkScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,12 +40,9 @@ final class Compaction {
 
   private static final int MOST_DUE_BYTES = 8 << 20;
 
+  private final Parts parts;
   private final Scheduler scheduler;
-  private final WorkScheduler work;
   private final Log log;
-  private final RollCall rollCall;
-  private final LogWriter writer;
-  private final Segments segments;
   private final Mover mover;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
@@ -71,25 +67,12 @@ final class Compaction {
    * @param condemned all older than the newest segment
    * @param pace how many bytes it must write for each of the clients'
    */
-  Compaction(
-      Scheduler scheduler,
-      WorkScheduler work,
-      Log log,
-      RollCall rollCall,
-      LogWriter writer,
-      Segments segments,
-      List<LogReplica> replicas,
-      List<Segment> condemned,
-      double pace,
-      Runnable done) {
-    this.scheduler = scheduler;
-    this.work = work;
-    this.log = log;
-    this.rollCall = rollCall;
-    this.writer = writer;
-    this.segments = segments;
+  Compaction(Parts parts, List<Segment> condemned, double pace, Runnable done) {
+    this.parts = parts;
+    scheduler = parts.ports().scheduler();
+    log = parts.log();
     mover = new Mover(log, condemned);
-    this.replicas = new ArrayDeque<>(replicas);
+    replicas = new ArrayDeque<>(parts.replicas());
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
     unmoved = new ArrayDeque<>(moves ? replicas : List.of());
     this.condemned = condemned;
@@ -133,7 +116,7 @@ final class Compaction {
         inReplica = false;
       }
     }
-    rollCall.writeSecondCopies();
+    parts.rollCall().writeSecondCopies();
     long written = log.appendedBytes() - before;
     ownBytes += written;
     owedAtRest = owed - written;
@@ -144,10 +127,10 @@ final class Compaction {
     if (replicas.isEmpty()) {
       log.anchor(firstSegment);
       // Until a mark has a copy of the last page, a power cut can garble it though it has synced.
-      writer.sync(this::finish);
+      parts.writer().sync(this::finish);
     } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
-      writer.syncUnmarked(goOn);
+      parts.writer().syncUnmarked(goOn);
     } else {
       scheduler.after(behind ? 0 : PAUSE_NANOS, goOn);
     }
@@ -161,14 +144,16 @@ final class Compaction {
     if (hurried || owedBytes() > 0) {
       long began = scheduler.freshNanos();
       step();
-      work.tax(scheduler.freshNanos() - began);
+      parts.work().tax(scheduler.freshNanos() - began);
     } else {
-      work.run(
-          Work.REPAIR,
-          () -> {
-            step();
-            return Async.DONE;
-          });
+      parts
+          .work()
+          .run(
+              Work.REPAIR,
+              () -> {
+                step();
+                return Async.DONE;
+              });
     }
   }
 
@@ -202,7 +187,7 @@ final class Compaction {
   }
 
   private void finish() {
-    segments.release(condemned);
+    parts.segments().release(condemned);
     done.run();
   }
 

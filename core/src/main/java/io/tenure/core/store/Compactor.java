@@ -1,9 +1,6 @@
 package io.tenure.core.store;
 
-import io.tenure.core.port.Ports;
-import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -39,13 +36,9 @@ final class Compactor {
   /** About what a small store holds for each byte of its records. */
   private static final int MOST_HELD_PER_BYTE = 3;
 
-  private final Ports ports;
-  private final WorkScheduler work;
+  private final Parts parts;
   private final Log log;
-  private final RollCall rollCall;
-  private final LogWriter writer;
   private final Segments segments;
-  private final Collection<LogReplica> replicas;
 
   private final Runnable afterCompaction;
   private LongUnaryOperator wantedFreeBytes = _ -> 0;
@@ -74,23 +67,11 @@ final class Compactor {
   /** What the records needed when there last was room, or at the start. */
   private long neededWithRoom = -1;
 
-  Compactor(
-      Ports ports,
-      WorkScheduler work,
-      Log log,
-      RollCall rollCall,
-      LogWriter writer,
-      Segments segments,
-      Collection<LogReplica> replicas,
-      Runnable afterCompaction) {
+  Compactor(Parts parts, Runnable afterCompaction) {
+    this.parts = parts;
     this.afterCompaction = afterCompaction;
-    this.ports = ports;
-    this.work = work;
-    this.log = log;
-    this.rollCall = rollCall;
-    this.writer = writer;
-    this.segments = segments;
-    this.replicas = replicas;
+    log = parts.log();
+    segments = parts.segments();
     sweptThrough = log.replayFrom();
   }
 
@@ -177,7 +158,9 @@ final class Compactor {
     long kept = wantedFreeBytes.applyAsLong(room + garbage);
     if (kept == 0 && room < workingBytes()) {
       // Only a compaction can bring the log back within a quota that it has come up against.
-      room = Math.min(workingBytes(), ports.disk().freeBytesPastQuota() + segments.spares.bytes());
+      room =
+          Math.min(
+              workingBytes(), parts.ports().disk().freeBytesPastQuota() + segments.spares.bytes());
     }
     long writable = room / inFiles(segmentBytes) * segmentBytes;
     if (writable < checkpoint + segmentBytes) {
@@ -210,7 +193,7 @@ final class Compactor {
     long unreserved = Math.min(usable, room - reserveBytes());
     long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
     usefulSpareBytes = allowed + slack;
-    if (ports.disk().freeBytes() < reserveBytes() + kept) {
+    if (parts.ports().disk().freeBytes() < reserveBytes() + kept) {
       segments.spares.drop();
     }
 
@@ -330,29 +313,17 @@ final class Compactor {
         () -> {
           compaction = null;
           sweptThrough = Segment.numberOf(log.end());
-          ports.probe().count("store_swept");
+          parts.ports().probe().count("store_swept");
           afterCompaction.run();
           consider();
         };
-    var begun =
-        new Compaction(
-            ports.scheduler(),
-            work,
-            log,
-            rollCall,
-            writer,
-            segments,
-            List.copyOf(replicas),
-            condemned,
-            pace,
-            done);
-    compaction = begun;
-    return begun;
+    compaction = new Compaction(parts, condemned, pace, done);
+    return compaction;
   }
 
   /** What a compaction writes even if it moves nothing. */
   private long checkpointBytes() {
-    long frames = 4L * Frames.HEADER_BYTES * replicas.size() + segments.checkpointBytes();
+    long frames = 4L * Frames.HEADER_BYTES * parts.replicas().size() + segments.checkpointBytes();
     long rows = segments.rows() * Row.BYTES;
     long echoedWhole = frames - rows - segments.tailBytes();
     return frames + echoedWhole + Echoes.bytesForRows(rows);

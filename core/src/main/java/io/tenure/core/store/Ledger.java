@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.store.Listed.What;
 import io.tenure.core.wire.ShardEntry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Says a second time, in a later page of the log, which record each change was to. A frame that is
@@ -13,25 +14,24 @@ import java.nio.ByteBuffer;
  * bodies of {@link RollCall}s, which earlier releases pass over, and are read as {@link Listed}.
  */
 final class Ledger {
-  // The words of a pending line.
-  private static final int WHAT = 0;
-  private static final int KIND = 1;
-  private static final int SLOT = 2;
-  private static final int REPLICA = 3;
-  private static final int ADDRESS = 4;
-  private static final int FRONT_END = 5;
-  private static final int PREVIOUS = 6;
-  private static final int COMMITTED = 7;
-  private static final int POSITION = 8;
-  private static final int HIGH = 9;
-  private static final int LOW = 10;
-  private static final int WORDS = 11;
+  private record Line(
+      What what,
+      int kind,
+      int slot,
+      long replica,
+      long address,
+      long frontEnd,
+      long previous,
+      long committed,
+      long position,
+      long high,
+      long low) {}
 
   private final States states;
   private final Commits commits;
 
   /** The frames that no later page lists yet, in order. */
-  private final LongArrayList pending = new LongArrayList();
+  private List<Line> pending = new ArrayList<>(0);
 
   /** The slots of the replicas that have committed since their last frame, and of some others. */
   private final IntArrayList committers = new IntArrayList();
@@ -79,22 +79,24 @@ final class Ledger {
       ShardEntry.Kind kind,
       long position) {
     state.commitIsUnnoted = false;
-    pending.add(what.code);
-    pending.add(kind.getNumber());
-    pending.add(state.slot);
-    pending.add(state.id);
-    pending.add(state.lastFrame());
-    pending.add(frontEnd);
-    pending.add(previous);
-    pending.add(state.committed());
-    pending.add(position);
-    pending.add(state.hash.high());
-    pending.add(state.hash.low());
+    pending.add(
+        new Line(
+            what,
+            kind.getNumber(),
+            state.slot,
+            state.id,
+            state.lastFrame(),
+            frontEnd,
+            previous,
+            state.committed(),
+            position,
+            state.hash.high(),
+            state.hash.low()));
   }
 
   /** In a replay, which need take up only the log's last page. */
   void forgetPagesBefore(long address) {
-    forget(countBefore(address));
+    var _ = takeBefore(address);
   }
 
   void committed(ReplicaState state) {
@@ -111,8 +113,9 @@ final class Ledger {
   /** Whether a frame that is still to be listed begins in an earlier page than the address. */
   boolean isDueAt(long address) {
     return !pending.isEmpty()
-        && (Segment.endsInPageBefore(word(0, FRONT_END), address)
-            || (listedNearby == 0 && Segment.endsInPageBefore(word(0, ADDRESS) + 1, address)));
+        && (Segment.endsInPageBefore(pending.getFirst().frontEnd, address)
+            || (listedNearby == 0
+                && Segment.endsInPageBefore(pending.getFirst().address + 1, address)));
   }
 
   /**
@@ -122,23 +125,18 @@ final class Ledger {
    */
   ByteString take(long address, boolean resting) {
     lastAddress = 0;
-    int due = countBefore(address);
-    for (int line = 0; line < due; line++) {
+    for (Line line : takeBefore(address)) {
       list(line);
-      int slot = (int) word(line, SLOT);
-      if (word(line, WHAT) == What.APPEND.code
-          && commits.include(
-              word(line, ADDRESS), slot, word(line, REPLICA), word(line, POSITION))) {
+      if (line.what == What.APPEND
+          && commits.include(line.address, line.slot, line.replica, line.position)) {
         // It gets no echo, and all that tells of its commit so far may be in its own page.
-        committed(states.at(slot));
+        committed(states.at(line.slot));
       }
     }
-    listedNearby = Math.max(0, listedNearby - due);
-    forget(due);
     // A frame that reaches into this page is listed here, and again after it.
     if (resting || isDueAt(address)) {
-      while (listedNearby < pending.size() / WORDS) {
-        list(listedNearby++);
+      while (listedNearby < pending.size()) {
+        list(pending.get(listedNearby++));
       }
     }
     for (int i = 0; i < committers.size(); i++) {
@@ -152,23 +150,23 @@ final class Ledger {
     return lines.take();
   }
 
-  /** Gives back what a burst took. */
-  void shrink() {
-    pending.trim();
+  /** The list is made anew: the collector charges for each store into an old one. */
+  private List<Line> takeBefore(long address) {
+    int count = 0;
+    while (count < pending.size()
+        && Segment.endsInPageBefore(pending.get(count).frontEnd, address)) {
+      count++;
+    }
+    List<Line> taken = pending.subList(0, count);
+    pending = count == 0 ? pending : new ArrayList<>(pending.subList(count, pending.size()));
+    listedNearby = Math.max(0, listedNearby - count);
+    return taken;
   }
 
-  private void list(int line) {
-    What what = What.of((int) word(line, WHAT));
-    long committed = word(line, COMMITTED);
-    begin(
-        what,
-        word(line, KIND),
-        word(line, REPLICA),
-        word(line, ADDRESS),
-        word(line, PREVIOUS),
-        committed);
-    if (what.hasEntry()) {
-      lines.signed(word(line, POSITION) - committed).fixed(word(line, HIGH)).fixed(word(line, LOW));
+  private void list(Line line) {
+    begin(line.what, line.kind, line.replica, line.address, line.previous, line.committed);
+    if (line.what.hasEntry()) {
+      lines.signed(line.position - line.committed).fixed(line.high).fixed(line.low);
     }
   }
 
@@ -177,24 +175,5 @@ final class Ledger {
     lines.unsigned(what.code << 2 | kind).unsigned(replica).signed(address - lastAddress);
     lines.unsigned(address - previous).unsigned(committed);
     lastAddress = address;
-  }
-
-  private int countBefore(long address) {
-    int count = 0;
-    while (count * WORDS < pending.size()
-        && Segment.endsInPageBefore(word(count, FRONT_END), address)) {
-      count++;
-    }
-    return count;
-  }
-
-  private void forget(int count) {
-    if (count > 0) {
-      pending.removeElements(0, count * WORDS);
-    }
-  }
-
-  private long word(int line, int field) {
-    return pending.getLong(line * WORDS + field);
   }
 }

@@ -108,18 +108,10 @@ public final class LogStore implements Store {
             rollCall,
             mark == null ? 0 : mark.end(),
             segments.spares::isRoomy);
-    purge = new Purge(log, segments, rollCall, writer, markFiles);
-    compactor =
-        new Compactor(
-            ports,
-            work,
-            log,
-            rollCall,
-            writer,
-            segments,
-            replicas.values(),
-            purge::afterCompaction);
-    scrub = new Scrub(ports.scheduler(), work, replicas.values());
+    var parts = new Parts(ports, work, log, rollCall, writer, segments, replicas.values());
+    purge = new Purge(parts, markFiles);
+    compactor = new Compactor(parts, purge::afterCompaction);
+    scrub = new Scrub(parts);
     log.onNewSegment(
         () -> {
           ticksInSegment = 0;
@@ -368,7 +360,6 @@ public final class LogStore implements Store {
       log.releaseBuffers();
       markFiles.releaseBuffer();
       shared.entries.shrinkIfEmpty();
-      rollCall.ledger.shrink();
       compactor.checkRoom();
     }
     if (++ticksInSegment == SPARE_TICKS) {

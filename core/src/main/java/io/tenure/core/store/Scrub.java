@@ -4,9 +4,7 @@ import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.work.Work;
-import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
@@ -17,30 +15,30 @@ final class Scrub {
   /** Handing a read to another thread costs about as much as so many bytes do. */
   private static final int FETCH_BYTES = 4 << 10;
 
+  private final Parts parts;
   private final Scheduler scheduler;
-  private final WorkScheduler work;
-  private final Collection<LogReplica> replicas;
   private final Deque<LogReplica> round = new ArrayDeque<>(0);
   private int rowsLeft = Integer.MAX_VALUE;
   private long nextRound;
   private boolean requested;
 
-  Scrub(Scheduler scheduler, WorkScheduler work, Collection<LogReplica> replicas) {
-    this.scheduler = scheduler;
-    this.work = work;
-    this.replicas = replicas;
+  Scrub(Parts parts) {
+    this.parts = parts;
+    scheduler = parts.ports().scheduler();
     nextRound = scheduler.nowNanos();
   }
 
   /** Reads a little more, when the host has time. */
   void request() {
     if (round.isEmpty() && scheduler.nowNanos() - nextRound >= 0) {
-      replicas.stream().filter(replica -> replica.state.index().size() > 0).forEach(round::add);
+      parts.replicas().stream()
+          .filter(replica -> replica.state.index().size() > 0)
+          .forEach(round::add);
       nextRound = scheduler.nowNanos() + LEAST_ROUND_NANOS;
     }
     if (!requested && !round.isEmpty()) {
       requested = true;
-      work.run(Work.TIDY, this::step);
+      parts.work().run(Work.TIDY, this::step);
     }
   }
 
