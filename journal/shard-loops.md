@@ -137,17 +137,21 @@ Three servers do 2.2 times the cycles, and **each cycle costs about half as much
 **The goal of seven times two cores is missed:** against the 36,000 to 42,000 above, this is 2.5 to 4. Eight loops used half of their cores. The generator ran on ZGC here, and the model's best row had it on the parallel
 collector, so it is the first suspect. That was not tried. TLS, HTTP and large states have not been timed with several loops, nor has a redeal of a large folder.
 
-### What is still weaker with several loops
+### What was weaker with several loops
 
-116 scripted tests of disks, repair, routes, reboots and memory ran with one to three loops on each host (`-Dsim.loops=3`), and three failed. They run with one loop otherwise.
+116 scripted tests of disks, repair, routes, reboots and memory ran with one to three loops on each host (`-Dsim.loops=3`). Three failed, and [are mended](bugs/storage/rivals-for-the-last-room.md). [Later runs](cost-of-a-cycle.md) gave the generator more room.
 
-| Test | What it showed |
-|---|---|
-| `FullMemoryTest.newObjectsAreRefused…` | A tiny heap went 8% past its limit, where 2% is allowed. The other loops' sums are up to a second old. Publishing them at each sync should mend it |
-| `DiskBoundTest.writesUnderWay…` | Saves were refused for want of a loan before the bound was named. Each loop borrows for itself, so the loans are smaller. The test stopped before its check of the bound |
-| `DiskBurstTest.aStateThatIsLarger…` | The save was refused rightly, but `repair status` still showed the shards as conforming 3 s later. Not traced |
+**Over 1,200 `UNKNOWN` calls.** Seven real hosts in two clusters, with TLS and protected objects, were killed and dealt from three loops to two, one and five under load. All 87,640 calls kept every promise. But on those four cores the slowest took 19 s,
+where a run with one loop each had 2 such calls and 4.5 s. The guess was the handshakes, since unequal counts open a link for each pair of loops. It was wrong:
 
-Seven real hosts in two clusters, with TLS and protected objects, were killed and dealt from three loops to two, one and five under load, and backed up. All 87,640 calls kept every promise. But on those four cores over 1,200 calls
-were `UNKNOWN` and the slowest took 19 s, where a run with one loop each had 2 and 4.5 s. That is one run each, with more loops than cores, and was not traced. Unequal counts open a link for each pair of loops, and so need many handshakes.
+| One run each, on four cores, with only Java's first compiler | Links | The standby cluster's third host was away for | `UNKNOWN` |
+|---|---|---|---|
+| Three loops, dealt anew | Up to 367 | 30 s | 3,004 |
+| One loop, and the start put off by 20 s | Up to 138 | 31 s | 1,930 |
 
-A new host of three loops joined real hosts of 0.4.1 under load, went back to one within a second, and took its share. Erasing history has not been run on several loops, and the five planted bugs for them have not been run.
+Handshakes never took more than 0.44 of a core, and under 0.1 for most of the outage. The cores were nearly full before any kill, so a host that also had to write its logs anew was away for 16 to 30 s.
+A cluster of three takes no saves meanwhile, so protected saves wait for their standby until they time out, with any count of loops.
+
+**The five planted bugs** were run, and one was missed: a new host beside 0.4.1 could take its batches. The test asked only that it have no records, in a cluster that had none. It now asks that it have no replica, and catches the bug.
+
+A new host of three loops joined real hosts of 0.4.1 under load, went back to one within a second, and took its share.
