@@ -32,7 +32,9 @@ A member with an earlier copy, and one whose leader does not answer, still give 
 A delete needs a grant, so such a disk could never be freed.
 
 **A member that has missed saves, in 0.5.0.** It now leaves as a new one does, though no host can replace it. It needs room for states that it never had, which no delete of its own copies would give.
-One that has missed only grants stays, so a full cluster of three still takes deletes. Its states replace equal ones, and in a burst of 60 MiB with 30 MiB of room, compaction kept it 17 MiB above the bound.
+One that has missed only grants stays, so a full cluster of three still takes deletes. Its states replace equal ones, so compaction can keep it above the bound. That was first thought to hold by itself, as one run of a burst of 60 MiB showed.
+After other changes the same test went 11 MiB under. The member counted up to four bytes for each that it was sent, took nothing for 2 s, and then took everything.
+It now counts such states once, and has its 2 s again whenever a run has fitted. That second change did nothing alone. With both it stays 20 MiB above, and the burst's grants take some seconds.
 What is left is a member that the leader does not hear, or that its shard needs for a second copy. It gives in after 2 s, since the other choice is an outage.
 
 **Tests.** `DiskBurstTest.soDoesOneOfSmallSavesOverLargeStatesDuringABackup`, `andSoDoesOneThatIsUnderWayWhenASubstituteJoins` and `andOneOfGrantsWhileASubstituteIsIncomplete`. Each was expected to fail, as was `evenIfItsShardHasOnlyOneCompleteCopy`. `aMemberThatMissedSaves…` was too. `aSubstituteThatTheLeaderDoesNotHear…` still is.

@@ -123,8 +123,13 @@ final class Lender {
 
   /** See {@link HostPolicy#putsOff}. */
   boolean putsOff(int table, long bytes, boolean lacksStates) {
-    Rule rule = disk.excluding(table, bytes, 0);
+    Rule rule =
+        lacksStates ? disk.excluding(table, bytes, 0) : disk.excludingRewritten(table, bytes);
     if (rule == null || !rule.tag().equals(Site.FREEDISK)) {
+      if (!lacksStates) {
+        // Each state that it takes frees an equal one, so waiting has helped, and will again.
+        misfits.remove(table);
+      }
       return false;
     }
     deny(table, bytes);

@@ -39,11 +39,19 @@ final class OwnRules {
 
   /** The strict rule that this host would break with so much more saved. */
   @Nullable Rule excluding(int number, long moreBytes, double headroom) {
+    return excluding(number, site(moreBytes).withHeadroom(headroom));
+  }
+
+  /** The same for states that replace equal ones, and so need no further room for compaction. */
+  @Nullable Rule excludingRewritten(int number, long bytes) {
+    return excluding(number, withFree(Math.max(0, freeBytes(0) - bytes)));
+  }
+
+  private @Nullable Rule excluding(int number, Site site) {
     Table table = tables.find(number);
     if (table == null) {
       return null;
     }
-    Site site = site(moreBytes).withHeadroom(headroom);
     for (Rule rule : table.policy().rules()) {
       // The planner's count of shards is exact, so a host has nothing to add to it.
       if (rule.strict()

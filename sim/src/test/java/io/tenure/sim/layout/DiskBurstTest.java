@@ -217,11 +217,13 @@ class DiskBurstTest {
     three.world.runFor(ofSeconds(30));
     small.disk().watch(_ -> free.accept(small.disk().freeBytes()));
 
-    for (int n = 0; n < 60; n++) {
-      var _ = three.group.client("use").activate(Rig.CLASS, three.id(n), Claim.WAIT);
-    }
+    List<Async<Holding>> claims =
+        IntStream.range(0, 60)
+            .mapToObj(n -> three.group.client("use").activate(Rig.CLASS, three.id(n), Claim.WAIT))
+            .toList();
     three.world.runFor(ofSeconds(10));
 
+    assertThat(claims).allMatch(Async::succeeded);
     assertThat(three.layouts()).allMatch(hosts -> hosts.contains("h3"));
     assertThat(free.getMin()).isGreaterThan(BOUND);
   }
