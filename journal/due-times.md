@@ -28,6 +28,12 @@ The queue does all the timing, eviction and the search after a failover, and nev
 notes that it needs a scan. That scan keeps its place, and goes on only as the desk takes offers, so each object has its turn
 however many come back. With no caller, a shard makes one request in 5.5 s, and scans nothing.
 
+**The first run on real hosts stalled.** Objects that were offered and not cleared came back as debts, 30 s later. The reader was
+fast, so no line ever filled and no scan began; those debts took all of the queue's room, and its search waited for ever, just
+as in the first option. I had seen the hazard, and wrongly argued that a burst would always overflow a line first. In the
+simulator it did. They now wait in a bounded list of their own, and past that the shard is scanned. `DueTest` lets 8,000 fall
+due slowly, of which 4,262 were offered before.
+
 A desk keeps 1,000 offers until they are taken, and does not let them expire. Expiry would make them fresher, but would keep
 the scans going with no caller. The price is that a first caller after a long pause may bring back an object that has moved.
 

@@ -51,6 +51,8 @@ final class DueOffers {
   /** What reading a head costs, as so many bytes of state. */
   private static final int HEAD_BYTES = 128;
 
+  private record Offered(ServedShard served, Key key) {}
+
   private final Ports ports;
   private final WorkScheduler work;
   private final ConfigView configView;
@@ -59,6 +61,10 @@ final class DueOffers {
   private final Owners owners;
   private final Debt debt;
   private final Agenda<Line> sends;
+
+  /** Those that have been offered. As debts they would take its room for good, if none is cleared. */
+  private final Agenda<Offered> again;
+
   private final Map<ServedShard, Line> lines = new HashMap<>();
 
   DueOffers(
@@ -78,6 +84,7 @@ final class DueOffers {
     debt = owed.open(Debt.Stake.AWAITED, MOST_TURNS_AT_ONCE, (_, head) -> dueIn(head), this::pay);
     var terms = new Agenda.Terms(Work.OWED, Integer.MAX_VALUE, LONGEST_PAUSE_NANOS);
     sends = new Agenda<>(ports.scheduler(), work, terms, Line::send);
+    again = new Agenda<>(ports.scheduler(), work, terms, this::oweAgain);
   }
 
   /** For a record that has just changed. */
@@ -85,7 +92,15 @@ final class DueOffers {
     if (changed.head().getDueMs() != 0) {
       Courier.hintAtTickets(changed.served());
     }
+    if (again.size() > 0) {
+      again.remove(new Offered(changed.served(), changed.key()));
+    }
     debt.review(changed);
+  }
+
+  private Async<Done> oweAgain(Offered object) {
+    debt.owe(object.served(), object.key(), 0);
+    return Async.DONE;
   }
 
   private long dueIn(Head head) {
@@ -128,7 +143,11 @@ final class DueOffers {
   }
 
   private long room() {
-    return Math.max(LEAST_ROOM, Memory.mostNotes(ports.heapBytes(), ENTRY_BYTES) / lines.size());
+    return Math.max(LEAST_ROOM, mostNotes() / lines.size());
+  }
+
+  private long mostNotes() {
+    return Memory.mostNotes(ports.heapBytes(), ENTRY_BYTES);
   }
 
   /** One shard's objects that wait to be offered, with their due times. */
@@ -220,8 +239,9 @@ final class DueOffers {
     }
 
     private void oweIn(long nanos, Key key) {
+      needsScan |= again.size() >= mostNotes();
       if (!needsScan) {
-        debt.owe(served, key, nanos);
+        again.add(new Offered(served, key), nanos);
       }
     }
 

@@ -308,6 +308,19 @@ class DueTest {
     assertThat(new HashSet<>(offers("b", CLUSTER, 90))).hasSameSizeAs(ids);
   }
 
+  /** They come too slowly to fill a line, so only those that are offered again take any room. */
+  @Test
+  void thoseThatStayDueLeaveRoomForTheRest() {
+    start(group -> group.hosts().forEach(host -> host.heap(16 << 20)));
+    List<String> ids = Imports.ids(8_000);
+    long first = now() + 90_000;
+    for (int at = 0; at < ids.size(); at += 50) {
+      stage.await(load(RACK, ids.subList(at, at + 50), first + 5L * at));
+    }
+
+    assertThat(new HashSet<>(offers("a", RACK, 190)).size()).isEqualTo(ids.size());
+  }
+
   @Test
   void aClassThatNobodyClaimsHoldsUpNoOtherAndCostsLittle() {
     start(group -> group.hosts().forEach(host -> host.heap(16 << 20)));
