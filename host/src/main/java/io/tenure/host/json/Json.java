@@ -50,6 +50,7 @@ public final class Json {
   /** For a host's answers, to which a later release may add keys. */
   public static final JsonMapper TOLERANT =
       JsonMapper.builder()
+          .addModule(new SimpleModule().addSerializer(byte[].class, new Base64Text()))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
