@@ -1,6 +1,7 @@
 package io.tenure.cli.config;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.HostClient;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
@@ -24,7 +25,7 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 @Command(
     name = "class",
     description = "Shows and changes the classes of objects, and their rules.",
-    subcommands = {ClassCommand.Apply.class, ClassCommand.Listing.class})
+    subcommands = {ClassCommand.Apply.class, ClassCommand.Listing.class, ClassCommand.Close.class, ClassCommand.Reopen.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClassCommand implements Subcommand {
   @Command(
@@ -78,6 +79,36 @@ public final class ClassCommand implements Subcommand {
     }
   }
 
+  @Command(
+      name = "close",
+      description = {
+        "Has a class refuse claims, mints, updates, posts, letters and imports.",
+        "Its owners may still save and release, and its objects stay."
+      })
+  static class Close extends ConfigCommand.Step {
+    @Parameters(paramLabel = "CLASS", description = "A name from `class list`.")
+    String name;
+
+    String verb() {
+      return "close";
+    }
+
+    @Override
+    public void run() {
+      send(
+          "/v1/classes/%s/%s".formatted(HostClient.encode(name), verb()),
+          new ClassRoutes.Close(only.after, change.comment, change.dryRun));
+    }
+  }
+
+  @Command(name = "reopen", description = "Opens a closed class again.")
+  static final class Reopen extends Close {
+    @Override
+    String verb() {
+      return "reopen";
+    }
+  }
+
   @Command(name = "list", description = "Lists the classes.")
   static final class Listing implements Runnable {
     @Option(names = "--yaml", description = "Print a file for `class apply`.")
@@ -89,7 +120,7 @@ public final class ClassCommand implements Subcommand {
     @Override
     public void run() {
       var listing = host.client().get("/v1/classes", ClassRoutes.Listing.class);
-      out.print(listing, () -> yaml ? yaml(listing.classes()) : table(listing.classes()));
+      out.print(listing, () -> yaml ? yaml(listing.classes()) : table(listing));
     }
 
     private static String yaml(Map<String, ClassEntry> classes) {
@@ -99,12 +130,14 @@ public final class ClassCommand implements Subcommand {
           .writeValueAsString(Json.TOLERANT.valueToTree(Map.of("classes", classes)));
     }
 
-    private static String table(Map<String, ClassEntry> classes) {
+    private static String table(ClassRoutes.Listing listing) {
       var rows = new ArrayList<List<?>>();
       rows.add(List.of("CLASS", "REPLICAS", "SURVIVE", "RULES"));
-      for (ClassSpec spec : ClassEntry.specs(classes)) {
+      for (ClassSpec spec : ClassEntry.specs(listing.classes())) {
         String survive = spec.survivesCluster() ? "cluster" : "rack";
-        rows.add(List.of(spec.name(), spec.replicas(), survive, String.join("; ", spec.rules())));
+        boolean closed = listing.closed() != null && listing.closed().contains(spec.name());
+        String name = spec.name() + (closed ? " (closed)" : "");
+        rows.add(List.of(name, spec.replicas(), survive, String.join("; ", spec.rules())));
       }
       return Output.table(rows);
     }

@@ -39,7 +39,7 @@ class SavedClassesTest {
               var apply = Json.bind(Json.TOLERANT, body, ClassRoutes.Apply.class);
               sent.addAll(ClassEntry.specs(apply.classes()));
             }
-            byte[] none = Json.write(new ClassRoutes.Listing(1, Map.of()));
+            byte[] none = Json.write(new ClassRoutes.Listing(1, Map.of(), null));
             exchange.sendResponseHeaders(200, none.length);
             exchange.getResponseBody().write(none);
           }

@@ -64,6 +64,23 @@ class ClassApplyTest {
   }
 
   @Test
+  void aClosedClassRefusesCallsUntilItIsReopened() throws IOException {
+    try (var group = new LocalGroup(folder, null, null)) {
+      String host = group.hosts.get(0).httpUrl();
+      until(() -> assertThat(tenure("class", "close", "inventory", "--wait", "--host", host).status()).isZero());
+      assertThat(tenure("class", "list", "--host", host).output()).contains("inventory (closed)");
+      assertThat(tenure("class", "close", "nothing", "--host", host).output()).contains("no such class");
+      var mint = Map.of("session", group.client(0).post("/v1/sessions", Map.of(), Map.class).get("session"), "request", 1);
+      assertThatThrownBy(() -> group.client(0).post("/v1/objects/inventory", mint, Map.class))
+          .hasMessageContaining("`tenure class reopen inventory`");
+
+      assertThat(tenure("class", "reopen", "inventory", "--wait", "--host", host).output())
+          .contains("reopen class inventory");
+      until(() -> group.client(0).post("/v1/objects/inventory", mint, Map.class));
+    }
+  }
+
+  @Test
   void aDryRunSaysThatProtectingAClassCannotBeUndone() throws IOException {
     try (var group = new LocalGroup(folder, null, null)) {
       Path file = Files.writeString(folder.resolve("c.yaml"), "inventory: {survive: cluster}");

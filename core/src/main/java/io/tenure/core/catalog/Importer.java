@@ -1,6 +1,7 @@
 package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
 import io.tenure.core.record.ClusterRpc;
@@ -86,6 +87,7 @@ public final class Importer {
    */
   public Async<List<Async<RestoreOutcome>>> load(
       String className, List<Line> lines, boolean likelyThere) {
+    Closing.requireOpen(configView.objectClass(className));
     var fence = EraFence.begin(configView);
     var byHome = new LinkedHashMap<@Nullable String, List<Line>>();
     var ids = new HashSet<String>();

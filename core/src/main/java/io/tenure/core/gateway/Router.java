@@ -1,11 +1,13 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ForwardedCall;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Requests;
@@ -26,11 +28,15 @@ record Router(ConfigView configView, ServedShards servedShards, Origins origins,
 
   ShardId shardOf(Request request, Target target) {
     origins.requireOwn(target.session());
-    if (Target.isClaim(request) && !request.getActivate().getWithdraw()) {
+    boolean claims = Target.isClaim(request) && !request.getActivate().getWithdraw();
+    if (claims) {
       configView.requireJoined();
     }
-    int table = configView.objectClass(target.className()).getTable();
-    return servedShards.shardOf(table, Ids.hash(target.id()));
+    ObjectClass type = configView.objectClass(target.className());
+    if (type.getClosed() && claims && !request.getActivate().getErase()) {
+      throw Closing.refusal(type).restingOn(configView.version());
+    }
+    return servedShards.shardOf(type.getTable(), Ids.hash(target.id()));
   }
 
   /** Whether the caller's routes are later than this host's view. */

@@ -1,6 +1,7 @@
 package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClosableSessions;
 import io.tenure.core.record.ConfigView;
@@ -97,8 +98,11 @@ public record Grants(
     }
   }
 
-  /** Refuses a claim that may not replace this head, as it is over. */
+  /** Refuses a claim that may not replace this head, as it is over, or its class closed meanwhile. */
   private void requireOpen(SeatRecord record, Head replaced, Activate claim) {
+    if (!claim.getErase()) {
+      Closing.requireOpen(configView.objectClass(record.served().table()));
+    }
     requireOpen(record.served(), claim);
     if (mayRepeatErasure(record.served(), claim)) {
       spareLaterObject(replaced);

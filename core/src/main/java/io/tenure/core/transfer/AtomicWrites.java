@@ -1,6 +1,7 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -96,6 +97,7 @@ final class AtomicWrites {
   }
 
   private Async<?> prepareOthers(List<Part> parts, DecidedWrite decision, EraFence fence) {
+    parts.forEach(part -> Closing.requireOpen(classOf(part)));
     // All parts have them or none: one without would undo what the others apply.
     boolean withSiblings = parts.size() > 2 && configView.groupRuns(Release.V0_5);
     var prepared = new ArrayList<Async<ClusterAnswer>>();

@@ -412,7 +412,7 @@ final class Courier {
       long nowMs = ports.scheduler().wallMillis();
       boolean patient = !impatient.contains(letter.getId());
       return switch (refused) {
-        case LOST -> false;
+        case LOST, INVALID -> false;
         case NOT_FOUND -> patient && nowMs < letter.getAwaitsImportMs();
         case FULL -> patient && nowMs < letter.getReturnAtMs();
         default -> nowMs < letter.getReturnAtMs();

@@ -1,6 +1,8 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Closing;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Ownership;
 import io.tenure.core.record.PostFence;
@@ -51,6 +53,11 @@ final class Draft {
 
   boolean isHeld() {
     return head.getKind() == Head.Kind.HELD;
+  }
+
+  /** For whatever a closed class does not take. A repeat is told its outcome first. */
+  void requireOpen(ConfigView configView) {
+    Closing.requireOpen(configView.objectClass(record.served().table()));
   }
 
   ByteString state() {

@@ -3,6 +3,7 @@ package io.tenure.core.transfer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ClusterRpc;
@@ -52,6 +53,7 @@ final class DueDesks {
   }
 
   Async<ClusterAnswer> offer(ServedShard served, ClusterRequest request) {
+    Closing.requireOpen(configView.objectClass(served.table()));
     Desk desk = deskAt(served);
     desk.warnIfLate();
     Async<ClusterAnswer> taken =
@@ -62,6 +64,7 @@ final class DueDesks {
 
   Async<DueList> ask(ServedShard served, AskDue call) {
     configView.requireJoined();
+    Closing.requireOpen(configView.objectClass(served.table()));
     CallLimits.check(call);
     Desk desk = deskAt(served);
     if (desk.callers.size() >= Memory.mostNotes(ports.heapBytes(), CALLER_BYTES)) {

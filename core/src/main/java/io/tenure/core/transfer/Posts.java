@@ -1,6 +1,7 @@
 package io.tenure.core.transfer;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Envelope;
@@ -35,7 +36,7 @@ final class Posts {
 
   private Posts() {}
 
-  static Posted take(Draft draft, Post post, long id, long nowMs) {
+  static Posted take(ConfigView configView, Draft draft, Post post, long id, long nowMs) {
     draft.inheritPostKeys();
     long hash = Digests.ofKey(post);
     Envelope.Builder envelope = draft.envelope;
@@ -58,6 +59,7 @@ final class Posts {
               + " if you know that it was not, post it with an issuedAt after "
               + fence.throughMs());
     }
+    draft.requireOpen(configView);
     requireNotFarAhead(post, nowMs);
     Mail.requireRoom(draft, Mail.weight(ObjectRef.getDefaultInstance(), post.getBody().size()));
     requireRoomForKey(envelope, post, nowMs);

@@ -88,12 +88,15 @@ record Reception(
       case IS_SURE -> answer.setYes(Tickets.isSure(draft, step.getIsSure()));
       case DECIDED ->
           Tickets.hear(draft, step.getDecided().getTicket(), step.getDecided().getAllSure());
-      case BOOK -> answer.setTicket(mail.book(draft, step.getBook()));
+      case BOOK -> {
+        draft.requireOpen(configView);
+        answer.setTicket(mail.book(draft, step.getBook()));
+      }
       case DELIVER -> Mail.deliver(draft, step.getDeliver());
       case CHECK -> answer.setYes(Mail.mayUse(draft, step.getCheck()));
       case POST -> {
         long nowMs = mail.ports().scheduler().wallMillis();
-        answer.setPosted(Posts.take(draft, step.getPost(), mail.newId(), nowMs));
+        answer.setPosted(Posts.take(configView, draft, step.getPost(), mail.newId(), nowMs));
       }
       case UPDATE -> answer.setUpdated(updates.make(draft, step.getUpdate()));
       case LOOK -> {

@@ -41,6 +41,7 @@ record Updates(ConfigView configView, Owners owners, Grants grants) {
       }
     }
     requireUnchangedAndFree(draft, seen);
+    draft.requireOpen(configView);
     Tickets.requireSettled(draft);
     Tickets.requireNoDecision(draft);
     requireMayGrant(draft);

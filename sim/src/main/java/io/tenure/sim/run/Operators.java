@@ -7,6 +7,7 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Seat;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.sim.group.ConfigurationWatch;
@@ -155,6 +156,10 @@ final class Operators {
     }
     if (plan.allows(Trouble.CLASS_CHANGES)) {
       options.add(new ConfigChange.ApplyClasses(List.of(reshaped(), SimGroup.ESCROW)));
+      boolean closed = latest.getClassesList().stream().anyMatch(ObjectClass::getClosed);
+      if (closed || dice.oneIn(3)) {
+        options.add(new ConfigChange.Close(Plan.CHANGING, !closed));
+      }
     }
     if (plan.allows(Trouble.ABANDON)) {
       latest.getSeatsList().stream()

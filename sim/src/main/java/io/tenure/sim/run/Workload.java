@@ -1,6 +1,9 @@
 package io.tenure.sim.run;
 
 import io.tenure.client.Claim;
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.wire.ObjectClass;
+import io.tenure.sim.group.ConfigurationWatch;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -56,8 +59,13 @@ final class Workload {
     servers.forEach(server -> server.machine().resume());
   }
 
-  /** Every game server ends its session, and so lets go of everything. */
+  /** Every game server ends its session, and so lets go of everything. A closed class reopens. */
   void stop() {
+    var latest = group.configurations().latest();
+    if (latest.getClassesList().stream().anyMatch(ObjectClass::getClosed)) {
+      String cluster = ConfigurationWatch.joined(latest).getFirst();
+      group.change(cluster, new ConfigChange.Close(Plan.CHANGING, false));
+    }
     stopped = true;
     servers.forEach(SimClient::close);
   }

@@ -37,6 +37,7 @@ public final class Classes {
       ObjectClass type =
           build(spec, at < 0 ? next.getClassesCount() + 1 : at + 1, next)
               .setAlwaysSurvivedCluster(always)
+              .setClosed(at >= 0 && next.getClasses(at).getClosed())
               .build();
 
       if (at < 0) {

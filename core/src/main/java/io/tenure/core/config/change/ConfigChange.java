@@ -46,6 +46,9 @@ public sealed interface ConfigChange {
   /** Adds or replaces these classes, and leaves the others. */
   record ApplyClasses(List<ClassSpec> classes) implements ConfigChange {}
 
+  /** {@linkplain Closing Closes} a class, or opens it again. */
+  record Close(String className, boolean closed) implements ConfigChange {}
+
   /**
    * Gives up the shards that a cluster has lost.
    *

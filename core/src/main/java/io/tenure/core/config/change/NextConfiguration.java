@@ -142,6 +142,7 @@ public final class NextConfiguration {
       case ConfigChange.Add(var clusters) -> add(clusters);
       case ConfigChange.Retire(var leaving, var _, var heir) -> retire(leaving, heir);
       case ConfigChange.ApplyClasses(var classes) -> Classes.apply(next, classes);
+      case ConfigChange.Close close -> Closing.apply(next, close, world);
       case ConfigChange.GiveUp shards -> GivingUp.apply(next, shards);
       case ConfigChange.Rebuilt rebuilt -> Rebuilding.apply(next, rebuilt, world);
       case ConfigChange.Unchanged word -> Rebuilding.unchanged(next, word);

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/classes}. */
 public final class ClassRoutes implements RouteSet {
-  /** The classes of one version, by name. */
-  public record Listing(long version, Map<String, ClassEntry> classes) {}
+  /** The classes of one version, by name, and the names of any that are closed. */
+  public record Listing(long version, Map<String, ClassEntry> classes, @Nullable List<String> closed) {}
+
+  /** {@code POST /v1/classes/NAME/close} and {@code reopen}. */
+  public record Close(@Nullable Long after, @Nullable String comment, boolean dryRun)
+      implements ChangeBodies.Body {}
 
   /**
    * The new configuration, and what its new or changed classes mean.
@@ -66,6 +70,16 @@ public final class ClassRoutes implements RouteSet {
     router
         .post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body))
         .describe("applyClasses", Applied.class, "Creates or changes classes");
+    router
+        .post("/v1/classes/{name}/close", Role.OPERATOR, Close.class, (call, body) -> close(node, call, body, true))
+        .describe("closeClass", ConfigDocument.class, "Has a class grant and take nothing new");
+    router
+        .post("/v1/classes/{name}/reopen", Role.OPERATOR, Close.class, (call, body) -> close(node, call, body, false))
+        .describe("reopenClass", ConfigDocument.class, "Opens a closed class again");
+  }
+
+  private static Async<ConfigDocument> close(Node node, Call call, Close body, boolean closed) {
+    return ConfigRoutes.answer(node, call, body, new ConfigChange.Close(call.path("name"), closed));
   }
 
   public static Listing listing(Configuration configuration) {
@@ -73,7 +87,9 @@ public final class ClassRoutes implements RouteSet {
     configuration
         .getClassesList()
         .forEach(type -> classes.put(type.getName(), ClassEntry.of(type)));
-    return new Listing(configuration.getVersion(), classes);
+    List<String> closed =
+        configuration.getClassesList().stream().filter(ObjectClass::getClosed).map(ObjectClass::getName).toList();
+    return new Listing(configuration.getVersion(), classes, closed.isEmpty() ? null : closed);
   }
 
   /** A dry run comes first either way, since it numbers the classes that the planner is shown. */

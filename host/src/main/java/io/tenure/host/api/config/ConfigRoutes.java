@@ -116,7 +116,7 @@ public final class ConfigRoutes implements RouteSet {
     return ConfigDocument.of(outcome, dryRun, !dryRun && group.settled());
   }
 
-  private static Async<ConfigDocument> answer(
+  static Async<ConfigDocument> answer(
       Node node, Call call, ChangeBodies.Body body, ConfigChange change) {
     return node.group()
         .operator()
