@@ -25,7 +25,12 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 @Command(
     name = "class",
     description = "Shows and changes the classes of objects, and their rules.",
-    subcommands = {ClassCommand.Apply.class, ClassCommand.Listing.class, ClassCommand.Close.class, ClassCommand.Reopen.class})
+    subcommands = {
+      ClassCommand.Apply.class,
+      ClassCommand.Listing.class,
+      ClassCommand.Close.class,
+      ClassCommand.Reopen.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClassCommand implements Subcommand {
   @Command(

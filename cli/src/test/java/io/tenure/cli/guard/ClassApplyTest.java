@@ -67,10 +67,19 @@ class ClassApplyTest {
   void aClosedClassRefusesCallsUntilItIsReopened() throws IOException {
     try (var group = new LocalGroup(folder, null, null)) {
       String host = group.hosts.get(0).httpUrl();
-      until(() -> assertThat(tenure("class", "close", "inventory", "--wait", "--host", host).status()).isZero());
+      until(
+          () ->
+              assertThat(tenure("class", "close", "inventory", "--wait", "--host", host).status())
+                  .isZero());
       assertThat(tenure("class", "list", "--host", host).output()).contains("inventory (closed)");
-      assertThat(tenure("class", "close", "nothing", "--host", host).output()).contains("no such class");
-      var mint = Map.of("session", group.client(0).post("/v1/sessions", Map.of(), Map.class).get("session"), "request", 1);
+      assertThat(tenure("class", "close", "nothing", "--host", host).output())
+          .contains("no such class");
+      var mint =
+          Map.of(
+              "session",
+              group.client(0).post("/v1/sessions", Map.of(), Map.class).get("session"),
+              "request",
+              1);
       assertThatThrownBy(() -> group.client(0).post("/v1/objects/inventory", mint, Map.class))
           .hasMessageContaining("`tenure class reopen inventory`");
 

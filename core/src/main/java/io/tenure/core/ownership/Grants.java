@@ -98,7 +98,9 @@ public record Grants(
     }
   }
 
-  /** Refuses a claim that may not replace this head, as it is over, or its class closed meanwhile. */
+  /**
+   * Refuses a claim that may not replace this head, as it is over, or its class closed meanwhile.
+   */
   private void requireOpen(SeatRecord record, Head replaced, Activate claim) {
     if (!claim.getErase()) {
       Closing.requireOpen(configView.objectClass(record.served().table()));

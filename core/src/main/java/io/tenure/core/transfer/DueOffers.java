@@ -62,7 +62,9 @@ final class DueOffers {
   private final Debt debt;
   private final Agenda<Line> sends;
 
-  /** Those that have been offered. As debts they would take its room for good, if none is cleared. */
+  /**
+   * Those that have been offered. As debts they would take its room for good, if none is cleared.
+   */
   private final Agenda<Offered> again;
 
   private final Map<ServedShard, Line> lines = new HashMap<>();

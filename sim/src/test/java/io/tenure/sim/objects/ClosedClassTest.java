@@ -2,6 +2,7 @@ package io.tenure.sim.objects;
 
 import static io.tenure.sim.objects.Exchanges.CLUSTER;
 import static io.tenure.sim.objects.Exchanges.RACK;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,10 +161,11 @@ class ClosedClassTest {
 
   @Test
   void whatFellDueMeanwhileIsOfferedOnceItIsReopened() {
-    Holding minted = stage.await(stage.client("a").mint(RACK, GEM, stage.world.wallMillis() + 9000));
+    Holding minted =
+        stage.await(stage.client("a").mint(RACK, GEM, stage.world.wallMillis() + 9000));
     stage.await(stage.client("a").release(minted));
     close(true);
-    stage.group.hosts().forEach(host -> host.stepWallClock(ofSeconds(600)));
+    stage.group.hosts().forEach(host -> host.stepWallClock(ofMinutes(10)));
     stage.run(70);
     assertThat(stage.world.probe("due_objects_late")).isZero();
 

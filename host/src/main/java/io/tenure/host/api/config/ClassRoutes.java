@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code /v1/classes}. */
 public final class ClassRoutes implements RouteSet {
   /** The classes of one version, by name, and the names of any that are closed. */
-  public record Listing(long version, Map<String, ClassEntry> classes, @Nullable List<String> closed) {}
+  public record Listing(
+      long version, Map<String, ClassEntry> classes, @Nullable List<String> closed) {}
 
   /** {@code POST /v1/classes/NAME/close} and {@code reopen}. */
   public record Close(@Nullable Long after, @Nullable String comment, boolean dryRun)
@@ -71,10 +72,18 @@ public final class ClassRoutes implements RouteSet {
         .post("/v1/classes", Role.OPERATOR, Apply.class, (call, body) -> apply(node, call, body))
         .describe("applyClasses", Applied.class, "Creates or changes classes");
     router
-        .post("/v1/classes/{name}/close", Role.OPERATOR, Close.class, (call, body) -> close(node, call, body, true))
+        .post(
+            "/v1/classes/{name}/close",
+            Role.OPERATOR,
+            Close.class,
+            (call, body) -> close(node, call, body, true))
         .describe("closeClass", ConfigDocument.class, "Has a class grant and take nothing new");
     router
-        .post("/v1/classes/{name}/reopen", Role.OPERATOR, Close.class, (call, body) -> close(node, call, body, false))
+        .post(
+            "/v1/classes/{name}/reopen",
+            Role.OPERATOR,
+            Close.class,
+            (call, body) -> close(node, call, body, false))
         .describe("reopenClass", ConfigDocument.class, "Opens a closed class again");
   }
 
@@ -88,7 +97,10 @@ public final class ClassRoutes implements RouteSet {
         .getClassesList()
         .forEach(type -> classes.put(type.getName(), ClassEntry.of(type)));
     List<String> closed =
-        configuration.getClassesList().stream().filter(ObjectClass::getClosed).map(ObjectClass::getName).toList();
+        configuration.getClassesList().stream()
+            .filter(ObjectClass::getClosed)
+            .map(ObjectClass::getName)
+            .toList();
     return new Listing(configuration.getVersion(), classes, closed.isEmpty() ? null : closed);
   }
 
