@@ -1,6 +1,6 @@
 # A host whose port drops large packets holds the calls that enter there
 
-**Open. Found by** the audit's part `network`, on real hosts.
+**Found by** the audit's part `network`, on real hosts.
 
 **How it showed.** The host was out of its shards after 2.3 s, yet an object went unsaved for 5.2 s, in both runs. That fits an HTTP caller that chose that host, and waited out its 5 s.
 
@@ -8,6 +8,9 @@
 
 **Tried.** Refusing at once to pass a call on along a narrow path with no way around. Some of 32 looks were still unanswered after 4 s, so it was not kept.
 
-**Not tried.** A host with no way to most of its peers could give up its lease. It would then refuse every call, and fail `/health`.
+Giving up its lease was not tried: that takes the lease's length, and the leader admits any host that beats.
 
-**Test.** `BrokenPathTest.aHostThatCanPassNoStateOnSendsItsCallersElsewhere`, which is expected to fail.
+**Fix.** The leader knows when a host is unfit and has dead ends to several that are fit. It says so in its answer to each beat, which is small, and the host then refuses calls on objects and fails `/health`.
+The host's own findings would not do, or a wrong MTU everywhere would have every host refuse. A first version checked where a call's shard is found, and so missed looks, posts and updates.
+
+**Test.** `BrokenPathTest.aHostThatCanPassNoStateOnSendsItsCallersElsewhere`. The audit's part has not been run with the fix.

@@ -445,6 +445,11 @@ public abstract sealed class Controller implements VoterContacts permits Cluster
     return electorate;
   }
 
+  /** Whether callers had better go elsewhere, as this host can pass no state on. */
+  public boolean isCutOff() {
+    return link.isCutOff();
+  }
+
   public PeerTable peers() {
     return peers;
   }

@@ -147,6 +147,7 @@ final class HostWatch {
             .setEra(identity.era())
             .setTerm(consensus.leadingTerm())
             .setIndex(publisher.pushed())
+            .setCutOff(peers.isCutOff(from.name()))
             .setGraceNanos(peers.commonGraceNanos());
     // A host is admitted only once its disk says which cluster and era it is of.
     if (beat.getEra() == identity.era()) {

@@ -50,6 +50,7 @@ final class LeaderLink {
   private long sentNanos;
   private long sentGraceNanos;
   private boolean answered;
+  private boolean cutOff;
   private Roster.@Nullable DiskReading frozen;
 
   LeaderLink(
@@ -116,6 +117,11 @@ final class LeaderLink {
   /** The process that this host follows; null if there is none, or it leads itself. */
   @Nullable Peer followed() {
     return lastLeader != null && lastLeader.address().equals(leader) ? lastLeader : null;
+  }
+
+  /** As the leader last said. The log cannot tell it, since its large entries may not get here. */
+  boolean isCutOff() {
+    return cutOff && leader != null && consensus.leadingTerm() == 0;
   }
 
   /** See {@link Vetting#doubt}. */
@@ -294,6 +300,7 @@ final class LeaderLink {
       consensus.dismiss(accepted.getDismissedSerial());
       heard(from, accepted.getTerm());
       if (from.address().equals(leader) && consensus.leadingTerm() == 0) {
+        cutOff = accepted.getCutOff();
         strain.setClustersGrace(accepted.getGraceNanos());
         allowedRestNanos = accepted.getRestNanos();
         answered = true;

@@ -113,6 +113,16 @@ public final class PeerTable {
     return lasting ? commonGraceNanos() : graceBeforeDownNanos(host);
   }
 
+  /** Whether the host is unfit, and no state gets between it and several that are fit. */
+  boolean isCutOff(String host) {
+    return unfit.contains(host)
+        && brokenPaths().of(host).entrySet().stream()
+                .filter(
+                    path -> path.getValue().getVia().isEmpty() && !unfit.contains(path.getKey()))
+                .count()
+            > 1;
+  }
+
   long graceBeforeDownNanos(String host) {
     return Math.max(commonGraceNanos(), askedNanos(host));
   }

@@ -11,6 +11,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.view.Hints;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Job;
@@ -97,6 +98,9 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   }
 
   private Async<?> route() {
+    if (calls.configView().view().hints().cutOff()) {
+      throw Hints.cutOffRefusal();
+    }
     if (Requests.isSessionless(request)) {
       return calls.transfers().performAnywhere(request, caller.principal());
     }

@@ -89,7 +89,12 @@ public final class ViewPublisher {
 
   private Hints assembleHints() {
     return new Hints(
-        controller.graceNanos(), controller.voters(), controller.relays(), setAside, orders);
+        controller.graceNanos(),
+        controller.isCutOff(),
+        controller.voters(),
+        controller.relays(),
+        setAside,
+        orders);
   }
 
   private ClusterView assemble() {

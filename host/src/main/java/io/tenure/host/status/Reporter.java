@@ -5,6 +5,7 @@ import io.tenure.core.config.GroupStatus;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.view.Hints;
 import io.tenure.core.wire.Seat;
 import io.tenure.host.status.Describer.Inside;
 import io.tenure.protocol.Ids;
@@ -30,6 +31,9 @@ public final class Reporter {
     String rebuilt = node.aftermath().problem();
     if (rebuilt != null) {
       return new Refusal(ErrorCode.UNAVAILABLE, rebuilt);
+    }
+    if (node.controller().isCutOff()) {
+      return Hints.cutOffRefusal();
     }
     if (node.group().active()) {
       return null;

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Paths that drop only large packets, or that no work takes until it is needed. */
 class BrokenPathTest {
@@ -78,9 +77,6 @@ class BrokenPathTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "narrow-host-holds-calls: it stays active, and its calls wait out their time",
-      withExceptions = AssertionError.class)
   void aHostThatCanPassNoStateOnSendsItsCallersElsewhere() {
     start(4);
     Machine<Node> sick = spares().getFirst();
@@ -95,6 +91,10 @@ class BrokenPathTest {
     world.runFor(ofSeconds(4));
 
     assertThat(looks).allMatch(Async::isDone);
+    assertThat(sick.get().controller().isCutOff()).isTrue();
+    world.network().heal();
+    world.runFor(ofSeconds(20));
+    assertThat(sick.get().controller().isCutOff()).isFalse();
   }
 
   @Test
