@@ -77,6 +77,7 @@ No quiet run was made. `bench/run --quick --only stolen-time` ran once for each 
 
 Nothing was refused. The silent rack took longer, and the logs were not kept, so the cause is unknown. It may be noise, but two rules could do it.
 Hosts now say unasked that they are overloaded, so a crowded cluster counts as strained more often. And a host that is leaving gradually is not tried with its rack: if it falls silent, it is waited for until it is down or stuck.
+[A later trace](silent-rack.md) found neither to be the cause, and mended the second.
 
 ## Not built
 

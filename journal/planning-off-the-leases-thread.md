@@ -19,7 +19,7 @@ The design weighed notices twice a second. That bounds the cost as well, but del
 
 ## Substitutes chosen ahead: built, and not in the product
 
-[The patch](../experiments/unfinished/substitutes.patch) has each placement name a substitute for each replica. A loss is one small command, from which every host derives the placements and terms. It takes only shards that are at rest and keep two complete copies.
+[The patch](../experiments/substitutes/change.patch) has each placement name a substitute for each replica. A loss is one small command, from which every host derives the placements and terms. It takes only shards that are at rest and keep two complete copies.
 The leader lists the hosts that are unfit at that moment, so a stale choice breaks no exclusion. The planner sees to the rest, and `Drill` goes.
 
 | Tried | Outcome |
@@ -34,6 +34,8 @@ The rack's verdicts came in three batches, and so did the commands. Most of the 
 **Why it is out.** `StrainedClusterTest.stallsAndSlowSpellsDoNotOutrunRepair` fails with it: one shard was short of a copy for 33 s, while its substitutes were set aside in turn and gradual moves used up the throttle.
 Of eight seeds, the test fails on one with the patch and on two others without it. So the cause is probably in the order of copies and not in the patch, but that was not traced.
 The patch has a version of the test that bounds the time for which any shard is short, in place of looking once at the end. It fails too.
+
+[A trace on real hosts](silent-rack.md) later put planning at an eighth to a third of the stall, so the patch was given up.
 
 **What else it lacks.**
 

@@ -34,6 +34,6 @@ No hold was lost, and a sample of over 50,000 calls kept every promise in each r
 
 - **The CPU for an activation says little here.** The machines were about 80% busy at a third of the load too, in both builds, presumably since turns shrink until they fill the cores. So 0.4.1 also meets the 4 ms when it is crowded. What the changes bought is the wait at that cost.
 - **Packets fell by a quarter, where the design expected 60%,** and the disk threads did not gain. Whether turns were in fact spaced by 4 to 6 ms was not recorded. That is the first thing to look at.
-- **The silent rack gives way first.** At worst 873 shards were unavailable, against 362. One machine had [hinted at that](one-score.md). The survivors' compilers went from 0.03 to 0.11 of a core for each host, which is a fifth of the machines, so the failover's code is cold. That is in both builds. The stall has not been traced, and [substitutes](planning-off-the-leases-thread.md) were not in this build.
+- **The silent rack gives way first.** At worst 873 shards were unavailable, against 362. One machine had [hinted at that](one-score.md). The survivors' compilers went from 0.03 to 0.11 of a core for each host, which is a fifth of the machines, so the failover's code is cold. That is in both builds. It is traced [here](silent-rack.md), and [substitutes](planning-off-the-leases-thread.md) were not in this build.
 
 A rack here is a fifth of all CPU, where in the target it is a ninth.
