@@ -187,11 +187,12 @@ public final class Electorate {
           }
           return Async.DONE;
         };
-    return Async.all(
-            addresses().stream()
-                .map(to -> messenger.call(to, question, answerType, Timings.POLL_PATIENCE_NANOS))
-                .map(call -> call.handle(count, _ -> Async.DONE))
-                .toList())
+    return Async.each(
+            addresses(),
+            to ->
+                messenger
+                    .call(to, question, answerType, Timings.POLL_PATIENCE_NANOS)
+                    .handle(count, _ -> Async.DONE))
         .map(_ -> Done.DONE);
   }
 

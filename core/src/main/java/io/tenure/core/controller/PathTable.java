@@ -84,13 +84,9 @@ public final class PathTable {
         Stream.concat(voters.stream(), ends.limit(MOST_REPORTED)).distinct().toList();
     var query = PathQuery.newBuilder().addAllHosts(hosts).build();
     List<String> asked = floor.get().atLeast(Release.V0_5) ? hosts : List.of();
-    return Async.all(
-            named(asked)
-                .map(
-                    host ->
-                        messenger.call(
-                            host.peer().address(), query, PathReport.class, 2 * PROBE_NANOS))
-                .toList())
+    return Async.each(
+            named(asked),
+            host -> messenger.call(host.peer().address(), query, PathReport.class, 2 * PROBE_NANOS))
         .map(
             reports ->
                 new BrokenPaths(
@@ -143,25 +139,20 @@ public final class PathTable {
 
   private Async<PathReport> answer(PathQuery query) {
     var report = PathReport.newBuilder();
-    return Async.all(
-            named(query.getHostsList())
-                .map(
-                    host ->
-                        reaches(host)
-                            .map(
-                                reached ->
-                                    reached
-                                        ? report
-                                        : report.addBroken(
-                                            BrokenPath.newBuilder()
-                                                .setFrom(ports.self().name())
-                                                .setTo(host.peer().name())
-                                                .setDropsLarge(isNarrow(host)))))
-                .toList())
+    return Async.each(
+            named(query.getHostsList()),
+            host -> reaches(host).map(reached -> reached ? report : report.addBroken(pathTo(host))))
         .map(_ -> report.build());
   }
 
-  private Stream<Roster.Host> named(List<String> names) {
-    return names.stream().map(roster::host).filter(Objects::nonNull);
+  private BrokenPath.Builder pathTo(Roster.Host host) {
+    return BrokenPath.newBuilder()
+        .setFrom(ports.self().name())
+        .setTo(host.peer().name())
+        .setDropsLarge(isNarrow(host));
+  }
+
+  private List<Roster.Host> named(List<String> names) {
+    return names.stream().map(roster::host).filter(Objects::nonNull).toList();
   }
 }

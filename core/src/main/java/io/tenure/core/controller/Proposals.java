@@ -97,7 +97,7 @@ final class Proposals {
     if (consensus.leadingTerm() == 0 || submit.getEra() != identity.era()) {
       throw consensus.notLeading();
     }
-    return Async.all(submit.getCommandsList().stream().map(this::submit).toList())
+    return Async.each(submit.getCommandsList(), this::submit)
         .map(
             results ->
                 ControlResults.newBuilder()

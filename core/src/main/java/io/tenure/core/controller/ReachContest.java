@@ -112,11 +112,8 @@ final class ReachContest {
     }
     var query =
         ReachQuery.newBuilder().addAllMissed(some.stream().limit(MOST_NAMED).toList()).build();
-    return Async.all(
-            roster.hosts().stream()
-                .filter(this::mayTakeOver)
-                .map(voter -> ask(voter, query))
-                .toList())
+    List<Roster.Host> voters = roster.hosts().stream().filter(this::mayTakeOver).toList();
+    return Async.each(voters, voter -> ask(voter, query))
         .then(
             counts ->
                 counts.stream().allMatch(count -> count.hosts() == 0)
@@ -140,7 +137,7 @@ final class ReachContest {
     long timeout = 3 * PROBE_NANOS + 2 * messenger.allowanceNanos();
     return messenger
         .call(voter.peer().address(), query, ReachReport.class, timeout)
-        .recover(_ -> Async.of(ReachReport.getDefaultInstance()))
+        .orElse(ReachReport.getDefaultInstance())
         .map(report -> new Count(name(voter), report.getHosts()));
   }
 
@@ -176,8 +173,7 @@ final class ReachContest {
 
   private Async<Integer> count(
       List<Roster.Host> hosts, Function<Roster.Host, Async<Boolean>> reaches) {
-    return Async.all(hosts.stream().map(reaches).toList())
-        .map(answers -> Collections.frequency(answers, true));
+    return Async.each(hosts, reaches).map(answers -> Collections.frequency(answers, true));
   }
 
   private static String name(Roster.Host host) {

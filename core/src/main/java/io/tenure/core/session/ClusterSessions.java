@@ -117,8 +117,7 @@ public final class ClusterSessions implements Sessions {
 
   @Override
   public Async<Done> noteOwners(int ofTable, List<Long> owners) {
-    return Async.all(owners.stream().map(this::catchUp).toList())
-        .then(_ -> earlyGrants.note(ofTable, owners));
+    return Async.each(owners, this::catchUp).then(_ -> earlyGrants.note(ofTable, owners));
   }
 
   /** Oldest first, as of this host's table. */
@@ -164,7 +163,8 @@ public final class ClusterSessions implements Sessions {
   public Async<Lease> open(String label, String principal) {
     Seat seat = group.seat();
     if (label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES) {
-      return refuse(ErrorCode.TOO_LARGE, "a label has at most " + Limits.LABEL_BYTES + " bytes");
+      return Async.refused(
+          new Refusal(ErrorCode.TOO_LARGE, "a label has at most " + Limits.LABEL_BYTES + " bytes"));
     }
     if (seat == null) {
       return Async.refused(
@@ -189,13 +189,8 @@ public final class ClusterSessions implements Sessions {
     open.setStandingTables(standing).setUnmetTables(~standing);
     return commit
         .apply(SessionCommand.newBuilder().setOpen(open).build())
-        .map(
-            result -> {
-              if (result.getFull()) {
-                throw tooManySessions();
-              }
-              return lease(result.getSession()).build();
-            });
+        .require(result -> !result.getFull(), ClusterSessions::tooManySessions)
+        .map(result -> lease(result.getSession()).build());
   }
 
   @Override
@@ -332,13 +327,8 @@ public final class ClusterSessions implements Sessions {
     }
     return controller
         .confirmLeadership()
-        .map(
-            confirmed -> {
-              if (!term.equals(leases)) {
-                throw leaderless();
-              }
-              return term;
-            });
+        .require(_ -> term.equals(leases), ClusterSessions::leaderless)
+        .map(_ -> term);
   }
 
   private Async<Lease> renewHere(SessionRenewal renewal) {
@@ -350,7 +340,7 @@ public final class ClusterSessions implements Sessions {
     return renewHere(
             renewal,
             term -> term.hasNotices(session) ? GatheredRenewals.ALONE : lease(session).build())
-        .recover(_ -> Async.of(GatheredRenewals.ALONE));
+        .orElse(GatheredRenewals.ALONE);
   }
 
   private Async<Lease> renewHere(SessionRenewal renewal, Function<Leases, Lease> grant) {
@@ -471,9 +461,5 @@ public final class ClusterSessions implements Sessions {
 
   private static Refusal leaderless() {
     return new Refusal(ErrorCode.UNAVAILABLE, "the cluster's controller has no leader just now");
-  }
-
-  private static Async<Lease> refuse(ErrorCode code, String message) {
-    return Async.refused(new Refusal(code, message));
   }
 }

@@ -87,7 +87,7 @@ final class GatheredRenewals {
 
   private Async<SessionLeases> serve(SessionRenewals batch) {
     Function<SessionRenewal, Async<Lease>> step = batch.getPassedOn() ? asLeader : passing::add;
-    return Async.all(batch.getRenewalsList().stream().map(step).toList())
+    return Async.each(batch.getRenewalsList(), step)
         .map(leases -> SessionLeases.newBuilder().addAllLeases(leases).build());
   }
 

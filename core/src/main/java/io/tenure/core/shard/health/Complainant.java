@@ -5,12 +5,12 @@ import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.Verdict;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** On every host: takes its {@link Lookout}'s complaints to the judge, and reports broken links. */
@@ -20,7 +20,6 @@ public final class Complainant {
   private final Controller controller;
   private final Roster roster;
   private final HostHealth health;
-  private final Set<Address> broken = new LinkedHashSet<>();
   private long overloadedUntilNanos;
 
   public Complainant(
@@ -30,7 +29,7 @@ public final class Complainant {
     this.controller = controller;
     this.roster = roster;
     this.health = health;
-    messenger.onDisconnect(this::disconnected);
+    messenger.onDisconnect(new Backlog<>(ports.scheduler(), this::reportBroken)::add);
     overloadedUntilNanos = ports.scheduler().nowNanos();
     controller.onLeadership(this::tellOfOverload);
   }
@@ -53,14 +52,7 @@ public final class Complainant {
     }
   }
 
-  private void disconnected(Address address) {
-    if (broken.isEmpty()) {
-      ports.scheduler().soon(this::reportBroken);
-    }
-    broken.add(address);
-  }
-
-  private void reportBroken() {
+  private void reportBroken(List<Address> broken) {
     PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
     for (Roster.Host host : roster.hosts()) {
       Address address = host.peer().address();
@@ -72,7 +64,6 @@ public final class Complainant {
                 .setIncarnation(host.peer().incarnation()));
       }
     }
-    broken.clear();
     if (complaint.getResetCount() > 0) {
       send(complaint.build());
     }

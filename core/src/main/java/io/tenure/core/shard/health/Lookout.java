@@ -9,6 +9,7 @@ import io.tenure.core.view.Views;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class Lookout {
   static final long OWN_WORD_NANOS = SECONDS.toNanos(1);
 
   private static final int TICKS_BETWEEN_REPEATS = 3;
+  private static final int FEWEST_COMPARED = 4;
 
   /** The share of the time for which the thread is full is of about so long. */
   private static final double FULLNESS_NANOS = SECONDS.toNanos(3);
@@ -118,7 +120,8 @@ public final class Lookout {
     complainedAtTick.values().removeIf(then -> ticks - then >= TICKS_BETWEEN_REPEATS);
     PeerComplaint.Builder complaint = PeerComplaint.newBuilder();
     timers.forEach(PeerTimer::tick);
-    var usual = new Usual(timers);
+    // It sorts all peers, so it is left out while none is quiet.
+    long usual = timers.stream().anyMatch(PeerTimer::isQuiet) ? usualNanos() : 0;
     for (PeerTimer timer : timers) {
       if (timer.busy()) {
         tickSoon();
@@ -176,9 +179,24 @@ public final class Lookout {
     return took.length > 0 && Lateness.slowNanos(took[took.length / 2]) < stuck;
   }
 
-  private boolean noteIfQuiet(PeerTimer timer, Usual usual, PeerComplaint.Builder into) {
-    long quiet = timer.quietNanos();
-    if (quiet < Lateness.QUIET_NANOS) {
+  /**
+   * The middle one of the peers' longest recent answers. Only the half that were timed last count:
+   * a peer that is seldom asked has old news, and a lost rack's hosts are not timed again.
+   */
+  private long usualNanos() {
+    long[] longest =
+        timers.stream()
+            .filter(timer -> timer.longestNanos() > 0)
+            .sorted(Comparator.comparingLong(PeerTimer::lastTimedNanos).reversed())
+            .limit(Math.max(FEWEST_COMPARED, timers.size() / 2))
+            .mapToLong(PeerTimer::longestNanos)
+            .sorted()
+            .toArray();
+    return longest[(longest.length - 1) / 2];
+  }
+
+  private boolean noteIfQuiet(PeerTimer timer, long usualNanos, PeerComplaint.Builder into) {
+    if (!timer.isQuiet()) {
       return false;
     }
     ports.probe().count("shard_peer_late");
@@ -188,19 +206,19 @@ public final class Lookout {
       into.addStuck(timer.peer);
       return true;
     }
-    if (!standsOut(timer, quiet, quietLimitNanos(timer, usual))) {
+    if (!standsOut(timer, timer.quietNanos(), quietLimitNanos(timer, usualNanos))) {
       return false;
     }
-    into.addLate(timer.peer).setUsualNanos(usual.ofAny());
+    into.addLate(timer.peer).setUsualNanos(usualNanos);
     return true;
   }
 
   /** A peer that says it is syncing is not silent, so it must also be late enough to be slow. */
-  private long quietLimitNanos(PeerTimer timer, Usual usual) {
+  private long quietLimitNanos(PeerTimer timer, long usualNanos) {
     long ofOwnDisk = ownDisk.longestNanosDuring(timer.quietNanos());
-    long limit = Lateness.quietNanos(Math.max(usual.ofAny(), ofOwnDisk));
+    long limit = Lateness.quietNanos(Math.max(usualNanos, ofOwnDisk));
     return timer.syncing()
-        ? Math.max(limit, Lateness.slowNanos(Math.max(usual.ofAny(), ownDisk.longestNanos())))
+        ? Math.max(limit, Lateness.slowNanos(Math.max(usualNanos, ownDisk.longestNanos())))
         : limit;
   }
 

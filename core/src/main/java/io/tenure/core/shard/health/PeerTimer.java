@@ -147,6 +147,10 @@ public final class PeerTimer {
     return Math.max(0, quietTicks - 1) * Lateness.TICK_NANOS;
   }
 
+  boolean isQuiet() {
+    return quietNanos() >= Lateness.QUIET_NANOS;
+  }
+
   /** The longest that it has lately taken over any batch, or is taking. */
   long longestNanos() {
     return Math.max(timings.longest(1), quietNanos());
