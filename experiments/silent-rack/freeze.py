@@ -17,7 +17,9 @@ import subprocess
 import time
 from collections import Counter, defaultdict
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 RACKS = 5
 STEP_SECONDS = 0.5
@@ -43,18 +45,20 @@ each = max(1, (len(cores) - 1) // (RACKS + 1))
 load_cores = cores[RACKS * each :]
 
 
-def tenure(*words):
+def tenure(*words: object) -> None:
     subprocess.run([options.tenure, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
 
 
-def pin(host, share):
+def pin(host: Any, share: int) -> None:
     own = ",".join(map(str, cores[share * each : (share + 1) * each]))
-    subprocess.run(["taskset", "-acp", own, str(host["pid"])], stdout=subprocess.DEVNULL)
+    subprocess.run(
+        ["taskset", "-acp", own, str(host["pid"])], check=False, stdout=subprocess.DEVNULL
+    )
 
 
-def threads(hosts):
+def threads(hosts: Any) -> tuple[Counter[str], Counter[str]]:
     """Nanoseconds on a core, and waiting for one, by the thread's name."""
-    ran, waited = Counter(), Counter()
+    ran, waited = Counter[str](), Counter[str]()
     for host in hosts:
         for task in Path(f"/proc/{host['pid']}/task").iterdir():
             try:
@@ -67,19 +71,19 @@ def threads(hosts):
     return ran, waited
 
 
-def show_threads(readings, survivors):
+def show_threads(readings: Any, survivors: int) -> None:
     print(f"% of a core for each survivor, every {STEP_SECONDS} s from {STEP_SECONDS} s before")
     for name in ["core", "control", "disk", "C2 CompilerThre", "C1 CompilerThre", "read-ahead"]:
         for kind in (0, 1) if name in ("core", "control") else (0,):
             shares = [
                 (b[kind][name] - a[kind][name]) / 1e7 / (tb - ta) / survivors
-                for (ta, a), (tb, b) in zip(readings, readings[1:])
+                for (ta, a), (tb, b) in pairwise(readings)
             ]
             print(f"{name[:10]:10} {['runs', 'waits'][kind]:5}", *(f"{s:3.0f}" for s in shares))
 
 
-def show_steps(frozen_at):
-    steps = defaultdict(list)
+def show_steps(frozen_at: float) -> None:
+    steps = defaultdict[str, list[float]](list)
     for log in lab.glob("hosts/*/*/host.log"):
         for line in log.read_text().splitlines():
             if found := re.match(r"TRACE (\d+) (\S+) (\d+)", line):
@@ -94,7 +98,7 @@ def show_steps(frozen_at):
         print(f"{step:18} {len(times):6} first, median, p90, last:", *(f"{t:5.0f}" for t in ranks))
 
 
-def show_waits(report, frozen_at):
+def show_waits(report: Any, frozen_at: float) -> None:
     series = [s for s in report["series"] if s["epochSecond"] + 5 <= frozen_at]
     calm = statistics.median(s["localP99Next5sMs"] for s in series)
     worst = max(s["localP99Next5sMs"] for s in report["series"][len(series) : -4])
@@ -116,7 +120,12 @@ topology = {
     "java-options": ["-XX:ActiveProcessorCount=2", *options.java.split()],
 }
 rate = options.rate * options.hosts
-workload = {"objects": 30 * rate, "rate": rate, "warmup": f"{options.warm - 12}s", "duration": "24s"}
+workload = {
+    "objects": 30 * rate,
+    "rate": rate,
+    "warmup": f"{options.warm - 12}s",
+    "duration": "24s",
+}
 (folder / "lab.json").write_text(json.dumps(topology))
 (folder / "load.json").write_text(json.dumps(workload))
 frozen, load = [], None
@@ -152,8 +161,12 @@ try:
         time.sleep(max(0, frozen_at - 8 - time.time()))
         for host in survivors[:2]:
             jcmd = Path(f"/proc/{host['pid']}/exe").resolve().with_name("jcmd")
-            command = f'"start,event=cpu,interval=1ms,jfr,timeout=12,file={folder}/{host["name"]}.jfr"'
-            subprocess.run([jcmd, str(host["pid"]), "JVMTI.agent_load", options.profiler, command])
+            command = (
+                f'"start,event=cpu,interval=1ms,jfr,timeout=12,file={folder}/{host["name"]}.jfr"'
+            )
+            subprocess.run(
+                [jcmd, str(host["pid"]), "JVMTI.agent_load", options.profiler, command], check=True
+            )
     readings = []
     for step in range(-1, STEPS):
         time.sleep(max(0, frozen_at + step * STEP_SECONDS - time.time()))
