@@ -66,6 +66,18 @@ On the machines the compiler was still three times as busy before the fault, and
 One suspect was real, though in none of these runs the main cause. A host that was leaving gradually was not tried with its rack, and its shards waited until it was down.
 In the simulator they now go on after 0.59 s, in place of 1.21. Among 450 hosts, where dozens are set aside at any time, most racks probably have such a host.
 
+## Two thousand simulated hosts
+
+One seed each of `LargeCluster`, just before 6481bb19. A rack of nine loses its power.
+
+| Hosts; shards a table; activations a second | Longest write, ms | Longest creation | Refused |
+|---|---|---|---|
+| 451; 2,048; 797 | 246 | 248 | None |
+| 2,000; 256; 126 | 544 | 983 | None |
+
+So the larger is slower, though with so few shards and calls most of its hosts have no witness, and the two cannot well be compared. With 2,048 shards it had not finished after 13 minutes in a heap of 24 GB.
+With only the signatures of 266,000 activations a second, and a leader that stalled for 2 s, 2,000 hosts refused none and counted no lost lease or session. The longest signature took 271 ms.
+
 ## What is left
 
 - A host should have run the failover's code before it needs it, or compile less when it does.
