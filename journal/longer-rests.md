@@ -5,7 +5,7 @@
 [On five crowded machines](seventy-crowded-hosts.md), cells and [spaced turns](spaced-turns.md) cut packets by a quarter where 60% was expected, and the machines were about 80% busy at any load.
 Larger runs then collapsed at 88 to 95% busy. Two things kept turns from being spaced.
 
-**The rule undid itself.** A rest was twelve times the wait for a core, and each millisecond of it shortened that wait. It settled at 2 to 3 ms, with the cores still full.
+**The rule undid itself.** A rest was twelve times the wait for a core, and each millisecond of it shortened that wait. It settled at about 3 ms, with the cores still full.
 
 **A turn sent more than once.** A sync begins before a turn's packets are written, and often ends while they are. The loop then had a task, so it took no rest, read its sockets and sent again.
 At a rest of 6 ms a host had 150 turns a second, and 260 rounds of sends.
@@ -55,8 +55,19 @@ Here a rest of 8 ms doubles a grant. Yet a loop waited as long for a core as on 
 ## The rule
 
 A rest is a third of the mean time that the host's backups take to answer, and 12 ms at most. An answer includes two rests, so this settles at about what an answer takes besides them.
-The wait for a core still bounds it on both sides: at least twelve times its excess, up to 6 ms as before, and at most sixty times. So slow disks or a slow network alone start no rest.
+It is never less than the old rule's, and applies only on a crowded machine, so slow disks or a slow network alone start no rest.
 
-In the lab above, three turns of each: the rest stayed near 2 ms, packets fell from 33.9 to 30.1, the median from 13.0 ms to 11.5, and the p99 from 46 to 23.
+**The first version** also held it to sixty times the excess wait for a core. In the lab above, three turns of each: the rest stayed near 2 ms, packets fell from 33.9 to 30.1, the median from 13.0 ms to 11.5, and the p99 from 46 to 23.
+
+On the virtual machines, with 8% stolen, it repeated the old rule's mistake. The rests are medians for each of four machines. On the fifth they were 4.8 and 8.5.
+
+| | Rest, ms | Local p50; p99 | Write p50 | Packets | Busy | Disk writes |
+|---|---|---|---|---|---|---|
+| The old rule | 3.3 to 3.8 | 41; 88 | 90 | 94,000 | 82% | 17,800 |
+| The first version | 4.6 to 5.7 | 38; 92 | 90 | 89,000 | 78% | 17,100 |
+| 12 ms, one round of sends | 12 | 47; **77** | 119 | 71,000 | **60%** | 7,800 |
+
+So **a machine now counts as crowded for 10 s** after the old rule last wanted a millisecond, and the answers alone say how long to rest. They took 24 ms at short rests and 33 at 12, so it should settle near 11.
+That last step is an inference: the final rule was not raced. It buys CPU and the tail with the median, which is further from its goal of 30 ms. The machine's busy share was the other possible sign, but means little where hosts are pinned to some of its cores.
 
 Not built: waiting for the sync before a turn's sends. By arithmetic a grant would take 1.5 rests and two syncs in place of 2.5 rests, but on the virtual machines waits hardly follow the rest.
