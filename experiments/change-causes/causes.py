@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import struct
 import sys
 import tempfile
@@ -176,9 +177,11 @@ def act(lab: Lab, event: str) -> None:
     elif event in ("retire", "strand"):
         change = {"clusters": [RETIRED], "heir": HEIR, "strand": event == "strand"}
         ask(host, "/v1/config/retire", change)
-    elif event in ("cut", "freeze"):
-        others = [",".join([*STAYING, SPARE])] if event == "cut" else []
-        lab.control(event, RETIRED, *others)
+    elif event == "cut":
+        lab.control(event, RETIRED, ",".join([*STAYING, SPARE]))
+    elif event == "freeze":
+        for each in lab.hosts(RETIRED):
+            os.kill(each.pid, signal.SIGSTOP)
     elif event.startswith(("idle", "nice", "apart")):
         restrain_compilers(lab, event)
     elif event == "storm":
