@@ -54,13 +54,15 @@ class Archive:
             self.folder.with_name("rival.log").open("w") as file,
             subprocess.Popen(line, stdout=file, stderr=file) as rival,
         ):
-            hang = threading.Timer(dice.uniform(5, 10), self._first.send_signal, [signal.SIGSTOP])
-            wake = threading.Timer(45, self._first.send_signal, [signal.SIGCONT])
+            hang = threading.Timer(dice.uniform(10, 15), self._first.send_signal, [signal.SIGSTOP])
+            wake = threading.Timer(55, self._first.send_signal, [signal.SIGCONT])
             try:
                 hang.start()
                 wake.start()
                 yield
                 wake.join()
+                if rival.poll() is not None:
+                    raise LabError(f"the second archiver ended: {Path(file.name).read_text()}")
             finally:
                 rival.kill()
 

@@ -1,5 +1,6 @@
 """Transfers, looks and an archiver amid faults. Then a backup and a moment of them are restored."""
 
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -155,12 +156,14 @@ class LedgerOnS3(Ledger):
         self._archive = Archive(self.lab, bucket.PLACE)
         with self._bucket.serving():
             self.keep(self._archive)
-            self._erase(self.lab.folder.with_name("backup"))
+            with self._archive.filling():
+                self._erase(self.lab.folder.with_name("backup"))
         self.record.note(f"the store dealt {dict(self._bucket.dealt)}")
 
     def _do_harm(self) -> None:
-        self._bucket.share = 0.15
         with self._archive.rivalled(self.dice("archivers")):
+            time.sleep(8)  # One that cannot read the store as it starts exits.
+            self._bucket.share = 0.15
             super()._do_harm()
         self._bucket.share = 0
         time.sleep(40)  # An archiver that stands by takes over within 30 s.
@@ -169,6 +172,8 @@ class LedgerOnS3(Ledger):
         host, erased = self.lab.hosts[-1], KEYS[::8]
         place = ("--archive", self._archive.place)
         self._bucket.share = 0.05
+        # It makes hundreds of requests in a row, so faults without end would take very long.
+        threading.Timer(40, setattr, [self._bucket, "share", 0]).start()
         attempt = partial(self.lab.refusal, host, "history", "erase", *erased, *place)
         self.service.demand("ERASURE_PROCEEDS", "history erase", attempt, now() + 4 * RECOVERY)
         self._bucket.share = 0
