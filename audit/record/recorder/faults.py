@@ -66,6 +66,8 @@ class Faults:
                 await lab.kill(host, how=self.dice.choice([SIGTERM, SIGKILL]))
                 lab.upgraded.add(named(host))
                 await lab.start(host)
+        # What waits for the last host, such as the move into cells, meets faults too.
+        await asyncio.sleep(self.seconds / 3 if lab.older else 0)
 
     async def _whole(self, cluster: str, seconds: float) -> bool:
         lab, end = self.lab, now() + seconds

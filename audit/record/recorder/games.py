@@ -13,6 +13,7 @@ from .terms import UPDATER, Json, key_of, tag
 
 AGAIN = ("UNKNOWN", "NOCONN", "UNAVAILABLE", "OVERLOADED", "RULES_UNMET")
 PADDING = hashlib.shake_128().digest(6000)  # Makes states so alike that they travel as patches.
+OFFERED_AGAIN = 30 + 5  # Seconds within which a due object must be.
 PAUSE = 0.15  # Between a player's visits, on average.
 
 
@@ -56,6 +57,14 @@ class Games:
             cut = dice.randrange(len(PADDING))
             state += PADDING[:cut] + dice.randbytes(8) + PADDING[cut + dice.choice([0, 8, 50]) :]
         return state
+
+    def due(self) -> Json:
+        """What a write says of its object's due time, once every host knows of those."""
+        lab = self.lab
+        if lab.dice.random() < 0.85 or (lab.older and len(lab.upgraded) < len(lab.hosts)):
+            return {}
+        ahead = lab.dice.choice([None, -60, 0.5, 3, 20, 9999])
+        return {"dueAt": int(1000 * (now() + ahead)) if ahead else 0}
 
     def pick(self, cluster: str, kind: str | None = None) -> str:
         dice = self.lab.dice
@@ -147,7 +156,7 @@ class Games:
             return
         await asyncio.sleep(lab.dice.choice([0, 0, 0, 0.05, 1, 12]))
         _, epoch, version = struct.unpack(">3q", base64.urlsafe_b64decode(seen["tag"]))
-        body = {"tag": seen["tag"], "key": f"U{lab.fresh()}", "writer": UPDATER}
+        body = {"tag": seen["tag"], "key": f"U{lab.fresh()}", "writer": UPDATER} | self.due()
         body["state"] = b64(self.state(seen["state"]))
         write = body | {"epoch": epoch + 1, "version": version + 1}
         for _ in range(5):
@@ -173,6 +182,8 @@ class Games:
         lab = self.lab
         sessions = [Session(self, cluster) for cluster in lab.sizes]
         sessions = [each for each in sessions if await each.open()]
+        lab.say("watch-dues")
+        await asyncio.gather(*(each.watch_dues(kind) for each in sessions for kind in lab.classes))
         todo, unread, end = list(self.keys), set(self.keys), now() + 45
 
         async def read() -> None:
@@ -292,6 +303,16 @@ class Session:
             await asyncio.sleep(0.04 * 2**attempt)
         return {"error": "UNKNOWN"} if unknown and "error" in answer else answer
 
+    async def ask_for_dues(self, kind: str, wait_ms: int) -> None:
+        body = {"session": self.id, "waitMs": wait_ms}
+        await self._call("due", "POST", f"/v1/due/{kind}", body, s=self.id, kind=kind)
+
+    async def watch_dues(self, kind: str) -> None:
+        end = now() + OFFERED_AGAIN
+        while now() < end:
+            await self.ask_for_dues(kind, 1000)
+            await asyncio.sleep(0.05)
+
     async def play(self) -> None:
         while not self.dead and not self.games.stopping:
             await self._visit()
@@ -312,7 +333,7 @@ class Session:
             if reserved and dice.random() < 0.3:
                 return None
             if dice.random() < 0.6:
-                claim["state"] = b64(games.state(""))
+                claim |= {"state": b64(games.state("")), **games.due()}
         else:
             op, key = "activate", games.pick(self.cluster, kind)
             if key in self.held or key in self.asking:
@@ -345,7 +366,7 @@ class Session:
 
     async def _next(self, held: Held) -> Json:
         """The next write, which may consume letters."""
-        part = self._write(held, held.version + 1, held.state)
+        part = self._write(held, held.version + 1, held.state) | self.games.due()
         if held.letters and self.dice.random() < 0.7:
             inbox = (await self.once("inbox", held.key, {"epoch": held.epoch})).get("inbox", [])
             if some := [each["letter"] for each in inbox if self.dice.random() < 0.9][:60]:
@@ -368,6 +389,8 @@ class Session:
             key = self.games.pick(self.cluster)
             await self.once("prefetch", key, {"create": dice.random() < 0.5 and "~" not in key})
             return
+        if dice.random() < 0.02:
+            await self.ask_for_dues(dice.choice(list(self.lab.classes)), dice.choice([0, 300]))
         if not (first := await self._acquire()):
             return
         mine = [first]

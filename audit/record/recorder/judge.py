@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from . import history
+from . import dues, history
 from .backups import world
 from .objects import Erasures, World, Write
 from .owners import Owners
@@ -79,6 +79,7 @@ def judge(record: Record) -> Tally:
         writes |= each.judge(rule, record.slack) | saved
     Owners(record.ops, calls, opened, rule).judge()
     history.judge(record.feed, writes, {k for op in erasures.by_operator for k in op["ks"]}, rule)
+    dues.judge(record.ops, record.slack, rule)
     _configuration(record, calls, rule)
     for op in record.named("event"):
         rule("F4 no host dies by itself", op["what"] != "DIED", op)

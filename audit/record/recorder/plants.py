@@ -66,6 +66,9 @@ class Plants:
             "two writes of one version": ("B2", self._fork()),
             "saved update is told CONFLICT": ("an update that met", self._update_refused()),
             "update takes a grant's epoch": ("an update's epoch", self._update_granted()),
+            "due time forgotten": ("a due time is shown", self._due_forgotten()),
+            "offered early": ("nothing is offered early", self._offered_early()),
+            "never offered": ("every due object", self._never_offered()),
             "false NOT_FOUND": ("O6 T10", self._final({"error": "NOT_FOUND"})),
             "false LOST": ("D12", self._final({"error": "LOST"})),
             "epoch falls": ("O1 epochs rise", self._epoch_falls()),
@@ -327,6 +330,23 @@ class Plants:
                 if line["k"] in last:
                     yield partial(swap, last[line["k"]], index)
                 last[line["k"]] = index
+
+    def _due_forgotten(self) -> Spots:
+        return (partial(op["r"].pop, "dueAt") for op in self._good("look") if op["r"].get("dueAt"))
+
+    def _offered_early(self) -> Spots:
+        for op in self._good("due"):
+            for offer in op["r"]["due"]:
+                yield partial(offer.update, dueAt=int(1000 * (op["t1"] + 60)))
+
+    def _never_offered(self) -> Spots:
+        def withhold(name: str) -> None:
+            for op in self._good("due"):
+                op["r"]["due"] = [offer for offer in op["r"]["due"] if offer["id"] != name]
+
+        for op in self._good("activate"):
+            if op.get("final") and 0 < op["r"].get("dueAt", 0) < 1000 * (op["t0"] - 100):
+                yield partial(withhold, op["k"][4:])
 
     def _reverted(self) -> Spots:
         last: dict[tuple[str, str], int] = {}
