@@ -73,10 +73,11 @@ def judge(record: Record) -> Tally:
     erasures = _erasures(record, calls, rule)
     _placement(record, rule)
     writes: dict[str, Write] = {}
+    unconfirmed = {line["state"] for line in record.feed if line["kind"] == "unconfirmed"}
     for each in _worlds(record, calls, opened, erasures):
         # An update may be repeated after a restore, where it is refused.
         saved = {state: write for state, write in writes.items() if write.saved}
-        writes |= each.judge(rule, record.slack) | saved
+        writes |= each.judge(rule, record.slack, unconfirmed) | saved
     Owners(record.ops, calls, opened, rule).judge()
     history.judge(record.feed, writes, {k for op in erasures.by_operator for k in op["ks"]}, rule)
     dues.judge(record.ops, record.slack, rule)

@@ -65,8 +65,9 @@ class World:
         finals = [op for op in calls if op.get("final") and op["op"] in ("activate", "inbox")]
         self.swept = {op["k"]: op for op in finals}
 
-    def judge(self, rule: Tally, slack: float) -> dict[str, Write]:
-        self.rule = rule
+    def judge(self, rule: Tally, slack: float, unconfirmed: set[str]) -> dict[str, Write]:
+        """The feed calls a state unconfirmed if its cluster had it, and its heir may not."""
+        self.rule, self.unconfirmed = rule, unconfirmed
         self._gather()
         seen = list(filter(_shows, self.calls))
         self._reads(seen, self._floors(seen))
@@ -324,6 +325,8 @@ class World:
         for key, state in states.items():
             if state:
                 write, unseen = self.writes.get(state), not self.swept or key in tried
+                # A crash at the cut would have left it, though a retirement dropped it later.
+                unseen |= state in self.unconfirmed and not moment
                 saved = write and (write.saved or (write.maybe and unseen))
                 rule(f"{kind} only saved states", saved, name, key, state)
         inside: list[Write] = []
