@@ -8,7 +8,7 @@ A tester, a model that wrote none of the product's code, used real hosts through
 |---|---|---|---|
 | `tied-candidates` | At 80979e11, 4 of 5 acknowledged posts were lost. That is [the tie](bugs/recovery/letter-ties-with-arrival.md), which until then only the simulator had shown | With the sender not retired, none was | Kept at e20f7aca, also when 0.4.1 made the records |
 | `client-paths`, `relapses` | A path to some hosts fails for 10 s, and again 6 s after it heals. The second time a call takes 8.2 s. Five times, in Java and the native client | The first time it takes 1.2 s | [Fixed](bugs/clients/relapse-is-left-late.md) |
-| `outages --tls` | After each of six outages of 4 s between clusters, saves resumed 1.6 to 3.0 s late, and moves 1.8 to 6.0 s | CONTROL | The known issue `tls-outage-resumes-late` |
+| `outages --tls` | After each of six outages of 4 s between clusters, saves resumed 1.6 to 3.0 s late, and moves 1.8 to 6.0 s | Not run | The known issue `tls-outage-resumes-late` |
 
 **Staging the tie.** It needs two records that no standby has. The receiver's comes of a cut in mid-move, as in [`returning-holder`](trying-the-loss-fixes.md#staging-the-two-owners). For the sender's, one standby is abandoned while the other, the heir, lacks a host and cannot save. The sender is then retired with `--force` and killed, and both holders start together.
 

@@ -14,6 +14,7 @@ from . import side_by_side, wires
 from .drills.abandon import Abandon
 from .drills.added_back import AddedBack
 from .drills.backup import Backup
+from .drills.busy_cuts import BusyCuts
 from .drills.calls import Calls
 from .drills.cascade import Cascade
 from .drills.cloned import Cloned
@@ -130,6 +131,7 @@ PARTS: dict[str, type[Stage]] = {
     "added-back": AddedBack,
     "relapses": Relapses,
     "lost-directory": LostDirectory,
+    "busy-cuts": BusyCuts,
     "rolled-back": RolledBack,
     "erasures": Erasures,
     "repeated-erasures": RepeatedErasures,
