@@ -28,7 +28,7 @@ The store alone took 9.7 µs of its thread for one host's part of a cycle. With 
 
 With five loops, the clients' threads cost 16 µs where they had cost 6.5, and the machine switches threads 160,000 times a second.
 
-## What was kept
+## Two changes, of which one was kept
 
 A loop of five has about 205 busy replicas and batches of under 128 KiB. Both sizes met rules that were made for other loads.
 
@@ -37,14 +37,25 @@ A loop of five has about 205 busy replicas and batches of under 128 KiB. Both si
 | A round writes no roll call while a mark can name every replica that changed since the last two calls. Before, each round with over 120 replicas wrote one, and its echo | The mark then reaches back as far as the call would have. `LogEndTest` ruins 100 KB of log among 200, 240, 241 and 400 busy replicas |
 | A loop that is over 70% busy copies no batch of over 16 KiB into its mark | The mark waits for the batch instead, as it does for any over 128 KiB |
 
-765837f3 and 6f525755 in turn, on an earlier base and 32 EPYC cores. The two changes were timed together, not apart.
+765837f3 and 6f525755 in turn, on an earlier base and 32 EPYC cores. Both changes together:
 
 | | Thousand cycles a second | For each core | Activation p99, ms | Seconds that the CPUs were kept waiting |
 |---|---|---|---|---|
 | Before | 147; 128; 182 | 8,980; 9,000; 10,090 | 79; 97; 32 | 69; 5; 4 |
 | After | 180; 193; 179 | 10,160; 10,700; 10,100 | 42; 40; 54 | 13; 2; 3 |
 
-The medians differ by 13% for each core. **But the best run before equals the worst after,** and the two slow runs lost time to other tenants or the disk. So the gain is between nothing and 13%. With one loop and 1,024 shards only the second change applies, and that was not timed.
+The medians differ by 13% for each core. **But the best run before equals the worst after,** and the two slow runs lost time to other tenants or the disk. So the gain is between nothing and 13%.
+
+Then each alone, switched every 3 s in three running hosts on the busy Xeon. They had one loop of 200 shards, about 73% busy. Medians of eight turns, which ranged over 15%:
+
+| | µs a cycle | KB written | Thousand a second | Activation p99, ms |
+|---|---|---|---|---|
+| Neither | 79.5 | 10.7 | 39.6 | 27.5 |
+| **Fewer roll calls** | **76.5** | 10.6 | 41.2 | 25.3 |
+| No large copy | 79.4 | 9.7 | 39.6 | 30.3 |
+| Both | 77.2 | 9.4 | 41.3 | 29.7 |
+
+So the roll calls gain about 4%. Leaving the copy out saves bytes and no CPU, and lengthens the wait, so it is [an experiment](../experiments/no-copy-when-busy/README.md). **The other runs on eight cores below still had it,** and where the disk is the limit the product may now do up to a tenth fewer cycles a second.
 
 ## What lost
 

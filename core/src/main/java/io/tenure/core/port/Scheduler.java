@@ -60,11 +60,6 @@ public interface Scheduler {
     return 0;
   }
 
-  /** Whether work would wait for this thread longer than for another one to wake. */
-  default boolean isBusy() {
-    return spacingNanos() > 0;
-  }
-
   /** A change has met another that is under way, so the two could have shared a turn. */
   default void noteCrowd() {}
 

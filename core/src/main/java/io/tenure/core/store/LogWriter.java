@@ -237,7 +237,7 @@ final class LogWriter {
   private @Nullable Mark nextMark() {
     // Never across segments, whose addresses are far apart: a new one's file may not last.
     long copiable =
-        files.canCopy(log.writtenEnd() - log.syncedEnd(), scheduler.isBusy(), mayGrow)
+        files.canCopy(log.writtenEnd() - log.syncedEnd(), mayGrow)
             ? log.writtenEnd()
             : log.syncedEnd();
     Mark mark = null;

@@ -84,15 +84,10 @@ public final class MarkFiles {
     return hasMark;
   }
 
-  /**
-   * Whether the next mark can have a copy of so much, and so need not wait for that to sync.
-   *
-   * @param busy whether the thread is, so that a round more costs its callers little
-   */
-  boolean canCopy(long bytes, boolean busy, BooleanSupplier mayGrow) {
+  /** Whether the next mark can have a copy of so much, and so need not wait for that to sync. */
+  boolean canCopy(long bytes, BooleanSupplier mayGrow) {
     return bytes <= SMALL_COPY_BYTES
-        || (!busy
-            && bytes <= LARGE_COPY_BYTES
+        || (bytes <= LARGE_COPY_BYTES
             && (disk.open(names.get(nextFile)).size() >= OTHER_BYTES + LARGE_COPY_BYTES
                 || mayGrow.getAsBoolean()));
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
-import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,21 +30,6 @@ class GrownMarksTest {
     disk.spoil("log-1", offset - 100, 100_000, SimDisk.Spoiling.GARBLED);
     rig.restart();
 
-    assertThat(rig.replica(1).body(last.getKey())).isEqualTo(last.getBody());
-  }
-
-  @Test
-  void aBusyHostWritesSuchABatchOnlyOnce() {
-    rig.machine.spaceWork(Duration.ofMillis(1));
-    var written = new IntSummaryStatistics();
-    disk.watch(bytes -> written.accept(bytes.remaining()));
-
-    ShardEntry last = rig.put(1, 1, 100_000);
-    rig.sync();
-
-    assertThat(written.getSum()).isBetween(100_000L, 130_000L);
-    rig.machine.powerOff();
-    rig.restart();
     assertThat(rig.replica(1).body(last.getKey())).isEqualTo(last.getBody());
   }
 
