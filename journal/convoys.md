@@ -32,7 +32,7 @@ That is 6% by the medians, and 2% on the shard loop in the quiet pairs. The rate
 
 ## The choice
 
-The shortcut is worth having, and convoys are not. It is still [a patch](../experiments/unfinished/questions-take-shortcuts.patch), which has passed the standbys' tests and 30 seeds, and lacks a test and a timing of its own. Convoys are 130 lines and a new message, and make a grant wait for other shards' replicas. Their gain also needs few hosts: among hundreds, a turn seldom has two requests for the same one. **The goal is missed, at about 300 µs on that machine.**
+The shortcut is worth having, and convoys are not. It is in the product, and [by itself](cheaper-calls.md#what-was-kept) saved 5 to 8%. Convoys are 130 lines and a new message, and make a grant wait for other shards' replicas. Their gain also needs few hosts: among hundreds, a turn seldom has two requests for the same one. **The goal is missed, at about 300 µs on that machine.**
 
 **A wrong guess** was that gathering would take most of the 12 to 15%. A turn's messages already share a packet, and each rider is still built, parsed and routed.
 

@@ -31,4 +31,6 @@ The shared path first kept its list of changes until every standby had answered,
 
 The review expected this change to remove 1,200 lines. It added about 200: the two paths shared less text than ideas, and the invariants are new. The envelope still lies in the body, and a repeat is still told by its state.
 
+A second pass removed 383 lines, none of them by joining `SeatRecord` to `RecordBatch`, which already share `RecordChange`. Quick and full turns now wait for a signature in one place, an entry is its own result, and the rest was plumbing. Using `Paced` for three hand-made timers would have saved 35 more, but it lies in a package that the shards' code may not use. The quick path stayed, as it [gains 5 µs](cheaper-calls.md#where-the-time-goes).
+
 None of the invariants fired in the simulator's 1,235 scripted tests of objects, or in 60 seeds.
