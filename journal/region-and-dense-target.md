@@ -51,7 +51,7 @@ Does sending only every 2, 4 or 8 ms cut packets enough to shorten waits? One ma
 
 ## Dense: the slowest hosts set the limit
 
-`90641ab7` ran on 276 hosts and 52 generators; eight machines were left out for stolen time. It had no ramp, and every event came at 400,000 a second. [Scale](../docs/scale.md#the-whole-target) has its table.
+`90641ab7` ran on 276 hosts and 52 generators; eight machines were left out for stolen time. It had no ramp, and every event came at 400,000 a second. [Its table](#the-fifth-and-the-dense-run-against-their-goals) is below.
 
 | | Steady | Add | Live retirement | Dark one | Mixed views | Three racks | Launch | After it |
 |---|---|---|---|---|---|---|---|---|
@@ -81,7 +81,7 @@ The median host's files grew from 8.7 to 13.7 GiB in the 345 s, and were still g
 | With that fix, and up to 5,120 shards in a class | It formed in 75 s. But one `/v1/repair` took 0.8 to over 3 s of a control thread, and the 21 generators that polled it cost leases. It was given no load |
 | With 1,024 shards | It formed in a minute, and imported 9 million objects in another; one sender was refused and began again. The play was planned at 24,000 a second, with no ramp |
 
-Six generators could not activate their long-held objects before the start, so about 17,000 a second were offered. Before any change, 13,800 were served. [Scale](../docs/scale.md#three-thousand-hosts) has the table.
+Six generators could not activate their long-held objects before the start, so about 17,000 a second were offered. Before any change, 13,800 were served. [The table](#the-wide-run-in-figures) is below.
 
 - **Hosts logged a lost lease 60,868 times,** in the ends of their logs alone. 783 were set aside at some time, with 581 such verdicts before the play.
 - The median machine was 77% busy, at 58 ms for an activation, against 1.8 in the dense run. The median host took 0.17 of a core, 374 MiB and 326 descriptors. The busiest control thread took 0.71 of a core.
@@ -101,3 +101,47 @@ This release's region waits as before, because its two benchmarks on one machine
 Release 0.3.1 was started on 214 machines between the first two tries above, before that was known. **That run is void.** Its `lab up` polls the status from every machine, and on 143 of them it never saw every shard open.
 After three minutes those gave up and ended their hosts, about 50 s into the play. In the first 40 s, under that polling, it served 28,500 a second at a p99 of 94 ms and 4.7 ms of CPU each.
 Then owners lost 336,510 holds. No answer was wrong.
+
+## The fifth and the dense run, against their goals
+
+Each run had a spare cluster, Azure's round trips, frozen disk readings and 1% of its hosts sick. The events followed each other within six minutes. **Bold** misses the goal.
+
+| | Goal | A fifth, `99a6a0f7` | Dense, `90641ab7` |
+|---|---|---|---|
+| Hosts; clusters | | 60; 8 | 276; 15 |
+| Objects | | 19.3 million | 90 million |
+| Activations a second offered | | 34,300 | 400,000 |
+| Importing and verifying | 180 s | 143 | 163 |
+| Steady: refused | 0.01% | None | **1.2%** |
+| Local p99; that of all free activations | | 61 ms; 202 | **A refusal**; the median was 66 ms |
+| Shards short of a copy | 1% | None | 0.7% |
+| The machines' CPU for an activation | | 3.6 ms | 1.8 |
+| A change reaches every host, from the first | 0.5 s | 0.12 | 0.19 |
+| Worst 5 s of an add; a live retirement; a dark one | 1.5 times steady | 1.05; **2.3**; **47** | **1.1; 3.7; 6.5% refused** |
+| Calls for an activation then, over steady | No storm | 1.0 | 1.05 |
+| The live one is safe to switch off | 90 s | **184**, for 0.5 million objects | **201**, for 6.5 million |
+| Views mixed with no second owner | 23 s | 39 | 39 |
+| Racks killed: the longest write | 1 s | **1.1** (two racks) | **6.6** (three) |
+| Every replica is rebuilt | 60 s | **61** | **96% in 105**; 56 shards had one copy for 4 s |
+| Launch at 2.5 times full load: served a second | The steady load | 127,000 | 546,000 |
+| Normal again | 5 s | 2 | **Still refusing** |
+| Least free disk | 2 GiB | 11 | 5.2 |
+| Holds lost; promises broken in sampled calls | None | None in 162,429 | None in 218,268 |
+| Read back, with three retired clusters off | All | All | All |
+
+The fifth ran at 40% of its share, since at 60% its p99 was about a second. In the dense run, 20 hosts shed 83% of the calls that were shed: a slower host leads as many shards as any other.
+
+## The wide run, in figures
+
+Eleven hosts shared each machine, with Java's first compiler tier only, and 9 million objects. Two tries never reached the load, as [status calls starved hosts](bugs/hosts/surveys-starve-leaders.md).
+The third was `90641ab7` with that fix, and 1,024 shards in place of up to 5,120. Six of 21 generators could not start in time; the rest offered 17,000 activations a second.
+
+| | Measured |
+|---|---|
+| Steady | **20% refused**. Large clusters' hosts kept losing their leases |
+| Four changes were accepted after | **17 to 46 s** |
+| They reached half the hosts; all | 0.14 s at most; **30 to 132 s** |
+| Three racks killed | **Writes timed out**; repair was not measured |
+| Holds lost where clusters stayed | **144,096**, which breaks `NO_EVICTION` |
+| Every other promise | Held, in 47,116 calls |
+| Read back, with three retired clusters off | All, in **three tries** |
