@@ -1,5 +1,7 @@
 # Background work gets what clients can spare, or do not feel
 
+[A later entry](handover-that-ends.md) bounds a handover's time, and [another](warming.md) builds the warming.
+
 ## The problem
 
 Each class of background work had a floor that grew with time, and a handover also kept [a timetable](handover-timetable.md). No constant suits every load: 4% starves repair, and 25% refuses claims.
