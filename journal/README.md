@@ -59,6 +59,10 @@ models are not in this repository.
 | [history-by-position](history-by-position.md) | The feed is ordered by positions and barriers, and a moment says how far the clocks differed |
 | [standby-costs](standby-costs.md) | A protected save is one entry at home, and its copies skip the contact |
 | [one-release-back](one-release-back.md) | Hosts run beside the last release only, and read the data of all |
+| [handover-that-ends](handover-that-ends.md) | A handover's share grows while it is behind, so that it ends on noisy machines |
+| [one-sweep](one-sweep.md) | A shard has one sweep, and some limiters are not the pacer's |
+| [deleting-from-the-group](deleting-from-the-group.md) | Little of the group's protocols can go without a promise |
+| [closing-a-class](closing-a-class.md) | A closed class refuses claims; dropping one is not built |
 
 ## Inside a cluster
 
@@ -103,6 +107,12 @@ models are not in this repository.
 | [repair-at-peak](repair-at-peak.md) | Copying takes a share of the thread, which falls as work waits longer |
 | [stale-disk-readings](stale-disk-readings.md) | A host has the last word on its disk, for copies and for writes |
 | [verdicts-under-strain](verdicts-under-strain.md) | Verdicts may not outrun repair; why twenty noisy hosts miss their p99 |
+| [one-table-of-peers](one-table-of-peers.md) | One table says how peers fare, and three old rules stay beside the score |
+| [waiting-out-stalls](waiting-out-stalls.md) | Silence earns a verdict later where stalls are usual |
+| [silent-rack](silent-rack.md) | A silent rack's stall is mostly compiling |
+| [repair-in-cells](repair-in-cells.md) | The default throttle lapses for a long repair in a cell, and missing copies go first |
+| [dropping-a-turn](dropping-a-turn.md) | A rescue drops the planner's turn, so tables need no slices |
+| [trying-cells](trying-cells.md) | Seeds with cells, and real upgrades into them |
 
 ## One host
 
@@ -151,6 +161,10 @@ models are not in this repository.
 | [sender-thread](sender-thread.md) | A busy host leaves socket writes to another thread; sending less often gained nothing |
 | [hosts-as-pods](hosts-as-pods.md) | One StatefulSet, racks from the pod's zone label, and a hook that waits for `safe-to-stop` |
 | [explaining-a-slow-call](explaining-a-slow-call.md) | Shared waits report themselves when long, and a slow call is matched with them afterwards |
+| [longer-rests](longer-rests.md) | A crowded loop rests for a third of its followers' answers |
+| [warming](warming.md) | Hosts compile rare code as they start; lazier, idle and nice compilers lost |
+| [cost-of-a-cycle](cost-of-a-cycle.md) | Where a cycle's CPU goes, and why blocks were not built |
+| [cheaper-calls](cheaper-calls.md) | Why a cycle is no cheaper than 0.4.1's |
 
 ## Clients
 
@@ -169,6 +183,7 @@ models are not in this repository.
 | [patches](patches.md) | Small changes to large states; unfinished |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 | [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
+| [due-times](due-times.md) | Due times lie in the envelope, and offers are hints |
 
 ## Checking
 
@@ -190,3 +205,5 @@ models are not in this repository.
 | [faults-that-others-met](faults-that-others-met.md) | Other systems' bugs, and the test for each |
 | [judges-of-the-seeds](judges-of-the-seeds.md) | What `--keep-older` may undo, an attendant that goes by packets, and three false alarms |
 | [trying-pages-loops-and-updates](trying-pages-loops-and-updates.md) | A tester's trials of 0.5.0's new mechanisms on real hosts |
+| [trying-recoveries-and-clients-paths](trying-recoveries-and-clients-paths.md) | A tester's trials of recoveries, overload and clients' paths |
+| [crowded-target](crowded-target.md) | The whole target ran at a quarter of its load, with fourteen hosts to a machine |

@@ -48,8 +48,8 @@ All objects were read back. What it taught was mended before the large run:
 
 | Seen | Done |
 |---|---|
-| No retirement ended in the play, and all did once the load stopped. Machines that are always noisy held handover at its least share | [That share now grows with time](headroom.md) |
-| 200 verdicts of silence with no fault, each of which copied shards | [A calmer judge](one-score.md) |
+| No retirement ended in the play, and all did once the load stopped. Machines that are always noisy held handover at its least share | [That share now grows with time](handover-that-ends.md) |
+| 200 verdicts of silence with no fault, each of which copied shards | [A calmer judge](waiting-out-stalls.md) |
 | A shard loop woke 670 times a second for 54 activations | [Longer rests](longer-rests.md), raced on 70 hosts |
 | Three of five imports gave up on `OVERLOADED`, in their second pass | A batch waits for as long as others get through. The load's import no longer has a second pass |
 
@@ -57,7 +57,7 @@ The races of Java's options on 70 hosts showed nothing. Stolen time was 3%, 12% 
 
 ## The whole target: a quarter of the load
 
-The build was `86174056` as it stood on its branch, with all of the above and without warming. 3,010 hosts in 60 racks and clusters of 84 to 448 shared 215 machines, and 40 of six cores offered the load.
+The build was `86174056`, with all of the above and without warming. 3,010 hosts in 60 racks and clusters of 84 to 448 shared 215 machines, and 40 of six cores offered the load.
 The median machine had 5% of its time stolen, and nine had over a quarter. No generator is left out here. The group formed in 46 s, and took 90 million objects in 216 s.
 
     plan --hosts 3010 --unit 14 --least 2 --retiring deu kor zaf --objects 90002010 --threads 2 --sample 5040
@@ -78,7 +78,7 @@ So the events came at 100,000. [Scale](../docs/scale.md) has their table.
 - **Most of the cost is fixed.** A host's shard thread took 0.12 of a core at 100,000, and 0.15 at 280,000. Of the calls at 100,000, a quarter are the saves of objects that are held throughout.
 - **The added cluster was slow for minutes.** It is not among those that stayed, so the table hides it. Its machines were 97% busy, and its p99 was 3.6 to 6 s.
 - **The live retirement took 239 s.** Eleven lists were unfinished after 20 s, and still after 90. The other two retirements ended only after the play, by 181 and 164 s.
-- **Three killed racks were the worst event.** Their clusters' hosts [lost their leases again and again](bugs/hosts/killed-rack-costs-leases.md), for 10, 20 and 41 s, and 481,000 activations were refused. No game server lost an object by it. The script's polls of repair gave no figure. The leaders' logs have one cluster whole after 64 s, and the other two not by the play's end at 65.
+- **Three killed racks were the worst event.** Their clusters' hosts lost their leases again and again, for 10, 20 and 41 s, and 481,000 activations were refused. No game server lost an object by it. The script's polls of repair gave no figure. The leaders' logs have one cluster whole after 64 s, and the other two not by the play's end at 65.
 - 70 to 130 hosts were aside at a time, of which 31 had been made sick.
 
 Against 0.4.0's [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave-way), this had ten times the data and six times the load, on 1.6 times the cores. That one refused 20% when steady, and lost 144,096 holds.
