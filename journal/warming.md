@@ -21,7 +21,7 @@ Java's source says why the start-up cache does not prevent that. It holds profil
 
 ## The race
 
-[`race`](../experiments/change-causes/README.md) on 334bb374, on a quiet machine of 32 cores: six labs side by side on five cores each, three times. Every answer was checked.
+[`race`](../experiments/change-causes/README.md) on a trial build, on a quiet machine of 32 cores: six labs side by side on five cores each, three times. Every answer was checked.
 
 One of five hosts is frozen, at 1,500 activations a second:
 
