@@ -45,4 +45,16 @@ The goal was under twice a single activation. Five small objects take 1.3 to 1.5
 1.95 times. On HTTP those miss it, at 3.1: the answer is 1.3 MB of base64 in JSON. A rival's median login took 11 to 32 ms,
 and the longest 633. With one rival in each language, across three regions, none of 120 failed, and the longest took 1.9 s.
 
+**HTTP still misses it.** Jackson's base64 was the suspect, and the JDK's now takes its place. Alone, five states then took 1.9 ms
+to write against 3.0, in the second of two noisy passes, and 4.4 against 2.6 in the first. From outside nothing changed: 2.95 to
+3.03 times before, and 3.00 to 3.09 after, three rounds each on 3 busy cores. The time goes with the bytes:
+
+| States of 200 kB, ms | Until the answer begins | Reading it | Python's parser |
+|---|---|---|---|
+| One | 3.07 | 0.11 | 0.44 |
+| Five | 9.34 | 0.47 | 2.18 |
+
+One host gathers all five, most by way of their primaries, and copies each several times on the way to JSON. Sending the five
+calls side by side, on connections of their own, was not tried.
+
 A first run showed 1.03 to 1.19 times for 200 kB. That was the benchmark's error: only the single activation printed its state.

@@ -39,6 +39,22 @@ the scans going with no caller. The price is that a first caller after a long pa
 
 The libraries ask for one id at a time, so that no game server hoards offers. That is one more small call for each object.
 
+## Measured
+
+`bench/calls/run due`: a million objects due at the same millisecond, in eight shards on four hosts, beside a second cluster of
+three, all on 3 busy cores. One reader on HTTP clears none, so every object keeps coming back. One run of each build.
+
+| | As first built | With the bounded list |
+|---|---|---|
+| The first third is offered in | 7.1 s | 9.1 s |
+| A host is killed; all are offered after another | Never: 357,446 after 300 s | 32.6 s, in 1.66 million offers |
+| The cluster is retired; its heir has offered all after | | 103 s, in 2.25 million offers |
+
+None came early. How fast game servers can claim and clear them was not measured.
+
+In the simulator half of the seeds give writes due times. They check that a state keeps its time, that no claim is early, and
+that all that is due is offered in the end.
+
 ## Left out
 
 - The planned mark `had_due`: `had_tickets` already makes a new primary search at once.

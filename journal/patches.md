@@ -58,7 +58,7 @@ cost. Four owners, the cases in turn. Three runs of each build, alternately: 809
 - The client's search does not show. The home's does: random states cost 12% more CPU and waited 6% longer, against a goal of
   5%, though the noise is as large. The home must read the old body before it can find it unlike.
 - So after four tries in vain a shard tries only one save in 16, and a success starts it again. By arithmetic that leaves under
-  1%. Its price: in a class whose states are mostly random, the few alike ones mostly go whole.
+  1%; **it was not timed again**, since that is far below the noise. Its price: in a class whose states are mostly random, the few alike ones mostly go whole.
 
 ## What else it changed
 

@@ -52,8 +52,14 @@ loop is paced only by polling and the adapter polls without a pause. Java and C#
 From `use` to an object at `jpn` (`update-far`), an update took a median of 184 to 193 ms with 100 B, 193 to 210 with 200 kB, and
 313 to 620 with 4 MiB, over the four clients. The object stayed at `jpn`, as it did after `object write`.
 
-**The migration of 100,000 saves has not been run.** `bench/calls/run migration` is written for it, and compiles. Nor was the
-cost to games that use none of this timed; a look gains one SHA-256.
+**A migration** (`bench/calls/run migration`, nine hosts in three regions on 3 busy cores, one run) changed 100,000 saves from one
+region in 66.5 s. None moved and none was wrong. The 300 that were owned were skipped, and no owner was told or evicted. By
+activating each, 0.4.1 had pulled 66,665 into that region.
+
+**Games that use none of the new calls** were not timed against a build without them, since hundreds of other changes lie
+between. In one CPU profile of plain cycles (`bench/run --quick --only profile`, three hosts on 3 cores, some 5,000 samples
+without the compilers), the checks for updates, patches, due times and closed classes had 0.24% of the hosts' time, and made no
+garbage. Tests of a flag that the compiler has merged into their callers are not in that, nor is the client. A look gains one SHA-256.
 
 ## What the simulator showed
 
