@@ -55,6 +55,9 @@ None came early. How fast game servers can claim and clear them was not measured
 In the simulator half of the seeds give writes due times. They check that a state keeps its time, that no claim is early, and
 that all that is due is offered in the end.
 
+**A gap in the tests.** A planted bug in which a full line asks for no scan was missed, and is not kept. `DueTest`'s readers clear
+nothing, so the list of those offered overflows too, and asks for the scan itself. It needs a reader that comes late and clears.
+
 ## Left out
 
 - The planned mark `had_due`: `had_tickets` already makes a new primary search at once.

@@ -60,6 +60,19 @@ cost. Four owners, the cases in turn. Three runs of each build, alternately: 809
 - So after four tries in vain a shard tries only one save in 16, and a success starts it again. By arithmetic that leaves under
   1%; **it was not timed again**, since that is far below the noise. Its price: in a class whose states are mostly random, the few alike ones mostly go whole.
 
+- Over HTTP, 8 changed bytes of 200 kB sent 3.5 kB between regions, and the whole 267 kB from the client. The C++ and C# clients'
+  bytes are shown only by the conformance cases, which demand under 1 kB.
+
+### The client's search may show after all
+
+Another benchmark's cycles of unlike 16 KiB states fell from 12,500 a second on 0.4.1 to 8,800, in three of three short runs with
+a cold generator. The cause is not traced. Alone, on a busy core, giving up on such a state takes 67 and 39 µs in the first two
+batches of 10,000, and 12 to 18 µs after that, all on the client's one thread. That could be much of it, if that thread was the limit.
+So **the goal of 5% is not shown for middling states at a high rate.**
+
+[`rare-tries.patch`](../experiments/unfinished/rare-tries.patch) gives the Java client the home's back-off, for each class. It has
+not been tested or timed, and the native client lacks it.
+
 ## What else it changed
 
 - `tenure load` cut each state from one pool of noise at a random place. Two states of 4 MiB then overlapped by half three times
