@@ -8,7 +8,7 @@ One seed in eighty now has a first cluster of 29 to 34 hosts in three to seven r
 It has dice of its own, so every other seed is as it was. Two faults among thirty hosts seldom meet in one shard, so a victim that no ambush picks is a partner of the last, and stores are lost within a cell.
 After healing, all moves must end. Such a seed costs about three usual ones.
 
-The first 41 kept every promise, on the planner as it was before [it lost its slices](dropping-a-turn.md). That is a small sweep.
+The first 41 kept every promise, on the planner as it was before [it lost its slices](dropping-a-turn.md). So did 53 more on 1d520894. Those are small sweeps.
 
 ## The upgrade
 
