@@ -109,6 +109,15 @@ Tuned Aeron Cluster ran just before each run without rests, with its servers on 
 
 Tenure had 16,000 cycles in flight and the peer 4,000.
 
+**One host with one replica,** in one run of `one-host` at 9e494616 on the busy Xeon:
+
+| Cores; loops | Thousand cycles a second | For each core | Activation p99, ms |
+|---|---|---|---|
+| 2; 1 | 30 | 23.6 | 77 |
+| 12; 8 | 243 | 27.6 | 37 |
+
+That is 8.1 times, where the weaker generator had shown 2.5 to 4. The goal is seven times release 0.4.1 on two cores, which was not run beside it.
+
 ## What would reach twice the peer for each core
 
 That is 17 µs, and the kernel alone now takes 12. No way of handling nine entries and three vouches singly fits in the rest, so it takes fewer of them, and backups that do not look at them. All figures here are estimates.
