@@ -149,6 +149,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Python over TLS raised `AttributeError` when a host died, and releases hung](clients/python-tls-close-throws.md)
 - [The Python client began a wait again in full at each repeat](clients/python-wait-starts-over.md)
 - [A cancelled mint stayed if its undoing failed while the session lasted](clients/refused-deletion-leaves-mint.md)
+- [A path that failed again soon after an outage held calls for 8 s](clients/relapse-is-left-late.md)
 - [After one unknown save, a second login dropped the owner's last save](clients/unknown-write-forfeits-last-save.md)
 - [Half of a surrogate pair in UTF-16 changed an id](clients/utf16-changes-id.md)
 
@@ -374,6 +375,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A host's room was judged for each shard and class alone](overload/hosts-room-judged-alone.md)
 - [A burst of large looks held up new HTTP connections](overload/large-looks-delay-connections.md)
 - [A large save never left while small ones kept the window full](overload/large-save-starves.md)
+- [Hundreds of late grants at once stopped all lodging](overload/late-grants-raise-the-median.md)
 - [A burst of looks cost a game server all its objects](overload/look-burst-ends-session.md)
 - [A burst of looks at one large object ended the host](overload/look-burst-kills-host.md)
 - [A burst of looks had large saves refused](overload/looks-refuse-saves.md)
@@ -528,6 +530,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [`--keep-older` made traders `LOST` though it had their copies](recovery/kept-trader-is-lost.md)
 - [When half of the disks were slow, healthy hosts were set aside](recovery/last-witnesses-set-aside.md)
 - [A delete made after an abandonment turned into `LOST`](recovery/later-delete-turns-lost.md)
+- [An acknowledged letter or update lost to an arrival that was passed over](recovery/letter-ties-with-arrival.md)
 - [Look-ups called intact objects `LOST`, and an export dropped them and exited 0](recovery/lookup-says-lost.md)
 - [A lost object was granted again at once, beside its owner](recovery/lost-early-at-older-loss.md)
 - [Names whose directory entry was given up came back empty after an abandonment](recovery/lost-entry-then-abandon.md)
@@ -694,6 +697,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [One record that was damaged on every replica came to close its whole shard](storage/one-damaged-record-closes-shard.md)
 - [Giving up one damaged record wrote off its shard's other protected objects](storage/one-record-writes-off-its-shard.md)
 - [A host with few busy replicas could not restart in its own heap](storage/replay-outgrows-heap.md)
+- [Several loops passed the heap's limit, and waited for ever for the disk's last room](storage/rivals-for-the-last-room.md)
 - [One record that was damaged at a standby held up a dark cluster's handover](storage/ruin-holds-up-handover.md)
 - [One frame that was ruined on every replica lost its shard](storage/ruined-frame-loses-shard.md)
 - [A record that had lost its key on every replica closed its shard](storage/ruined-head-closes-shard.md)
