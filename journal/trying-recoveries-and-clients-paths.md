@@ -6,9 +6,11 @@ A tester, a model that wrote none of the product's code, used real hosts through
 
 | Part | Seen | Control | Now |
 |---|---|---|---|
-| `tied-candidates` | At 80979e11, 4 of 5 acknowledged posts were lost. That is [the tie](bugs/recovery/letter-ties-with-arrival.md), which until then only the simulator had shown | With the sender not retired, none was | Kept at e20f7aca, also when 0.4.1 made the records |
-| `client-paths`, `relapses` | A path to some hosts fails for 10 s, and again 6 s after it heals. The second time a call takes 8.2 s. Five times, in Java and the native client | The first time it takes 1.2 s | [Fixed](bugs/clients/relapse-is-left-late.md) |
-| `outages --tls` | After each of six outages of 4 s between clusters, saves resumed 1.6 to 3.0 s late, and moves 1.8 to 6.0 s | Not run | The known issue `tls-outage-resumes-late` |
+| `tied-candidates` | At 80979e11, 4 of 5 acknowledged posts were lost. That is [the tie](bugs/recovery/letter-ties-with-arrival.md), which until then only the simulator had shown | In a run whose sender was not retired, none was | Kept at e20f7aca, also when 0.4.1 made the records |
+| `client-paths`, `relapses` | A path to some hosts fails for 10 s, and again 6 s after it heals. The second time a call takes 8.2 s. Five times, in Java and the native client | The first time it takes 1.2 s | [Fixed](bugs/clients/relapse-is-left-late.md): 1.3 s at 96b99b1f |
+| `outages --tls` | After each of six outages of 4 s between clusters, saves resumed 1.6 to 3.0 s late, and moves 1.8 to 4.4 s, but for the one below | Without TLS, at 96b99b1f: saves 0.4 to 1.6 s, and moves 0.6 to 2.1 s, but for the one below | The known issue `tls-outage-resumes-late` |
+
+**Not only TLS.** In the first outage of two runs, one with TLS and one without, claims of a free object that were sent in its first half second took 18 and 14 s. They could wait 15 s for an owner, and ran into the next outage. A third run, which set such claims beside ones that may not wait, had none later than 1.9 s. So the guess that a lost request waits out the claim's patience is not shown.
 
 **Staging the tie.** It needs two records that no standby has. The receiver's comes of a cut in mid-move, as in [`returning-holder`](trying-the-loss-fixes.md#staging-the-two-owners). For the sender's, one standby is abandoned while the other, the heir, lacks a host and cannot save. The sender is then retired with `--force` and killed, and both holders start together.
 
@@ -35,6 +37,10 @@ At 80979e11, unless a commit is named.
 | `deep-overload` (e20f7aca) | Four hosts on one core are offered 30,000 activations a second for 45 s, grant about 800, and lose their leader. An owner keeps its 100 objects. Its median save takes 0.16 s, and its longest 5.9 s |
 | `sick-racks` (e20f7aca) | After eight brief sicknesses, four racks fall sick in turn, and are set aside in 0.3 to 2.7 s |
 | Record, `large` | 29,332 calls. But 54 hosts on five cores are so slow that the large cluster met six faults, and no rack was lost. So the part `cells` was added |
+| Record, `cells --older` (fb16ce39) | 119,414 calls while 36 hosts of 0.4.1 are upgraded, with five racks and five threes of hosts unplugged. The faults ended with the last upgrade, so the move into cells met none. They now go on longer |
+| Record, `storm` and `losses` (96b99b1f) | 66,657 and 46,028 calls, with due times and states that are alike enough for patches. Times are kept through a rebuild, a put-back and a restore, none is offered early, and every one is offered in the end |
+| `busy-cuts` (96b99b1f) | Three hosts with two loops run flat out and lose power four times, and one of them the last 40 kB of two segments. No save or idle replica is lost |
+| `backup` (96b99b1f) | A restore is killed as it deletes, and a cluster crashes. The next run finishes it |
 
 ## The upgrade
 
@@ -53,8 +59,11 @@ At 80979e11, unless a commit is named.
 |---|---|
 | The losing change won | A lab delays packets at their receiver, so killing the proposer does not stop them |
 | An active host was two versions behind | The judge did not know of skipped numbers |
+| A backup had four updates that were never saved | They were `UNKNOWN`, and in their home at the cut. That was then retired while dark, and its heir went on without them. A crash at the cut would have left them, so no promise forbids it. The judge now allows a state that the feed calls `unconfirmed`, and a second model agreed |
 
 ## The second reading
 
 The changes to `LossWatch`, `Attendant` and `UncommittedHeirTest` between c30503c9 and 80979e11 are as strict as before, or stricter. `mayUndo` excuses only whole tenancies, in a seat that was lost before the operator's word, and has a test of the case that it must not excuse.
 The attendant speaks after 5 s without enough witnesses, so a test cannot see a witness that is later than that.
+
+Every test that was changed from 80979e11 to 9e494616 was read. One is weaker, on purpose: `WorkSchedulerTest` holds a handover to a fifth more waiting for its first 20 s only. Three went with the refusal of versions that a release before 0.4.1 proposes.
