@@ -35,7 +35,7 @@ from .drills.last_write import LastWrite
 from .drills.late_claims import LateClaims
 from .drills.late_export import LateExport
 from .drills.late_restore import LateRestore
-from .drills.ledger import Ledger, LedgerOfRecovery, LedgerOnS3
+from .drills.ledger import Ledger, LedgerOfClosings, LedgerOfRecovery, LedgerOnS3
 from .drills.libraries import Java, Native
 from .drills.log import Log
 from .drills.losing_vote import LosingVote, LosingVoteBesideASilentHost
@@ -63,7 +63,7 @@ from .drills.seal import Seal
 from .drills.second_cluster import SecondCluster, SecondClusterOfThree
 from .drills.sectors import Sectors
 from .drills.shortage import Shortage
-from .drills.sick import Sick, SickRacks
+from .drills.sick import Sick, SickRacks, WarmRestarts
 from .drills.sole_voter import SoleVoter
 from .drills.spread import Spread
 from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
@@ -132,6 +132,8 @@ PARTS: dict[str, type[Stage]] = {
     "relapses": Relapses,
     "lost-directory": LostDirectory,
     "busy-cuts": BusyCuts,
+    "warm-restarts": WarmRestarts,
+    "ledger-closings": LedgerOfClosings,
     "rolled-back": RolledBack,
     "erasures": Erasures,
     "repeated-erasures": RepeatedErasures,

@@ -273,6 +273,15 @@ class Demand:
     failure: str = ""
 
 
+@dataclass(frozen=True)
+class Closing:
+    """A span in which a class may have been closed."""
+
+    kind: str
+    start: float
+    end: float
+
+
 @dataclass
 class Record:
     """Threads only append to these lists."""
@@ -293,6 +302,7 @@ class Record:
     restorations: list[Restoration] = field(default_factory=list)
     feeds: list[Feed] = field(default_factory=list)
     rooms: list[Room] = field(default_factory=list)
+    closings: list[Closing] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
     events: list[str] = field(default_factory=list)
 

@@ -12,7 +12,7 @@ from ..clerk import Clerk
 from ..crew import Crew, together
 from ..faults import NetworkFaults, Restarts
 from ..judge import transfers
-from ..record import Call, Record, Restoration, now
+from ..record import Call, Closing, Record, Restoration, now
 from ..service import RECOVERY
 from ..session import held
 from ..stage import Stage
@@ -141,6 +141,34 @@ class LedgerOfRecovery(Ledger):
         steps.recover(self, survivor, lost, "--rebuild", "--switched-off", "--unchanged")
         steps.replace(self, lost)
         self.await_handover("after the rebuild")
+
+
+class LedgerOfClosings(Ledger):
+    """Amid the faults, each class is closed and reopened twice."""
+
+    promises: ClassVar = Ledger.promises | {"A closed class grants nothing": ["CLOSED_IS_REFUSED"]}
+
+    def _do_harm(self) -> None:
+        with Crew() as faults:
+            lane = Restarts(self.lab, self.record, self.dice("restarts"), faults.stopping)
+            faults.repeat(lane.step, 0)
+            for kind in KINDS * 2:
+                start = now()
+                self._obey("close", kind)
+                claims = stock.touch(self, self.dice(f"{start}").choice(CLUSTERS), [kind, *KEYS])
+                for claim in (claim for claim in claims if claim.key.startswith(kind)):
+                    self.expect("CLOSED_IS_REFUSED", not claim.ok, claim)
+                self._obey("reopen", kind)
+                self.record.closings.append(Closing(kind, start, now()))
+                time.sleep(4)
+
+    def _obey(self, *words: str) -> None:
+        def attempt() -> str:
+            host = self.lab.any_of("usc") or self.lab.hosts[0]
+            return self.lab.refusal(host, "class", *words)
+
+        self.service.demand("CHANGE_ACCEPTED", " ".join(words), attempt, now() + 2 * RECOVERY)
+        self.record.note(" ".join(words))
 
 
 class LedgerOnS3(Ledger):

@@ -40,6 +40,8 @@ class Timed(Stage):
         self.wires.heal()
         since = now() if whole else start
         time.sleep(REST)
+        while any(began < now() - REST for _, began in list(self.open)):
+            time.sleep(0.1)
         waits: dict[str, float] = {}
         for who, began, ended in [*self.spans, *((*each, now()) for each in list(self.open))]:
             if ended > since:
@@ -187,8 +189,11 @@ class Outages(Timed):
             for client in clients:
                 for key in stock.names(client.label, 3, ["escrow"]):
                     crew.repeat(self.owner(client, key, "saves"), 0.2)
-            for key in stock.names("roamer", 4, ["inventory"]):
-                crew.repeat(partial(self._roam, clients, key), 0)
+            # No object has another owner, so those that may not wait are the control.
+            for mode in ("wait", "fail"):
+                for n, key in enumerate(stock.names(mode, 6, ["inventory"])):
+                    tour = clients[n % 3 :] + clients[: n % 3]
+                    crew.repeat(partial(self._roam, tour, key, mode), 0)
             time.sleep(RECOVERY / 2)
             for n in range(6):
                 dark = lab.of(lab.clusters[n % 3])
@@ -196,10 +201,10 @@ class Outages(Timed):
                     self.wires.harm(dark, [host for host in lab.hosts if host not in dark])
                     time.sleep(OUTAGE)
 
-    def _roam(self, clients: list[LibraryClient], key: str) -> None:
+    def _roam(self, clients: list[LibraryClient], key: str, mode: str) -> None:
         for client in clients:
-            with self.timed("moves"):
-                grant = client.activate(key, "wait", 15_000)
+            with self.timed(f"moves that {mode}"):
+                grant = client.activate(key, mode, 30_000)
             if grant.ok:
                 client.write(grant, grant.version + 1, STATE_BYTES, release=True)
             time.sleep(0.2)

@@ -112,3 +112,37 @@ class SickRacks(Sick):
                     self.service.demand("WELL_IS_TAKEN_BACK", sickness, aside, now() + RETURN)
                 time.sleep(5)
         self.service.full_service(now())
+
+
+class WarmRestarts(Sick):
+    """Each is restarted under load, and compiles its rare code ahead as `tenure host` does."""
+
+    topology = group.plain({HOME: 4}) | {
+        "java-options": ["-XX:+UnlockExperimentalVMOptions", "-XX:+AOTCompileEagerly"]
+    }
+    del topology["classes"]["escrow"]
+    promises: ClassVar = {
+        "A host that warms up costs no owner anything": [
+            "RESTART_PROCEEDS",
+            "HOST_WARMS_UP",
+            "OWNERS_KEEP_THEIR_OBJECTS",
+        ]
+    }
+
+    def play(self) -> None:
+        with (
+            LibraryClient(self.lab, self.record, HOME, "java-owner") as owner,
+            keeping(self, owner, stock.names("kept", 40, ["inventory"])),
+        ):
+            for host in self.lab.hosts:
+                self._restart(host)
+            for host in self.lab.hosts:
+                self.service.demand("HOST_WARMS_UP", str(host), partial(_cold, host), now() + 90)
+        saves = [call.end - call.start for call in self.record.calls if call.op == "write"]
+        self.record.note(f"the longest save takes {max(saves):.2f} s")
+        self.service.full_service(now())
+
+
+def _cold(host: Host) -> str:
+    since_start = host.data.with_name("host.log").read_text().rpartition("is listening")[2]
+    return "" if "is warm" in since_start else "it has not said so"

@@ -57,7 +57,11 @@ def _judge_arrivals(record: Record, fates: Fates, tally: Tally) -> None:
             tally.check("CONSUMED_LETTER_IS_GONE", not gone, *gone[:1], seen, found)
             if found.returned and origins:
                 existed = any(call.end < origins[0].start for call in done[found.other])
-                tally.check("RETURNS_ONLY_FOR_CAUSE", not existed, origins[0], found)
+                closed = any(
+                    found.other.startswith(each.kind) and origins[0].start < each.end
+                    for each in record.closings
+                )
+                tally.check("RETURNS_ONLY_FOR_CAUSE", closed or not existed, origins[0], found)
 
 
 def _leads_to(origin: Call, sent: Letter, seen: Call, found: Letter) -> bool:

@@ -93,7 +93,10 @@ def judge(record: Record) -> Tally:
         tally.check(demand.rule, not demand.failure, f"{demand.what}:", demand.failure)
     for call in record.calls:
         if call.status:
-            documented = call.outcome in STATUSES.get(call.status, [])
+            documented = call.outcome in STATUSES.get(call.status, []) or (
+                call.outcome == "INVALID"
+                and any(c.start < call.end and call.start < c.end for c in record.closings)
+            )
             tally.check("ERRORS_AS_DOCUMENTED", documented, call.status, call)
     return tally
 
