@@ -10,6 +10,7 @@ A tester, a model that wrote none of the product's code, used real hosts through
 | `client-paths`, `relapses` | A path to some hosts fails for 10 s, and again 6 s after it heals. The second time a call takes 8.2 s. Five times, in Java and the native client | The first time it takes 1.2 s | [Fixed](bugs/clients/relapse-is-left-late.md): 1.3 s at 96b99b1f |
 | `outages --tls` | After each of six outages of 4 s between clusters, saves resumed 1.6 to 3.0 s late, and moves 1.8 to 4.4 s, but for the one below | Without TLS, at 96b99b1f: saves 0.4 to 1.6 s, and moves 0.6 to 2.1 s, but for the one below | The known issue `tls-outage-resumes-late` |
 | `network` (9e494616) | A host whose own port drops large packets was set aside after 3 s, and turned calls away only after 7 s. An object went unsaved for 9.2 s, where 5 are allowed. One run | Other broken paths cost 2.2 s at most | [Narrowed, and not closed](bugs/networks/narrow-host-holds-calls.md) |
+| Record, `storm`, and then `due-restores` (9e494616) | A restore that finishes an atomic write gives a part its new state and its old due time: once in 9,509 answers, and then 30 of 72. The command's `Settlement` repeats what `Draft.applyPrepared` does, but for that field | All 18 plain writes keep theirs | Open at that commit |
 
 **Not only TLS.** In the first outage of two runs, one with TLS and one without, claims of a free object that were sent in its first half second took 18 and 14 s. They could wait 15 s for an owner, and ran into the next outage. A third run, which set such claims beside ones that may not wait, had none later than 1.9 s. So the guess that a lost request waits out the claim's patience is not shown.
 
@@ -40,6 +41,7 @@ At 80979e11, unless a commit is named.
 | Record, `large` | 29,332 calls. But 54 hosts on five cores are so slow that the large cluster met six faults, and no rack was lost. So the part `cells` was added |
 | Record, `cells --older` (fb16ce39) | 119,414 calls while 36 hosts of 0.4.1 are upgraded, with five racks and five threes of hosts unplugged. The faults ended with the last upgrade, so the move into cells met none. They now go on longer |
 | Record, `storm` and `losses` (96b99b1f) | 66,657 and 46,028 calls, with due times and states that are alike enough for patches. Times are kept through a rebuild, a put-back and a restore, none is offered early, and every one is offered in the end |
+| Record, `storm`, `losses` and `cells` (9e494616) | 55,186, 31,093 and 50,314 calls. Every rule held but the one above. The 30 hosts in cells lost two racks and two threes of hosts |
 | `busy-cuts` (96b99b1f) | Three hosts with two loops run flat out and lose power four times, and one of them the last 40 kB of two segments. No save or idle replica is lost |
 | `ledger-closings` (9e494616) | Two classes are each closed and reopened twice amid trades and restarts. A closed one grants nothing, and no letter is lost or doubled |
 | `warm-restarts` (9e494616) | Four hosts that compile ahead are restarted in turn on two cores. Each warms up, and the longest save takes 1.9 s |

@@ -22,6 +22,7 @@ from .drills.cut import Cut
 from .drills.data import Data
 from .drills.directory import DamagedDirectory, Directory, LostDirectory
 from .drills.drain import Drain
+from .drills.due_restores import DueRestores
 from .drills.erasures import Erasures
 from .drills.excluded import Excluded
 from .drills.forgotten_mints import ForgottenMints
@@ -134,6 +135,7 @@ PARTS: dict[str, type[Stage]] = {
     "busy-cuts": BusyCuts,
     "warm-restarts": WarmRestarts,
     "ledger-closings": LedgerOfClosings,
+    "due-restores": DueRestores,
     "rolled-back": RolledBack,
     "erasures": Erasures,
     "repeated-erasures": RepeatedErasures,
