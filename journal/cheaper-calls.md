@@ -81,10 +81,18 @@ With 4,000 in flight, and no shortcut, the same cycle took 232 µs and 1.3 wake-
 | HTTP, a cycle's p50 at 1 KiB, ms | 7.1; 6.1; 6.4 | 6.6; 6.5; 8.2 |
 | The same at 4 MiB | 83; 104; 82 | 90; 82; 116 |
 
-TLS, write-and-release, and states above 16 KiB on the binary protocol were not timed. **The cause is not found.** At 16 KiB the loops were under 60% busy, and the compilers took three times as long. There are two leads, neither tried.
+**The cause is not found.** At 16 KiB the loops were under 60% busy, and the compilers took three times as long. There are two leads.
 
 - **[Rests](spaced-turns.md).** Such a host uses 0.36 of its processors, so it counts as sharing them, and waits behind its own compiler could start rests. An earlier form of the rule never rested in 769 periods on a lone host with four cores.
-- **[Patches](patches.md).** The client searches each state of 4 KiB or more for a patch, and these states have none.
+- **[Patches](patches.md).** The client searches each state of 4 KiB or more for a patch, and these states have none. Below, its generator does spend 44 µs more on a cycle.
+
+These ran side by side on one host, once each and barely warm; 0.4.1 is first in each cell. Write-and-release was not timed.
+
+| | Cycles a second | The loop's µs | The generator's µs |
+|---|---|---|---|
+| 16 KiB | 6,467; 6,157 | 67; 71 | 59; 103 |
+| TLS, 1 KiB | 20,521; 20,589 | 43; 41 | 21; 22 |
+| 4 MiB | 36; 30 | 9,620; 10,900 | 11,400; 19,100 |
 
 ## Wrong guesses
 
