@@ -94,6 +94,22 @@ These ran side by side on one host, once each and barely warm; 0.4.1 is first in
 | TLS, 1 KiB | 20,521; 20,589 | 43; 41 | 21; 22 |
 | 4 MiB | 36; 30 | 9,620; 10,900 | 11,400; 19,100 |
 
+## Two later series
+
+On a quiet machine, three runs each in turn:
+
+| | 76f23d58 | e78688e4 |
+|---|---|---|
+| 1 KiB: cycles a core-second | 13,540; 13,900; 14,040 | 12,690; 13,600; 13,110 |
+| Thousand a second | 57.8; 58.0; 58.5 | 56.8; 59.5; 57.4 |
+| Activation p99, ms | 30.6; 26.8; 28.8 | 34.6; 31.4; 31.4 |
+| The loop's µs for a cycle; the compilers' | 48.2 to 49.0; 2.5 to 3.1 | 46.8 to 49.1; 3.4 to 5.7 |
+
+So the loop costs the same, and about half of the 6% is compiling, in runs of a minute.
+
+**Rests are not the cause at 16 KiB.** e78688e4 did 14,340, 13,650 and 12,800 cycles a second, at a p99 of 21 to 24 ms. With rests taken out it did 13,950, 13,680 and 13,950, at 20 to 21 ms. The other sizes were level too.
+Both are above what either build did in the series before, so its 30% did not repeat. But 76f23d58 was not in this one.
+
 ## Wrong guesses
 
 - **Longer request numbers push heads out of `RecentHeads`.** Writes and releases spend under 0.6% on reading heads from the log.

@@ -78,7 +78,7 @@ So the events came at 100,000. [Scale](../docs/scale.md) has their table.
 - **Most of the cost is fixed.** A host's shard thread took 0.12 of a core at 100,000, and 0.15 at 280,000. Of the calls at 100,000, a quarter are the saves of objects that are held throughout.
 - **The added cluster was slow for minutes.** It is not among those that stayed, so the table hides it. Its machines were 97% busy, and its p99 was 3.6 to 6 s.
 - **The live retirement took 239 s.** Eleven lists were unfinished after 20 s, and still after 90. The other two retirements ended only after the play, by 181 and 164 s.
-- **Three killed racks were the worst event.** Their clusters' hosts lost their leases again and again, for 10, 20 and 41 s, and 481,000 activations were refused. No game server lost an object by it. The script's polls of repair gave no figure. The leaders' logs have one cluster whole after 64 s, and the other two not by the play's end at 65.
+- **Three killed racks were the worst event.** Their clusters' hosts [lost their leases again and again](bugs/hosts/killed-rack-costs-leases.md), for 10, 20 and 41 s, and 481,000 activations were refused. No game server lost an object by it. The script's polls of repair gave no figure. The leaders' logs have one cluster whole after 64 s, and the other two not by the play's end at 65.
 - 70 to 130 hosts were aside at a time, of which 31 had been made sick.
 
 Against 0.4.0's [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave-way), this had ten times the data and six times the load, on 1.6 times the cores. That one refused 20% when steady, and lost 144,096 holds.

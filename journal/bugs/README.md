@@ -68,6 +68,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A restore filled the heaps, and left the group closed](backups/restore-fills-heaps.md)
 - [A restore flooded the standbys with purges, and gave up with the group closed](backups/restore-floods-standbys.md)
 - [A restore hung, with the group closed, when one host froze](backups/restore-hangs-in-write.md)
+- [A restore gave a part of an atomic write its new state and its old due time](backups/restore-keeps-old-due-time.md)
 - [A head that was found damaged only after a restore had closed the group kept it closed](backups/restore-meets-damaged-head.md)
 - [A restore that met one damaged state left the group closed for good](backups/restore-meets-damaged-record.md)
 - [A backup with losses needed every cluster to place every class](backups/restore-needs-every-cluster.md)
@@ -276,6 +277,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A healthy host is set aside for a busy spell](hosts/busy-spell-sets-aside.md)
 - [A host that was closed in a test's process reported a bug](hosts/closing-host-reports-a-bug.md)
 - [Each election gave a dead game server a whole lease again](hosts/elections-put-off-leases.md)
+- [A killed rack's complaints swamp a crowded leader](hosts/killed-rack-costs-leases.md)
 - [A large cluster that fell behind sent its voters more](hosts/large-clusters-lose-leases.md)
 - [Late answers put off a host's next renewal, until its lease ended](hosts/late-answers-end-host-leases.md)
 - [On very slow disks a new leader resigned, or none was elected](hosts/leader-deposed-on-slow-disks.md)

@@ -68,6 +68,9 @@ final class Settlement {
       var inbox = new ArrayList<>(envelope.getInboxList());
       inbox.removeIf(letter -> part.getConsumeList().contains(letter.getId()));
       envelope.clearPrepared().clearInbox().addAllInbox(inbox);
+      if (part.hasDueMs()) {
+        envelope.setDueMs(part.getDueMs());
+      }
       return new Settled(version + 1, new Wrapped(envelope.build(), part.getState()));
     }
     if (!part.getSure() && classes.contains(part.getDecider().getClassName())) {
