@@ -16,7 +16,17 @@ VERDICTS = {
     "down": r"(\S+) is down:",
     "elected": r"(\S+) leads its controller",
 }
-ROUTINE = re.compile(r"\] GC\(|asks POST /v1/catalog")
+SLOW_CALL = re.compile(
+    r"^(\d\S+) .* slow call: (\w+) of (\w+)\S* ended (\w+) after (\d+) ms, "
+    r"(\d+) of them at stage (\w+)(?:, waiting for (\S+))?",
+    re.MULTILINE,
+)
+REPAIR = re.compile(
+    r"^(\d\S+) .* - (?:(\d+) shards are short of a copy|every shard has all its copies again)",
+    re.MULTILINE,
+)
+HANDED_OVER = re.compile(r"^(\d\S+) .* - handover is finished", re.MULTILINE)
+ROUTINE = re.compile(r"\] GC\(|asks POST /v1/catalog| slow call: ")
 LINES_KEPT = 1000
 
 
@@ -37,6 +47,12 @@ def read(host: Any) -> dict[str, Any]:
             (round(_time(stamp), 1), round(float(ms)), int(heap))
             for stamp, heap, ms in PAUSE.findall(text)
         ],
+        "slow": [
+            (round(_time(stamp)), call, kind, outcome, int(ms), int(at_stage), stage, awaited)
+            for stamp, call, kind, outcome, ms, at_stage, stage, awaited in SLOW_CALL.findall(text)
+        ],
+        "short": [(_time(stamp), int(count or 0)) for stamp, count in REPAIR.findall(text)],
+        "handedOver": [_time(stamp) for stamp in HANDED_OVER.findall(text)],
         "lines": [line[:300] for line in text.splitlines() if not ROUTINE.search(line)][
             -LINES_KEPT:
         ],

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs, faults, logs, plan, start, trace
+from scale import copies, costs, faults, logs, plan, sampler, start, trace
 from scale.changes import Operator, ask, sleep_until
 from scale.plan import TENURE, Play, heir
 from scale.results import merge
@@ -26,11 +26,13 @@ class Machine:
     def __init__(self, name: str, lab: Path, out: Path) -> None:
         self.name, self.lab, self.out = name, lab, out
         self.plan = plan.read(out)
-        self.serves = name in json.loads((out / "lab.json").read_text())["machines"]
+        self.servers = json.loads((out / "lab.json").read_text())["machines"]
+        self.serves = name in self.servers
         self.drives = name in self.plan["drivers"]
         self.operates = name == next(iter(self.plan["drivers"]))
 
     def up(self) -> int:
+        sampler.start(self.name, self.lab, self.out)
         if not self.serves:
             return self._await_group() if self.drives else 0
         if not (self.lab / "hosts.json").exists():
@@ -41,7 +43,12 @@ class Machine:
             ids = map(costs.host_id, stopped)
             return max(pool.map(lambda host: self._lab("start", host), ids), default=0)
 
+    def sample(self) -> int:
+        hosts_each = len(self.plan["hosts"]) / len(self.servers)
+        return sampler.Sampler(self.lab, self.out, hosts_each).run()
+
     def down(self) -> int:
+        sampler.stop(self.out)
         if not self.serves:
             return 0
         self._save("logs", [logs.read(host) for host in self._hosts()])

@@ -23,6 +23,7 @@ def main() -> int:
     plan.add_options(step("plan", "write the topology and the workload", on_machine=False))
     step("up", "start this machine's hosts, or those of them that have stopped")
     step("down", "keep the end of each host's log, and end the hosts")
+    step("sample", "sample this machine until `down`; `up` starts this by itself")
     step("idle", "measure what this machine's hosts cost for 20 s")
     preload = step("preload", "create the objects that are missing")
     preload.add_argument("--history", action="store_true", help="by recorded calls, not by import")

@@ -5,10 +5,11 @@ import re
 import shutil
 import time
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -22,16 +23,28 @@ COUNTER = re.compile(
     re.MULTILINE,
 )
 PRIMARIES = re.compile(r"^tenure_primaries\{.* (\S+)$", re.MULTILINE)
+WAITS = re.compile(
+    r"^tenure_(activation|write|sync|signature)_seconds_(?:bucket|sum)\{(.*)\} (\S+)$", re.MULTILINE
+)
+LEVEL = re.compile(
+    r"^tenure_(lag_seconds|replicas|objects|object_bytes|disk_live_bytes|controller_leading)"
+    r"\{.* (\S+)$",
+    re.MULTILINE,
+)
+SLOW_CALL = ("endedMs", "call", "totalMs", "queuedMs", "routingMs", "stage", "stageMs", "awaited")
+SLOW_CALLS_KEPT = 10
+REFILL_SECONDS = 6
 PROFILE_SECONDS = 8
 FRAMES_KEPT = 16
 
 
 def follow(hosts: Any, folder: Path, play: Play, plan: Any) -> dict[str, Any]:
     span = range(play.time_of(0), play.time_of(play.seconds) + 1)
-    with ThreadPoolExecutor(2 * len(hosts) + 1) as pool:
+    with ThreadPoolExecutor(3 * len(hosts) + 1) as pool:
         readings = {costs.host_id(host): pool.submit(_readings, host, play) for host in hosts}
+        refills = {costs.host_id(host): pool.submit(_refill, host, play) for host in hosts}
         # Counting the shards of hundreds of hosts is work in itself.
-        polls = span[:: 1 + len(plan["hosts"]) // 1000]
+        polls = span[:: 2 * (1 + len(plan["hosts"]) // 1000)]
         shards = {
             host["cluster"]: pool.submit(_shards, host, polls)
             for host in hosts
@@ -40,6 +53,7 @@ def follow(hosts: Any, folder: Path, play: Play, plan: Any) -> dict[str, Any]:
         return {
             "seconds": [_machine(folder, second) for second in span if second > time.time() - 1],
             "hosts": {host: each.result() for host, each in readings.items()},
+            "refills": {host: each.result() for host, each in refills.items()},
             "shards": {cluster: each.result() for cluster, each in shards.items()},
         }
 
@@ -82,19 +96,23 @@ def _readings(host: Any, play: Play) -> list[dict[str, Any]]:
     """Running totals at each bound of a phase. They are empty if the host is gone or silent."""
     with ThreadPoolExecutor(4) as pool:
         readings = []
-        for second in play.phase_bounds():
+        bounds = play.phase_bounds()
+        for before, second in pairwise([bounds[0] - 1, *bounds]):
             # A second early, so that reading them is not part of what follows an event.
             sleep_until(play.time_of(second) - 1)
-            readings.append(pool.submit(read, host))
+            readings.append(pool.submit(read, host, second - before))
         return [each.result() for each in readings]
 
 
-def read(host: Any) -> dict[str, Any]:
+def read(host: Any, seconds: int) -> dict[str, Any]:
     threads: Counter[str] = Counter()
     counts: Counter[str] = Counter()
     runs: Counter[str] = Counter()
     waited: Counter[str] = Counter()
     sizes = {}
+    levels: dict[str, float] = {}
+    waits: dict[str, dict[str, float]] = defaultdict(dict)
+    slowest = []
     process = Path(f"/proc/{host['pid']}")
     with suppress(OSError, HTTPException):
         threads["process"] = costs.cpu_ticks(process)
@@ -108,13 +126,63 @@ def read(host: Any) -> dict[str, Any]:
         pages = int((process / "statm").read_text().split()[1])
         sizes["residentMiB"] = pages * os.sysconf("SC_PAGESIZE") >> 20
         sizes["descriptors"] = len(os.listdir(process / "fd"))
-        with urllib.request.urlopen(f"{host['http']}/metrics", timeout=8) as page:
-            text = page.read().decode()
+        text = _metrics(host)
         for event, other, value in COUNTER.findall(text):
             counts[event or other] += int(float(value))
         sizes["primaries"] = sum(int(float(value)) for value in PRIMARIES.findall(text))
+        levels = _levels(text)
+        for name, labels, value in WAITS.findall(text):
+            label = dict(re.findall(r'(\w+)="([^"]*)"', labels))
+            if float(value):
+                waits[label.get("kind", name)][label.get("le", "sum")] = round(float(value), 2)
+        calls = ask(f"{host['http']}/v1/top?seconds={seconds}", timeout=3).get("slowest", [])
+        slowest = [[_short(call[key]) for key in SLOW_CALL] for call in calls[:SLOW_CALLS_KEPT]]
         sizes["diskMiB"] = sum(file.stat().st_size for file in Path(host["data"]).rglob("*")) >> 20
-    return {"threads": threads, "runs": runs, "waitedMs": waited, "counts": counts, "sizes": sizes}
+    return {
+        "threads": threads,
+        "runs": runs,
+        "waitedMs": waited,
+        "counts": counts,
+        "sizes": sizes,
+        "levels": levels,
+        "waits": waits,
+        "slowest": slowest,
+    }
+
+
+def _refill(host: Any, play: Play) -> list[tuple[int, int, int]]:
+    """Its replicas and their MiB, after its cluster has lost a rack. A leader is left alone."""
+    struck = (
+        event.second
+        for event in play.events
+        if event.loses_racks() and f"{host['cluster']}/r" in event.what and not event.names(host)
+    )
+    rows = []
+    for second in range(next(struck, play.seconds + 2) - 2, play.seconds, REFILL_SECONDS):
+        if (at := play.time_of(second)) > time.time() - 1:
+            sleep_until(at)
+            with suppress(OSError, HTTPException):
+                levels = _levels(_metrics(host))
+                if levels["controller_leading"]:
+                    break
+                rows.append((at, int(levels["replicas"]), int(levels["disk_live_bytes"]) >> 20))
+    return rows
+
+
+def _metrics(host: Any) -> str:
+    with urllib.request.urlopen(f"{host['http']}/metrics", timeout=8) as page:
+        return str(page.read().decode())
+
+
+def _levels(metrics: str) -> dict[str, float]:
+    levels: dict[str, float] = defaultdict(float)
+    for name, value in LEVEL.findall(metrics):
+        levels[name] += float(value)
+    return levels
+
+
+def _short(value: Any) -> Any:
+    return round(value) if isinstance(value, float) else value
 
 
 def _shards(host: Any, span: range) -> list[dict[str, int]]:
@@ -122,7 +190,7 @@ def _shards(host: Any, span: range) -> list[dict[str, int]]:
     rows = []
     for second in (each for each in span if each > time.time() - 1):
         sleep_until(second)
-        status = ask(f"{host['http']}/v1/repair", timeout=3)
+        status = ask(f"{host['http']}/v1/repair", timeout=8)
         if classes := status.get("classes"):
             rows.append(
                 {
