@@ -21,7 +21,7 @@ A model measured a prototype at 76f23d58. Cells alone saved no packets, and turn
 **Which hosts.** `Grouper` deals hosts out like cards, by zone and rack, into as many cells as keep 95% of the cluster's capacity. That gives five hosts with five racks, four with four, and six with three or with three zones.
 Five hosts in three racks would put every shard on the one that is alone. A new host joins the smallest cell, a cell splits once it can, and one that is unfit joins another. Only the roster and its tags count, so a failure regroups nothing.
 
-**Which shards.** Each cell has a run of indexes, in proportion to its capacity. The cells are stored with the operator's orders, once every host runs 0.5.0.
+**Which shards.** Each cell has a run of indexes, in proportion to its capacity, and needs 16 shards. The cells are stored with the operator's orders, once every host runs 0.5.0. A host takes part in one move into a cell at a time.
 
 **From 30 hosts on.** Below that a host has few peers anyway, and all of them help in a repair. The number was not raced.
 

@@ -5,6 +5,19 @@ The verdicts were right: 46% of the machine's time was being stolen at the media
 
 The [restraint](verdicts-under-strain.md) could delay a verdict by 1.5 or 5 s, but bounded nothing. And a host whose thread alone was full kept all its primaries.
 
+## The rules as they stand
+
+A host's score is the time for which it has lately been slow, halved every 30 s.
+
+| A host that | Is set aside |
+|---|---|
+| Is silent for half a second, or whose rack is mostly silent or slow | At once, or after about a second where stalls are usual |
+| Is slow, or stands still for a moment | At once while the budget lasts. Otherwise once its score is 1.5 s, which doubles with each verdict beyond the budget |
+| Is slow while a third of the hosts are overloaded | Not before its score is 5 s |
+
+The budget holds three verdicts, and regains one a minute. Among 400 hosts or more each costs one. In a smaller cluster it costs less in proportion, or half of one if the host was well again within half a second.
+After a repair of over 2 s, slowness must earn its verdict for twenty times as long, up to five minutes. A host that is demoted by half or more does not relay either, and gets no new vote.
+
 ## The race of budgets
 
 Two designs proposed a hard budget. [This model](../experiments/verdict-budgets/README.md) plays the run's stolen time against the rules alone, on five seeds. Five hosts fall sick for good after 200 s.

@@ -15,10 +15,10 @@
 
 **Wrong guess.** Keeping the mark was thought to be enough for the drain. Its test still failed, which showed the copy's refusal.
 
-**Open.** A restore is still refused, with the group unchanged, if that cluster is another's heir or both of its standbys are such: the class could not be saved there. A rebuilt one is only its own heir, and no longer counts.
-It is also refused if the backup has losses. That could nearly always go through, but a lost name's tombstone belongs at its first home, and finding that out with the group closed is worse.
+**A limit.** A restore is still refused, with the group unchanged, if that cluster is another's heir or both of its standbys are such: the class could not be saved there. A rebuilt one is only its own heir, and no longer counts.
+It was also refused if the backup had losses, since a lost name's tombstone belongs at its first home. That was [fixed later](restore-needs-every-cluster.md).
 
 **Cost.** Three optional fields, and one in the command's private request. A refused `create` can make such a cluster a name's first home. If another group's backup has that name, the restore now
 closes the group before it waits for the class's rules (by reading).
 
-**Tests.** `UnopenedShardTest`: `itKeepsNoHostFromStopping`, `itHoldsNoRestoreUp`, `norFromBeingDrainedAfterABackup` and `norAfterARebuild` failed before. `norIfTheBackupHasLosses` is expected to fail.
+**Tests.** `UnopenedShardTest`: `itKeepsNoHostFromStopping`, `itHoldsNoRestoreUp`, `norFromBeingDrainedAfterABackup` and `norAfterARebuild` failed before. `norIfTheBackupHasLosses` passes since the later fix.

@@ -12,4 +12,4 @@
 
 **Cost.** A stamp for each object in a cut's pages. A tail reads the later files' ids once more after such a gap.
 
-**Open.** That comparison comes after the base is sealed, so that a damaged older file cannot stop bases. An archiver that dies during it leaves those deletions with only the gap.
+**Left, and [fixed later](gap-lacks-deletions.md).** That comparison comes after the base is sealed, so that a damaged older file cannot stop bases. An archiver that dies during it leaves those deletions with only the gap.

@@ -20,4 +20,4 @@
 **Left.** A burst's first second still admits more than can be carried, and the next two admit nothing. A load that stays far above any earlier one is felt for as before: about 6 s, from 10% to 80% of capacity.
 All figures are the model's. Nothing was timed on real hosts.
 
-**Tests.** `WorkSchedulerTest.refusalsEndSoonAfterSlowDisksHaveRecovered` and the next. `everySecondOfABurstHasGrants` is expected to fail.
+**Tests.** `WorkSchedulerTest.refusalsEndSoonAfterSlowDisksHaveRecovered` and the next. `everySecondOfABurstHasGrants` was expected to fail, and passes in 0.5.0.

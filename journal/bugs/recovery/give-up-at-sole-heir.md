@@ -17,7 +17,7 @@ which stands for forgotten ids (`Losses.isSpared`).
 | Refuse the give-up until the handover is done | The ruined record may be what holds that up |
 
 **What is left.** Past 256 records in one change, the further shards had no digests, and were [doubted whole](../storage/many-ruins-doubt-whole-shards.md) until 0.4.0.
-A retired cluster's owners cannot save in that shard if the heir was their only standby: the ruined record may have been its seal. `theRetiredClustersOwnersGoOnSaving` is expected to fail.
+A retired cluster's owners cannot save in that shard if the heir was their only standby: the ruined record may have been its seal. That was [fixed later](give-up-stops-last-saves.md).
 
 **Cost.** About 40 bytes of configuration for each record that is given up. Three optional fields.
 

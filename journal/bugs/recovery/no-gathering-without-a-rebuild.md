@@ -22,7 +22,7 @@ and the rebuild has no lost host to doubt. `status` and the dry run of `give-up`
 
 **Cost.** An operator must ask. Every session of the cluster ends, an era is used, and its sound shards wait with the rest.
 A real `give-up` does not insist that gathering was tried.
-The cluster also abstains until it has asked the others for its last vote, as after any rebuild. If one of three goes dark in those seconds, the third has no standing either (`gatheringAsAnotherClusterGoesDark…`, expected to fail).
+The cluster also abstains until it has asked the others for its last vote, as after any rebuild. If one of three goes dark in those seconds, the third has no standing either, which was [fixed later](gather-needs-both-others.md).
 A working controller seemed to have forgotten no vote, and so not to need that. But `--gather` is also the step after every disk was put back unnoticed, and that controller works too.
 
 **Tests.** `SplitOverARackTest.theRackHasEveryWriteEvenIf…`, `alsoInAGroupOfOne` and `gathering…`. In one run on ten real hosts, 8 lost shards came back with all 32 objects.

@@ -40,9 +40,9 @@ would have lost `survive: cluster` objects that the survivor had.
 lease, nor until the rules can be met again, nor while a cluster that the object may have left for is dark. Each object is surveyed once. One era.
 New optional fields, and a new state machine that needs 0.3.1 on the survivors.
 
-**Still open.** A write that is cut short as the rack leaves commits on the other two, and a grant may show it. A rebuild undoes it.
+**Left, and [fixed later](../commands/unknown-write-shown-short.md).** A write that is cut short as the rack leaves commits on the other two, and a grant may show it. A rebuild undoes it.
 Dropping such a write needs a primary that knows it was never acknowledged, which a new one does not; securing every grant would stop
-activations while a rack is down. `RebuildTest.aStateThatAGrantShowedStays` is expected to fail, and the seeds leave such objects out.
+activations while a rack is down. `RebuildTest.aStateThatAGrantShowedStays` was expected to fail, and the seeds left such objects out.
 
 **Tests.** `RebuildTest`, with planted bugs for its rules. The `disaster` seeds keep the survivors away first, after kills, pauses and cuts. Of 230 such seeds none fails; with the heir
 believing what it finds, one of 30 gives an epoch twice.
