@@ -35,7 +35,7 @@ public interface Store {
         ErrorCode.UNAVAILABLE,
         "This host's copy of the record is damaged, and is being rebuilt. Try again. If that lasts, no"
             + " replica has it: see `tenure config give-up --dry-run`, and \"A record damaged on every"
-            + " replica\" in the runbooks.",
+            + " replica\" in docs/recovery.md.",
         200);
   }
 
