@@ -439,6 +439,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Takes past a session's limit waited, and were not refused](ownership/takes-past-the-limit-wait.md)
 - [A `take` that was timed out with `completeOnTimeout` still evicted the owner](ownership/timed-out-take-evicts.md)
 - [A claim that was refused for want of a standby took its object out of service](ownership/trapped-by-refused-claim.md)
+- [An update at an heir repeated the epoch of a dark cluster's grant](ownership/update-repeats-epoch.md)
 - [Setting the wall clock ahead made two owners, where the uptime follows it](ownership/uptime-follows-wall-clock.md)
 - [A wait was thrown out of the line by its own earlier copy](ownership/wait-ended-by-own-copy.md)
 - [`config retire --wait` exited 0 in the middle of a handover](ownership/wait-ends-at-a-failover.md)

@@ -54,6 +54,15 @@ public record Ownership(
         : new Ownership(generation + 1, 1, version, claimant, number, true, creates);
   }
 
+  /**
+   * A grant to no session, a write and a release. It never takes a generation's first grant, which
+   * a retired holder may have {@linkplain SeatRecord#isStillCarried given} unknown to its heir.
+   */
+  public Ownership updated() {
+    Ownership next = grantedTo(0, 0, false);
+    return next.grant == 1 ? next.updated() : next.written(version + 1, true);
+  }
+
   public Ownership written(long next, boolean release) {
     return new Ownership(generation, grant, next, session, request, !release, created);
   }

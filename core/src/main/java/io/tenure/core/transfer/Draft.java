@@ -90,7 +90,7 @@ final class Draft {
   /** Makes the next version under an epoch of its own, which no session has. */
   void update(ByteString next, String writer, String principal) {
     state = next;
-    Ownership.of(head).grantedTo(0, 0, false).written(version() + 1, true).applyTo(head);
+    Ownership.of(head).updated().applyTo(head);
     envelope.clearLastWrite().clearAtomicEpoch();
     updater = new Updater(writer, principal);
   }
