@@ -19,4 +19,6 @@
 
 **Cost.** One number of a generation's 16 million.
 
+**The recorder.** Both seeds still failed after the fix. The history never had the epoch that an update was answered with, but its tag's plus one. It now foretells the skipped number too, and fails the run if an answer differs from what it foretold. Both seeds then pass.
+
 **Tests.** `UncopiedArrivalTest.anUpdateAtAnHeir…` got the same epoch twice before the fix, for a name and a minted id, with no disaster. `itIsNotGrantedAgain…` holds the bound of one grant.

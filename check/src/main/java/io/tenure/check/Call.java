@@ -67,7 +67,7 @@ public record Call(
     /** A read with no hold, and so with no epoch. */
     @JsonProperty("look")
     LOOK,
-    /** A write with no owner. Its epoch and version are one above its tag's. */
+    /** A write with no owner. It has an epoch of its own, and the version after its tag's. */
     @JsonProperty("update")
     UPDATE,
     @JsonProperty("release")

@@ -5,6 +5,7 @@ import io.tenure.check.Call;
 import io.tenure.check.Call.Op;
 import io.tenure.client.Loss;
 import io.tenure.client.Observer;
+import io.tenure.core.record.Epochs;
 import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Contents;
@@ -17,6 +18,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 import io.tenure.protocol.wire.Update;
+import io.tenure.protocol.wire.Updated;
 import io.tenure.protocol.wire.Write;
 import java.util.HashMap;
 import java.util.Map;
@@ -159,7 +161,7 @@ public final class Recorder implements Observer {
         Update asked = request.getUpdate();
         Tag seen = Tag.parse(asked.getTag()).orElse(new Tag(0, 0, 0));
         yield begin(Op.UPDATE, asked.getOf().getClassName(), asked.getOf().getId(), 0)
-            .under(seen.epoch() + 1)
+            .under(epochAfter(seen))
             .with(seen.version() + 1, digest(asked.getState()));
       }
       case RELEASE -> begin(Op.RELEASE, request.getRelease());
@@ -179,6 +181,19 @@ public final class Recorder implements Observer {
     };
   }
 
+  /** An update takes the next epoch, unless that is a generation's first. */
+  private static long epochAfter(Tag seen) {
+    return seen.epoch() + ((seen.epoch() & Epochs.LAST_GRANT) == 0 ? 2 : 1);
+  }
+
+  /** The history must foretell these, for an update that is never answered. */
+  private static void requireAsForetold(Call update, Updated answer) {
+    Tag made = Tag.parse(answer.getTag()).orElseThrow();
+    if (made.epoch() != update.epoch() || made.version() != update.version()) {
+      throw new IllegalStateException("%s made %s".formatted(update, made));
+    }
+  }
+
   private void settle(Call call, Response verdict) {
     long now = now();
     Call shown = call;
@@ -192,6 +207,8 @@ public final class Recorder implements Observer {
     } else if (verdict.hasContents()) {
       Contents contents = verdict.getContents();
       shown = call.with(contents.getVersion(), digest(contents.getState()));
+    } else if (verdict.hasUpdated()) {
+      requireAsForetold(call, verdict.getUpdated());
     }
     history.accept(
         shown.ended(now, verdict.hasFailure() ? verdict.getFailure().getCode().name() : Call.OK));
