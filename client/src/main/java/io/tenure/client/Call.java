@@ -115,8 +115,7 @@ abstract class Call {
   final void attempt() {
     // A host could not tell whether a patch repeats what it has.
     boolean first = kind == Request.CallCase.CALL_NOT_SET && !unsure;
-    Request.Builder request =
-        first && session.hasCallsOf05() ? Patches.shrink(request(), base()) : request();
+    Request.Builder request = first && session.hasCallsOf05() ? shrunk(request()) : request();
     kind = request.getCallCase();
     request.setUnsure(urgency() == Urgency.UNSURE_WRITE);
     request.setRoutesPosition(context.router().position());
@@ -138,6 +137,17 @@ abstract class Call {
       return;
     }
     link.send(request, Math.min(link.attemptNanos(), deadline() - attempt.sentAt), attempt);
+  }
+
+  private Request.Builder shrunk(Request.Builder whole) {
+    if (base().size() < Patches.LEAST_STATE_BYTES
+        || Patches.writeIn(whole).getState().size() < Patches.LEAST_STATE_BYTES
+        || !session.patchTries(name.className()).isWorthOne()) {
+      return whole;
+    }
+    Request.Builder small = Patches.shrink(whole, base());
+    session.patchTries(name.className()).tried(Patches.isIn(small));
+    return small;
   }
 
   final boolean worthRepeating(long delayNanos) {

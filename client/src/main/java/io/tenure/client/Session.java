@@ -1,12 +1,14 @@
 package io.tenure.client;
 
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.PatchTries;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ final class Session {
    */
   private static final long FIRST_REQUEST_BOUND = 1L << 52;
 
+  private final Map<String, PatchTries> patchTries = new HashMap<>();
   private final Context context;
   private final long id;
   private final String mintPrefix;
@@ -81,6 +84,10 @@ final class Session {
 
   boolean hasTransfers() {
     return apiLevel >= Requests.TRANSFERS_LEVEL;
+  }
+
+  PatchTries patchTries(String className) {
+    return patchTries.computeIfAbsent(className, name -> new PatchTries());
   }
 
   boolean hasCallsOf05() {

@@ -9,6 +9,7 @@ import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.StandbyCopy;
 import io.tenure.core.work.Permit;
+import io.tenure.protocol.PatchTries;
 import io.tenure.protocol.Patches;
 import io.tenure.protocol.wire.Patch;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,7 @@ final class CopyPatches {
   /** It bounds the search, for which the shard loop waits. */
   private static final int MOST_BYTES = 64 << 10;
 
-  /** A try reads the old body. So after a few in vain, a shard tries only one save in so many. */
-  private static final int TRIES_IN_VAIN = 4;
-
-  private static final int RARELY = 16;
-
-  private int savesSincePatch;
+  private final PatchTries tries = new PatchTries();
 
   /** Before the change commits. Null if the body is to go whole. */
   @Nullable Patch make(SeatRecord record, Head next, ByteString body) {
@@ -33,12 +29,12 @@ final class CopyPatches {
         || record.bodyBytes() < Patches.LEAST_STATE_BYTES
         || !follows(record.head(), next)
         || !record.configView().groupRuns(Release.V0_5)
-        || (++savesSincePatch > TRIES_IN_VAIN && savesSincePatch % RARELY != 0)) {
+        || !tries.isWorthOne()) {
       return null;
     }
     ByteString base = stored(record.served(), record.keyBytes());
     Patch patch = Patches.between(base, body, MOST_BYTES).orElse(null);
-    savesSincePatch = patch != null ? 0 : Math.min(savesSincePatch, RARELY);
+    tries.tried(patch != null);
     return patch;
   }
 
