@@ -84,3 +84,10 @@ So the events came at 100,000. [Scale](../docs/scale.md) has their table.
 Against 0.4.0's [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave-way), this had ten times the data and six times the load, on 1.6 times the cores. That one refused 20% when steady, and lost 144,096 holds.
 
 **The dense run was not made.** This one leaves a larger question, and the budget allowed one.
+
+## The largest cluster again
+
+| Question | Why one machine cannot answer it | Size |
+|---|---|---|
+| Do [bounded complaints](bugs/hosts/killed-rack-costs-leases.md) end the outage after a killed rack? The build without them runs on the same machines | The cause is inferred from a model whose costs were chosen. 32 cores hold half that cluster, with no tunnel | 448 hosts on 32 machines of eight cores |
+| What share of 60,000 activations a second do those hosts hold, when the generators are not the limit? | Likewise | The same, with twelve generators of four cores |

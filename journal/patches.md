@@ -70,8 +70,15 @@ a cold generator. The cause is not traced. Alone, on a busy core, giving up on s
 batches of 10,000, and 12 to 18 µs after that, all on the client's one thread. That could be much of it, if that thread was the limit.
 So **the goal of 5% is not shown for middling states at a high rate.**
 
-[`rare-tries.patch`](../experiments/unfinished/rare-tries.patch) gives the Java client the home's back-off, for each class. It has
-not been tested or timed, and the native client lacks it.
+So the Java client has the home's back-off too, for each class. The native client does not. `bench/run --quick --only states` ran three times in turn, before and after that change alone:
+
+| Unlike states | Cycles a second before | After | The generator's cores before | After |
+|---|---|---|---|---|
+| 16 KiB | 11,220; 13,990; 14,330 | 11,740; 15,110; 12,200 | 1.22; 1.29; 1.35 | 1.11; 1.10; 1.07 |
+| 256 KiB | 595; 750; 670 | 816; 813; 660 | 0.82; 0.81; 0.78 | 0.67; 0.69; 0.66 |
+
+The client's CPU falls by about 15%. The rate's change is within the noise, so the client's thread was not the limit, and the 8,800 did not come again.
+The price is the home's: in a class whose states are mostly unlike, the few alike ones mostly go whole.
 
 ## What else it changed
 
