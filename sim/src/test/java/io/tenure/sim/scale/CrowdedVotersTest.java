@@ -8,10 +8,12 @@ import io.tenure.core.Node;
 import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.wire.CountersignRequest;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -67,6 +69,53 @@ class CrowdedVotersTest {
 
     assertThat(world.probe("host_inactive")).isZero();
     assertThat(signatureTakes(plainHost())).isLessThan(ofMillis(100));
+  }
+
+  /** Each host repeated its complaints until the leader had got to them, which so took longer. */
+  @Test
+  void aKilledRackCostsASlowLeaderNeitherItsOfficeNorALease() {
+    cluster.run(HOSTS, 4 * HOSTS, HOSTS, 20);
+    leader().chargeControl(ofMillis(1));
+    world.runFor(ofSeconds(2));
+    SimGroup group = cluster.group();
+
+    group.hosts().stream()
+        .filter(host -> group.tags(host).containsValue("r2"))
+        .forEach(Machine::kill);
+    world.runFor(ofSeconds(8));
+
+    assertThat(world.probe("controller_elected")).isOne();
+    assertThat(world.probe("host_inactive")).isZero();
+  }
+
+  @Test
+  void aKilledVoterLeavesSignaturesToTheOtherFollowers() {
+    cluster.run(HOSTS, HOSTS, HOSTS, 20);
+    SimGroup group = cluster.group();
+    Machine<Node> leader = leader();
+    List<String> voters = leader.get().roster().voters();
+    List<Machine<Node>> followers =
+        group.hosts().stream()
+            .filter(host -> voters.contains(host.name()) && !host.equals(leader))
+            .toList();
+    followers.forEach(host -> host.sendLate(ofMillis(3)));
+    world.runFor(ofSeconds(1));
+    followers.getFirst().kill();
+    world.runFor(ofMillis(200));
+
+    var asked = new ArrayList<Machine<?>>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof CountersignRequest) {
+                asked.add(flight.to());
+              }
+            });
+    world.runFor(ofMillis(500));
+
+    assertThat(Collections.frequency(asked, leader))
+        .isLessThan(Collections.frequency(asked, followers.getLast()) / 10);
   }
 
   @Test

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
  * sessions=N   opens so many more
  * wary         brings every disk near its bound
  * kill=NAME    cuts the power of a rack or a host
+ * crash=NAME   kills the processes of a rack or a host, so that their ports refuse
+ * slow=N       the voters' control threads take N times the CPU time that they really take
  * start        starts the dead again
  * stall=MS     stalls the leader's control thread
  * status       asks the leader for its tally
@@ -82,16 +84,23 @@ public final class LargeCluster {
       case "noise" -> addNoise(value.split("/", 2));
       case "sessions" -> load.openSessions(Integer.parseInt(value));
       case "wary" -> group.hosts().forEach(host -> host.disk().fillUntilFree(1_110L << 20));
-      case "kill" ->
-          group.hosts().stream()
-              .filter(host -> group.tags(host).containsValue(value) || host.name().equals(value))
-              .forEach(Machine::powerOff);
+      case "kill" -> named(value).forEach(Machine::powerOff);
+      case "crash" -> named(value).forEach(Machine::kill);
+      case "slow" ->
+          leader().get().roster().voters().stream()
+              .flatMap(this::named)
+              .forEach(host -> host.chargeComputing(Double.parseDouble(value)));
       case "start" -> group.hosts().forEach(Machine::start);
       case "stall" -> world.after(ofMillis(Long.parseLong(value)), leader().stall(Side.CONTROL));
       case "status" -> world.after(ofMillis(1), this::askForStatus);
       case "layout" -> printLayout();
       default -> throw new IllegalArgumentException(step + " is no step; see LargeCluster.java");
     }
+  }
+
+  private Stream<Machine<Node>> named(String name) {
+    return group.hosts().stream()
+        .filter(host -> group.tags(host).containsValue(name) || host.name().equals(name));
   }
 
   private Machine<Node> leader() {

@@ -1,15 +1,20 @@
 package io.tenure.core.shard.health;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.RelayGroups;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.Backlog;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.Verdict;
+import io.tenure.core.work.Timings;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,14 @@ public final class Complainant {
   private final HostHealth health;
   private long overloadedUntilNanos;
 
+  /** The leader's answer to one of the latest complaints, and when that was made. */
+  private Async<?> receipt = Async.DONE;
+
+  private long receiptAskedNanos;
+
+  /** What has come up since, and goes in one message after that answer. */
+  private final PeerComplaint.Builder gathered = PeerComplaint.newBuilder();
+
   public Complainant(
       Ports ports, Messenger messenger, Controller controller, Roster roster, HostHealth health) {
     this.ports = ports;
@@ -31,7 +44,12 @@ public final class Complainant {
     this.health = health;
     messenger.onDisconnect(new Backlog<>(ports.scheduler(), this::reportBroken)::add);
     overloadedUntilNanos = ports.scheduler().nowNanos();
-    controller.onLeadership(this::tellOfOverload);
+    controller.onLeadership(
+        () -> {
+          receipt = Async.DONE;
+          tellGathered();
+          tellOfOverload();
+        });
   }
 
   /** Has this process's shards moved to other hosts. It cannot be taken back. */
@@ -78,7 +96,7 @@ public final class Complainant {
     if (leader == null) {
       return;
     }
-    messenger.send(leader, complaint);
+    tell(leader, complaint);
     if (complaint.getLateList().stream().anyMatch(late -> leader.equals(address(late.getHost())))) {
       for (String voter : roster.voters()) {
         Address other = address(voter);
@@ -86,6 +104,45 @@ public final class Complainant {
           messenger.send(other, complaint);
         }
       }
+    }
+  }
+
+  /**
+   * A complaint is repeated for as long as it holds, and so for longer if the leader is behind. A
+   * large cluster's would keep it from catching up, so there each waits for the answer to the last.
+   * Word of a slow answer cannot wait, since the judge goes by when it comes.
+   */
+  private void tell(Address leader, PeerComplaint complaint) {
+    long now = ports.scheduler().nowNanos();
+    if (!RelayGroups.areNeeded(controller) || !controller.clusterRuns(Release.V0_5)) {
+      messenger.send(leader, complaint);
+    } else if (receipt.isDone()) {
+      receiptAskedNanos = now;
+      receipt =
+          messenger.call(leader, complaint, PeerComplaint.class, Timings.LEADER_TIMEOUT_NANOS);
+      receipt.always(this::tellGathered);
+    } else if (complaint.getSlowNanos() == 0) {
+      gathered.mergeFrom(complaint);
+    } else if (now - receiptAskedNanos < Lateness.TICK_NANOS) {
+      messenger.send(leader, complaint);
+    }
+  }
+
+  private void tellGathered() {
+    PeerComplaint all = gathered.build();
+    gathered.clear();
+    Address leader = controller.leader();
+    if (leader != null && all.getSerializedSize() > 0) {
+      tell(
+          leader,
+          all.toBuilder()
+              .clearLate()
+              .addAllLate(new LinkedHashSet<>(all.getLateList()))
+              .clearStuck()
+              .addAllStuck(new LinkedHashSet<>(all.getStuckList()))
+              .clearReset()
+              .addAllReset(new LinkedHashSet<>(all.getResetList()))
+              .build());
     }
   }
 

@@ -11,6 +11,7 @@ import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Lane;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostHealth;
 import io.tenure.core.shard.ShardMap;
@@ -100,7 +101,13 @@ public final class Judge {
     new Probation(ports, controller, quarantine, verdicts, budget, prober).listen();
     new Abdication(ports, controller, roster, quarantine, verdicts).listen();
     quarantine.onChange(() -> peers.avoid(verdicts.unfit()));
-    messenger.on(PeerComplaint.class, Messenger.Scope.CLUSTER, this::hear);
+    messenger.serve(
+        PeerComplaint.class,
+        Messenger.Scope.CLUSTER,
+        (witness, complaint) -> {
+          hear(witness, complaint);
+          return Async.of(PeerComplaint.getDefaultInstance());
+        });
     controller.onLeadership(
         () -> {
           if (controller.leading()) {
@@ -117,6 +124,7 @@ public final class Judge {
   }
 
   private void hear(Peer witness, PeerComplaint complaint) {
+    ports.probe().count("shard_complaint_heard");
     if (complaint.getStopping()) {
       quarantine.setAside(witness, finding(Verdict.Kind.STOPPING, "it is stopping"));
     }

@@ -1,6 +1,8 @@
 package io.tenure.core.shard.terms;
 
 import io.tenure.core.controller.Controller;
+import io.tenure.core.controller.Paced;
+import io.tenure.core.controller.RelayGroups;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -50,6 +52,9 @@ public final class TermIssuer implements Succession.Hosts {
   /** The other hosts hear of new terms only when this thread's turn ends. */
   private static final int SHARDS_AT_A_TIME = 128;
 
+  /** In a large cluster, the rest after a pass over the map: some ten times what the pass takes. */
+  private static final long REST_NANOS_PER_SHARD = 8_000;
+
   private record Standing(Roster.Host host, boolean usable) {}
 
   private final Ports ports;
@@ -60,7 +65,8 @@ public final class TermIssuer implements Succession.Hosts {
   private final Receipts receipts;
   private final Canvass canvass;
   private final Backlog<ShardId> backlog;
-  private final Backlog<String> changedHosts;
+  private final Paced passes;
+  private final Set<String> changedHosts = new HashSet<>();
   private final Set<ShardId> awaitingReceipts = new TreeSet<>();
   private final Set<ShardId> committing = new HashSet<>();
   private final Map<String, Async<Done>> substituteWaits = new HashMap<>();
@@ -81,7 +87,7 @@ public final class TermIssuer implements Succession.Hosts {
     this.map = map;
     this.health = health;
     backlog = new Backlog<>(ports.scheduler(), SHARDS_AT_A_TIME, this::review);
-    changedHosts = new Backlog<>(ports.scheduler(), this::reviewShardsOf);
+    passes = new Paced(ports.scheduler(), this::reviewShardsOfChangedHosts);
     canvass = new Canvass(ports.scheduler(), messenger, controller, backlog::add);
   }
 
@@ -129,12 +135,19 @@ public final class TermIssuer implements Succession.Hosts {
     changed.addAll(reviewed.keySet());
     changed.removeIf(name -> Objects.equals(now.get(name), reviewed.get(name)));
     reviewed = now;
-    changedHosts.addAll(changed);
+    changed.forEach(this::reviewShardsOf);
   }
 
-  /** It reads the whole map, so a rack's hosts are gathered for one pass. */
-  private void reviewShardsOf(List<String> names) {
-    var hosts = new HashSet<>(names);
+  private void reviewShardsOf(String host) {
+    changedHosts.add(host);
+    passes.request();
+  }
+
+  /** It reads the whole map, so a rack's hosts share a few passes, even if they go one by one. */
+  private void reviewShardsOfChangedHosts() {
+    var hosts = new HashSet<>(changedHosts);
+    changedHosts.clear();
+    passes.rest(RelayGroups.areNeeded(controller) ? REST_NANOS_PER_SHARD * map.states().size() : 0);
     for (ShardState state : map.states()) {
       // Any host's disk may matter to a shard that is recovering, or has no complete member.
       if (state.getRecovering()
@@ -276,7 +289,7 @@ public final class TermIssuer implements Succession.Hosts {
 
   private Async<Done> startWait(String host) {
     var wait = new Async<Done>();
-    wait.always(() -> changedHosts.add(host));
+    wait.always(() -> reviewShardsOf(host));
     countDown(wait, SUBSTITUTE_WAIT_TICKS * WHOLE_TICK);
     return wait;
   }
