@@ -1,6 +1,6 @@
 # A killed rack's complaints swamp a crowded leader
 
-**Open.** [A patch](../../../experiments/unfinished/killed-rack.patch) mends it in the simulator, and has not run on real hosts. No answer was wrong.
+**Mended in the simulator.** The changes have not run on real hosts. No answer was wrong.
 
 ## How it showed
 
