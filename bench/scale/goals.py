@@ -5,6 +5,7 @@ import statistics
 from collections import Counter
 from collections.abc import Sequence
 
+from scale import repair
 from scale.phases import figure
 from scale.plan import THRESHOLD_MIB, Event
 from scale.results import Phase, Results
@@ -83,19 +84,14 @@ def _change(results: Results, phase: Phase, event: Event, steady: Phase) -> None
     row("times that it was refused", len(seen.get("refusals", [])), 0)
     row("the operator was answered, s", seen["answeredS"])
     version = str(seen["version"])
-    faults = {
-        e.what: e.kind
-        for e in results.events
-        if e.second <= event.second and e.kind in ("freeze", "cut", "heal")
-    }
-    apart = {who for what, kind in faults.items() if kind != "heal" for who in what.split(",")}
+    apart = results.apart(event)
     had = {log["id"]: log["had"][version] for log in results.logs if version in log["had"]}
     first = min(had.values(), default=math.nan)
     reached = [at for host, at in had.items() if host.partition("/")[0] not in apart]
     row(f"from the first host to all {len(reached)} in reach, s", _most(reached) - first, 1)
     row("  to half of them", _median(reached) - first)
     row("  to 99%", sorted(reached or [math.nan])[len(reached) * 99 // 100] - first)
-    mixed = "cut" in faults.values()
+    mixed = "cut" in apart.values()
     if mixed:
         row("views were mixed for, s", _most(list(had.values())) - first, least=MIXED_SECONDS)
     usual = _usual(results, steady, phase)
@@ -144,18 +140,12 @@ def _loss(results: Results, phase: Phase, event: Event, alone: bool) -> None:
     row("longest local activation, ms", activation)
     row("longest write, ms", write, 1000)
     shards = results.shards(range(start, results.phases[-1].span.stop), struck)
-    early = (told for told in shards if told["at"] in span)
-    peak = max(early, key=lambda told: told["short"], default=Counter[str]())
-    row("shards short of a copy, at worst", peak["short"] if shards else math.nan)
+    repairs = repair.after(results, event)
+    row("shards short of a copy, at worst", sum(each.peak() for each in repairs))
     row("shards with one copy, at worst", _most([told["lone"] for told in shards]))
-
-    def until(share: float) -> float:
-        after = (told for told in shards if told["at"] >= peak["at"])
-        mended = (told["at"] - start for told in after if told["short"] <= share * told["shards"])
-        return next(mended, math.inf) if peak["short"] else math.nan
-
-    row("under 1% are short, s", until(0.01))
-    row("every shard is whole again, s", until(0), 60)
+    for name, share in (("90% of those that it left short are whole, s", 0.9), ("  all", 1)):
+        row(name, repair.longest([each.mended(share) for each in repairs]))
+    row("every shard is whole again, s", repair.longest([each.until(0) for each in repairs]), 60)
 
 
 def _launch(results: Results, phase: Phase, steady: Phase) -> None:

@@ -9,11 +9,13 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from scale import copies, costs, faults, logs, plan, sampler, start, trace
+from scale import copies, costs, faults, logs, plan, sampler, start, trace, waits
 from scale.changes import Operator, ask, sleep_until
 from scale.plan import TENURE, Play, heir
 from scale.results import merge
@@ -95,9 +97,9 @@ class Machine:
         if not packed.exists():
             return None
         with tempfile.TemporaryDirectory() as scratch:
-            waits = Path(scratch, "waits")
-            waits.write_bytes(lzma.decompress(packed.read_bytes()))
-            series = merge([waits], ())["series"]
+            saved = Path(scratch, "waits")
+            saved.write_bytes(waits.unpack(packed.read_bytes()))
+            series = merge([saved], ())["series"]
         workload = json.loads((self.out / f"{ramp}.workload.json").read_text())
         return start.held(workload, series, p99_ms)
 
@@ -174,7 +176,7 @@ class Machine:
         saved = self.out / f"{play.name}.waits"
         options = ["--skip-preload", "--start-at", start, "--save", str(saved)]
         status = self._load(play.name, keys, options, history=True)
-        _compress(saved)
+        _compress(saved, waits.pack)
         return status
 
     def _load(self, name: str, keys: dict[str, Any], options: list[str], history: bool) -> int:
@@ -191,7 +193,7 @@ class Machine:
         if history:
             command += ["--history", str(calls), "--sample", str(self.plan["sample"])]
         status = self._run(name, command)
-        _compress(calls)
+        _compress(calls, partial(lzma.compress, preset=2))
         return status
 
     def _run(self, step: str, command: list[str]) -> int:
@@ -251,7 +253,7 @@ def _is_open(host: str) -> bool:
     return len(shards) > 1 and status["unavailableShards"] <= sum(shards) // 100
 
 
-def _compress(file: Path) -> None:
+def _compress(file: Path, pack: Callable[[bytes], bytes]) -> None:
     if file.exists():
-        Path(f"{file}.xz").write_bytes(lzma.compress(file.read_bytes(), preset=2))
+        Path(f"{file}.xz").write_bytes(pack(file.read_bytes()))
         file.unlink()

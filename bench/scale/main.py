@@ -68,6 +68,7 @@ def main() -> int:
     summary = step("report", "sum up the machines' folders, gathered in --out", on_machine=False)
     summary.add_argument("name")
     summary.add_argument("--detail", action="store_true", help="each cluster in each phase")
+    summary.add_argument("--time", action="store_true", help="only where the time went")
     summary.add_argument("--without", nargs="+", default=[], metavar="DRIVER", help="its waits")
     summary.add_argument("--plot", type=Path, help="an image to draw; needs matplotlib")
     step("copies", "hold the histories against a scan", on_machine=False).add_argument(

@@ -16,12 +16,17 @@ from scale.costs import host_id
 from scale.phases import figure, spread
 from scale.plan import TENURE
 from scale.results import Results, gather, merge
+from scale.timing import report as timing
 from suite import profiler
 
 LISTED = 8
 
 
 def show(args: argparse.Namespace) -> int:
+    if args.time:
+        with tempfile.TemporaryDirectory() as scratch:
+            timing.show(Results(args.out, args.name, Path(scratch), args.without))
+        return 0
     for step in ("up", "preload", args.name, "read-back"):
         _step(args.out, step)
     _idle(args.out)

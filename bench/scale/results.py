@@ -4,13 +4,13 @@ import json
 import lzma
 import subprocess
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from scale import plan
+from scale import plan, waits
 from scale.plan import TENURE, Event
 
 
@@ -42,22 +42,27 @@ class Results:
         self.plan = plan.read(out / operator)
         self.traces = gather(out, f"{name}.trace")
         self.logs = [log for trace in self.traces.values() for log in trace["logs"]]
-        self.waits = {m: f for m, f in self.unpack(f"{name}.waits") if m not in without}
+        ended = {log["id"]: log for logs in gather(out, "logs").values() for log in logs}
+        self.last_logs = [ended.get(log["id"], log) for log in self.logs]
+        saved = self.unpack(f"{name}.waits", waits.unpack)
+        self.waits = {driver: file for driver, file in saved if driver not in without}
         self.events = [Event(e["second"], e["kind"], e["what"]) for e in self.run["events"]]
         self.clusters = tuple(self.plan["http"])
         bounds = sorted({0, *(event.second for event in self.events), self.run["seconds"]})
         self.phases = [self._phase(number, *each) for number, each in enumerate(pairwise(bounds))]
         self._merged: dict[tuple[str, ...], Any] = {}
         # Fifty drivers' files are slow to read, so that is done once.
-        self._sum = scratch / "sum"
-        self.everyone = merge(self.waits.values(), (), "--save", str(self._sum))
+        self.sum = scratch / "sum"
+        self.everyone = merge(self.waits.values(), (), "--save", str(self.sum))
         self.prefetch({phase.stayed for phase in self.phases})
 
-    def unpack(self, pattern: str) -> list[tuple[str, Path]]:
+    def unpack(
+        self, pattern: str, read: Callable[[bytes], bytes] = lzma.decompress
+    ) -> list[tuple[str, Path]]:
         files = []
         for packed in sorted(self.out.glob(f"*/{pattern}.xz")):
             file = self.scratch / f"{packed.parent.name}-{packed.stem}"
-            file.write_bytes(lzma.decompress(packed.read_bytes()))
+            file.write_bytes(read(packed.read_bytes()))
             files.append((packed.parent.name, file))
         return files
 
@@ -68,7 +73,7 @@ class Results:
     def series(self, clusters: tuple[str, ...]) -> Any:
         if clusters not in self._merged:
             driven = tuple(each for each in clusters if each in self.everyone["clusters"])
-            self._merged[clusters] = merge([self._sum], driven)["series"] if driven else []
+            self._merged[clusters] = merge([self.sum], driven)["series"] if driven else []
         return self._merged[clusters]
 
     def values(self, key: str, span: range, clusters: tuple[str, ...]) -> list[float]:
@@ -89,6 +94,15 @@ class Results:
             sums.append(sum((Counter(rows[at]) for rows in told.values()), Counter[str]()))
             sums[-1]["at"] = at
         return sums
+
+    def apart(self, event: Event) -> dict[str, str]:
+        """Who is frozen or cut off by then, and which."""
+        faults = {
+            e.what: e.kind
+            for e in self.events
+            if e.second <= event.second and e.kind in ("freeze", "cut", "heal")
+        }
+        return {who: k for what, k in faults.items() if k != "heal" for who in what.split(",")}
 
     def verdicts(self, span: range) -> Counter[str]:
         return Counter(k for log in self.logs for at, k, _ in log["verdicts"] if int(at) in span)

@@ -6,6 +6,7 @@ machine that is cut short loses only its last block.
 
 import json
 import lzma
+import math
 from bisect import bisect_left
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -42,6 +43,11 @@ class Samples:
     def growth(self, key: str, start: float, end: float) -> float:
         """Of a running total, which is taken to grow evenly between samples."""
         return max(0, self._at(key, end) - self._at(key, start)) if key in self.columns else 0
+
+    def reaches(self, key: str, start: float, growth: float) -> float:
+        """The first sample at which a running total had grown so much."""
+        later = self.times[bisect_left(self.times, start) :]
+        return next((at for at in later if self.growth(key, start, at) >= growth), math.inf)
 
     def readings(self, key: str, start: float, end: float) -> list[int]:
         """Those in that time, and the next."""

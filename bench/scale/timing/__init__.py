@@ -1,0 +1,1 @@
+"""Says where the time of a run went, from the machines' raw samples."""
