@@ -16,7 +16,7 @@ from scale.samples import Row
 STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "stolen")
 DISK_FIELDS = {"sectorsRead": 2, "writes": 4, "sectorsWritten": 6, "busyMs": 9, "flushes": 15}
 LINK_FIELDS = {"bytesIn": 0, "packetsIn": 1, "bytesOut": 8, "packetsOut": 9, "dropsOut": 11}
-ROUND_TRIP = re.compile(r"(\S+):\d+ +(\S+):\d+\s+[^\n]* rtt:([\d.]+)/[^\n]* minrtt:([\d.]+)")
+ROUND_TRIP = re.compile(r" (?:min)?rtt:([\d.]+)")
 CALIBRATION_STEPS = 20_000
 
 
@@ -116,8 +116,13 @@ def round_trips() -> Row:
     """What the kernel has measured on the median connection to another machine."""
     if not shutil.which("ss"):
         return {}
-    listing = subprocess.run(["ss", "-tinH"], capture_output=True, text=True, check=False).stdout
-    trips = [each[2:] for each in ROUND_TRIP.findall(listing) if each[0] != each[1]]
+    command = ["ss", "-tinHO", "state", "established"]
+    trips = []
+    for line in subprocess.run(command, capture_output=True, check=False).stdout.splitlines():
+        _, _, here, there, *details = line.decode().split(maxsplit=4)
+        figures = ROUND_TRIP.findall(" ".join(details))
+        if len(figures) == 2 and here.rpartition(":")[0] != there.rpartition(":")[0]:
+            trips.append(figures)
     return {
         name: int(1000 * statistics.median(float(trip[at]) for trip in trips))
         for at, name in enumerate(("usualMicros", "leastMicros"))
