@@ -22,6 +22,8 @@ from scale.results import merge
 
 LOG_ENDS = 4000
 HANDOVER_SECONDS = 120
+# An import is safe to repeat, and one driver's missing objects would spoil every later step.
+IMPORT_TRIES = 3
 
 
 class Machine:
@@ -192,21 +194,24 @@ class Machine:
         calls = self.out / f"{name}.jsonl"
         if history:
             command += ["--history", str(calls), "--sample", str(self.plan["sample"])]
-        status = self._run(name, command)
+        status = self._run(name, command, IMPORT_TRIES if "--import" in options else 1)
         _compress(calls, partial(lzma.compress, preset=2))
         return status
 
-    def _run(self, step: str, command: list[str]) -> int:
+    def _run(self, step: str, command: list[str], tries: int = 1) -> int:
         """Keeps what it says, and prints one line, since hundreds of machines print at once."""
         log, began = self.out / f"{step}.log", time.time()
         with log.open("w") as file:
-            status = subprocess.run(command, stdout=file, stderr=file, check=False).returncode
+            status, tried = 1, 0
+            while status and tried < tries:
+                status = subprocess.run(command, stdout=file, stderr=file, check=False).returncode
+                tried += 1
         said = log.read_text(errors="replace")
         if len(said) > 2 * LOG_ENDS:
             log.write_text(f"{said[:LOG_ENDS]}\n...\n{said[-LOG_ENDS:]}")
         last = said.strip().rpartition("\n")[2][:300]
         counted = re.search(r"^(?:Preloading|Reading back): (\d+)$", said, re.MULTILINE)
-        outcome = {"from": began, "to": time.time(), "status": status, "last": last}
+        outcome = {"from": began, "to": time.time(), "status": status, "last": last, "tries": tried}
         self._save(f"{step}.step", outcome | {"objects": int(counted[1]) if counted else 0})
         print(f"FAILED: {last}" if status else f"ok {time.time() - began:.0f} s")
         return status

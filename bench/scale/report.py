@@ -64,9 +64,11 @@ def _step(out: Path, step: str) -> None:
     took = {machine: each["to"] - each["from"] for machine, each in machines.items()}
     objects = sum(each["objects"] for each in machines.values() if not each["status"])
     failed = {machine: each["last"] for machine, each in machines.items() if each["status"]}
+    repeated = sum(each.get("tries", 1) > 1 for each in machines.values())
     print(
         f"{step}: {spread(list(took.values()))} s on {len(took)} machines,",
-        f"{max(took, key=lambda machine: took[machine])} last; {len(failed)} failed",
+        f"{max(took, key=lambda machine: took[machine])} last;",
+        f"{repeated} tried again; {len(failed)} failed",
         f"and the rest did {objects} objects" if objects else "",
     )
     for machine, said in list(failed.items())[:LISTED]:
