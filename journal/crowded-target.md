@@ -91,3 +91,4 @@ Against 0.4.0's [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave
 |---|---|---|
 | Do [bounded complaints](bugs/hosts/killed-rack-costs-leases.md) end the outage after a killed rack? The build without them runs on the same machines | The cause is inferred from a model whose costs were chosen. 32 cores hold half that cluster, with no tunnel | 448 hosts on 32 machines of eight cores |
 | What share of 60,000 activations a second do those hosts hold, when the generators are not the limit? | Likewise | The same, with twelve generators of four cores |
+| That run still lost every lease once. Does a higher priority for the control thread keep them? | The cause is the wait for a core beside thirteen other hosts and a tunnel | The same servers, and five generators |
