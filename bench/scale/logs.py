@@ -17,7 +17,7 @@ VERDICTS = {
     "elected": r"(\S+) leads its controller",
 }
 SLOW_CALL = re.compile(
-    r"^(\d\S+) .* slow call: (\w+) of "(\w+)\S* ended (\w+) after (\d+) ms, "
+    r'^(\d\S+) .* slow call: (\w+) of "(\w+)\S* ended (\w+) after (\d+) ms, '
     r"(\d+) of them at stage (\w+)(?:, waiting for (\S+))?",
     re.MULTILINE,
 )
