@@ -145,7 +145,11 @@ def _io(pid: str) -> Row:
 
 
 def _kind(name: str) -> str:
-    return name.partition("/")[0].rstrip("-#_0123456789 ")
+    """A kernel worker is named for the queue that it last served, such as a disk's or a link's."""
+    program, _, rest = name.partition("/")
+    if program == "kworker":
+        program += "-" + re.sub(r"^(u?\d+:\d+H?|R)[-+]?", "", rest).replace("/", "-")
+    return program.rstrip("-#_:0123456789 ")
 
 
 def _text(path: str, most: int = 8192) -> str:

@@ -59,7 +59,7 @@ class Sampler:
                 ),
                 "sync": (self.seconds, self._sync),
                 "hosts": (2 * self.seconds - 2, self._counters),
-                "trips": (10 * self.seconds, gauges.round_trips),
+                "trips": (20 * self.seconds, gauges.round_trips),
             }
             for each in [pool.submit(self._record, name, *how) for name, how in streams.items()]:
                 each.result()

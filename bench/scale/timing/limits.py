@@ -23,8 +23,8 @@ def moved(fleet: Fleet, machines: list[str], start: float, end: float) -> Line:
     line: dict[str, object] = {"busy core-seconds": _sum_and_most(busy)}
     for key in sorted({key for each in machines for key in fleet.totals[each].columns}):
         kind, *device, name = key.split("/") if "/" in key else ("", key)
-        if how := MOVED.get(f"{kind}/{name}"):
-            grown = fleet.growth(machines, key, start, end)
+        how = MOVED.get(f"{kind}/{name}")
+        if how and any(grown := fleet.growth(machines, key, start, end)):
             line[f"{device[0]}: {how[0]}"] = _sum_and_most([each / how[1] for each in grown])
     return line
 

@@ -18,7 +18,9 @@ THREADS = {
     "compilers": re.compile(r"C[12] Compiler|Training replay|warming"),
     "collectors": re.compile(r"GC Thread|G1 |Z[A-Z]|VM Thread"),
 }
-ON_DISK = re.compile(r"thread/(disk|read-ahead)/|other/(jbd2|kworker|kswapd|loop)")
+ON_DISK = re.compile(
+    r"thread/(disk|read-ahead)/|other/(jbd2|kswapd|kworker-(ext4|flush|writeback|kblockd|loop|dio))"
+)
 SCRIPT = re.compile(r"other/(python|run/|ss/)")
 TICKS_A_SECOND = 100
 
@@ -67,7 +69,7 @@ def programs(fleet: Fleet, machines: list[str]) -> Line:
     for totals in map(fleet.totals.__getitem__, machines):
         for key in totals.named("other/"):
             spent[key.split("/")[1]] += round(totals.growth(key, 0, math.inf))
-    return {name: ticks / TICKS_A_SECOND / len(machines) for name, ticks in spent.most_common(6)}
+    return {name: ticks / TICKS_A_SECOND / len(machines) for name, ticks in spent.most_common(10)}
 
 
 def _shard_loops(fleet: Fleet, machines: list[str], start: float, end: float) -> Line:
