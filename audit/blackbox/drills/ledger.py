@@ -209,6 +209,11 @@ class LedgerOnS3(Ledger):
         for feed in map(self._archive.feed, KINDS):
             left = [fed for fed in feed.changes if fed.line.key in erased and fed.line.state]
             self.expect("ERASED_STAYS_ERASED", not left, *left[:3])
-        steps.require(self, host, "restore", str(backup), "--overwrite", *place)
+        restore = ("restore", str(backup), "--overwrite", *place)
+        # The backup may have caught a letter in the outbox of one that is now erased.
+        if refusal := self.lab.refusal(host, *restore):
+            self.record.note(refusal)
+            self.expect("ERASURE_PROCEEDS", "would lack letters" in refusal, refusal)
+            steps.require(self, host, *restore, "--force")
         for look in together(steps.opened(self, "can", record=Record()).look, erased):
             self.expect("ERASED_STAYS_ERASED", look.outcome == "NOT_FOUND", look)
