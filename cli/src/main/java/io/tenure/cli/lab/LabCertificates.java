@@ -14,6 +14,7 @@ import java.util.List;
 /** A lab's {@code certs} folder. What it already holds is kept, so a lab can start again. */
 final class LabCertificates {
   private static final Duration LIFE = Duration.ofDays(3650);
+  private static final Identity GAME_SERVER = new Identity(Kind.GAME_SERVER, "lab");
 
   private final Path folder;
   private final Authority authority;
@@ -28,7 +29,11 @@ final class LabCertificates {
               + " on each");
     }
     authority = Authority.isIn(folder) ? Authority.open(folder) : Authority.create(folder, LIFE);
-    file(new Identity(Kind.GAME_SERVER, "lab"), List.of());
+    file(GAME_SERVER, List.of());
+  }
+
+  static Path gameServerBeside(Path operator) {
+    return operator.resolveSibling(Authority.fileName(GAME_SERVER));
   }
 
   Path operator() {

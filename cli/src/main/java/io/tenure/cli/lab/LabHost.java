@@ -41,7 +41,16 @@ public record LabHost(
   }
 
   public HostClient client() {
-    return new HostClient(http, tls == null ? null : Path.of(tls), Duration.ofSeconds(30));
+    return client(tls == null ? null : Path.of(tls));
+  }
+
+  /** For a game's calls. A host logs every one of those that an operator makes. */
+  public HostClient gameServersClient() {
+    return client(tls == null ? null : LabCertificates.gameServerBeside(Path.of(tls)));
+  }
+
+  private HostClient client(@Nullable Path certificate) {
+    return new HostClient(http, certificate, Duration.ofSeconds(30));
   }
 
   public Path log() {

@@ -8,6 +8,7 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.cli.data.Import;
 import io.tenure.cli.lab.Lab;
+import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Observer;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.history.Recorder;
@@ -225,7 +226,11 @@ public final class LoadCommand implements Subcommand, Callable<Integer> {
   }
 
   private HostClient entrance() {
-    return dir != null ? Lab.open(dir).hosts().getFirst().client() : host.client();
+    if (dir == null) {
+      return host.client();
+    }
+    LabHost first = Lab.open(dir).hosts().getFirst();
+    return imports ? first.client() : first.gameServersClient();
   }
 
   private Stripe part() {

@@ -69,6 +69,19 @@ class LoadCommandTest {
   }
 
   @Test
+  void playsAsAGameServerInALabWithTls(@TempDir Path folder) throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY + "tls: true\n");
+    Path workload = Files.writeString(folder.resolve("load.yaml"), WORKLOAD);
+    Path dir = folder.resolve("lab");
+    try (Lab lab = Lab.temporary(topology, dir, _ -> {})) {
+      run("load", workload, "--dir", dir, "--import");
+      run("load", workload, "--dir", dir, "--read-back");
+      run("load", workload, "--dir", dir, "--skip-preload");
+      assertThat(lab.host("use/h1").log()).content().doesNotContain("asks to activate");
+    }
+  }
+
+  @Test
   void growsAPopulationWithoutVisitingWhatExists(@TempDir Path folder) throws IOException {
     Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
     Path small = Files.writeString(folder.resolve("small.yaml"), WORKLOAD.replace("1000", "700"));
