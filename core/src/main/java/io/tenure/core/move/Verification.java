@@ -15,8 +15,6 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Peek;
-import io.tenure.core.wire.Seat;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -28,25 +26,10 @@ import java.util.function.Predicate;
  *
  * <p>The one exception is an arrival that is {@linkplain Doubt#unconfirmed unconfirmed}, and turns
  * up with its holder. That is verified too, and gives way if the object has gone on elsewhere. It
- * is judged after every candidate that it outranks, so no two give way to each other.
+ * is judged after every candidate that it {@linkplain Ranking outranks}, so no two give way to each
+ * other.
  */
 public final class Verification implements Doubt.Judge {
-  /**
-   * Ranks the candidates that hold one object. What is kept after a rebuild {@linkplain #outranking
-   * outranks} an arrival that was passed over by its generation, but release 0.4.1 left the two
-   * tied. An arrival is passed over only once its holder is retired, so whoever has changed the
-   * object since was retired later.
-   */
-  private static final Comparator<Rank> RANKING =
-      Comparator.comparingLong(Rank::generation)
-          .thenComparingLong(Rank::heldUntil)
-          .thenComparingInt(Rank::seat);
-
-  /**
-   * @param heldUntil the version that retired the holder which made its last change
-   */
-  private record Rank(long generation, long heldUntil, int seat) {}
-
   private final Probe probe;
   private final ConfigView configView;
   private final Survey survey;
@@ -100,33 +83,10 @@ public final class Verification implements Doubt.Judge {
   /** Asks each such seat again, for its verdict. The ranking keeps two from awaiting each other. */
   private Async<Survey.Sightings> afterThoseOutranked(
       int table, int seat, String id, Doubt met, Survey.Sightings others) {
-    List<Integer> outranked = outranked(table, seat, met, others);
+    List<Integer> outranked = new Ranking(configView, table, seat, id).outranked(met, others);
     return outranked.isEmpty()
         ? Async.of(others)
         : survey.ask(table, id, Peek.getDefaultInstance(), outranked::contains).map(others::with);
-  }
-
-  /** The seats whose verdicts an unconfirmed candidate awaits. */
-  private List<Integer> outranked(int table, int seat, Doubt doubt, Survey.Sightings others) {
-    if (!doubt.unconfirmed()) {
-      return List.of();
-    }
-    Rank own = rank(table, seat, doubt.candidate());
-    return others.all().stream()
-        .filter(each -> each.isCandidate() && holds(each.head()))
-        .filter(each -> RANKING.compare(rank(table, each.seat(), each.head()), own) < 0)
-        .map(Survey.Sighting::seat)
-        .toList();
-  }
-
-  private Rank rank(int table, int seat, Head candidate) {
-    long heldUntil =
-        configView.chain(table, seat).getListsList().stream()
-            .filter(list -> list.getIndex() >= candidate.getList())
-            .findFirst()
-            .map(list -> configView.seat(ConfigView.holder(list)).getRemovedVersion())
-            .orElse(0L);
-    return new Rank(candidate.getGeneration(), heldUntil == 0 ? Long.MAX_VALUE : heldUntil, seat);
   }
 
   private Async<Boolean> wasErased(int table, int seat, String id, Doubt met) {
@@ -137,8 +97,11 @@ public final class Verification implements Doubt.Judge {
   }
 
   private Head judge(
-      int table, int seat, String id, Doubt found, Survey.Sightings others, boolean erased) {
+      int table, int seat, String id, Doubt found, Survey.Sightings heard, boolean erased) {
     Loss loss = configView.losses().missing(table, seat, id).atSeat();
+    var ranking = new Ranking(configView, table, seat, id);
+    Survey.Sightings others =
+        loss == Loss.NOTHING ? ranking.withoutPassedOver(found, heard) : heard;
     long returnsBelow =
         found.mayMissReturn()
             ? Epochs.generationOfEra(Rebuilds.lastEra(configView.group().configuration(), seat) + 1)
@@ -154,9 +117,9 @@ public final class Verification implements Doubt.Judge {
     }
     Optional<Survey.Sighting> rival =
         doubt.unconfirmed() ? rival(seat, doubt.candidate(), others) : Optional.empty();
-    return rival
-        .map(Verification::pointerTo)
-        .orElseGet(() -> verdict(table, id, loss, doubt, others, erased));
+    return rival.isPresent()
+        ? pointerTo(rival.get(), ranking.leftAt(doubt.candidate(), rival.get(), others))
+        : verdict(table, id, ranking, loss, doubt, others, erased);
   }
 
   /**
@@ -194,12 +157,18 @@ public final class Verification implements Doubt.Judge {
             .allMatch(other -> other.refusal() == null && !leadsTo(seat, other.head()));
   }
 
-  private static boolean leadsTo(int seat, Head head) {
+  static boolean leadsTo(int seat, Head head) {
     return head.getKind() == Head.Kind.MOVED && head.getMovedTo() == seat;
   }
 
   private Head verdict(
-      int table, String id, Loss loss, Doubt doubt, Survey.Sightings others, boolean erased) {
+      int table,
+      String id,
+      Ranking ranking,
+      Loss loss,
+      Doubt doubt,
+      Survey.Sightings others,
+      boolean erased) {
     Head candidate = doubt.candidate();
     Survey.Sighting later = later(candidate, others).orElse(null);
     // A later pointer may lead back here, and the object may have gone on again.
@@ -208,7 +177,7 @@ public final class Verification implements Doubt.Judge {
     }
     if (later != null) {
       probe.count("rebuild_record_outdated");
-      Head pointer = pointerTo(later);
+      Head pointer = pointerTo(later, ranking.leftAt(candidate, later, others));
       boolean isNews =
           pointer.getGeneration() > candidate.getGeneration()
               || holds(candidate)
@@ -330,7 +299,7 @@ public final class Verification implements Doubt.Judge {
   }
 
   /** Whether it says that the object, alive or deleted, is here. */
-  private static boolean holds(Head head) {
+  static boolean holds(Head head) {
     return head.getKind() == Head.Kind.HELD || head.getKind() == Head.Kind.DELETED;
   }
 
@@ -338,10 +307,7 @@ public final class Verification implements Doubt.Judge {
     return head.getKind() == Head.Kind.HELD || head.getCarrying() == Head.Kind.HELD;
   }
 
-  /** A seat that has a pointer itself had the object at the generation before. */
-  private static Head pointerTo(Survey.Sighting later) {
-    Head head = later.head();
-    long generation = head.getGeneration() - (head.getKind() == Head.Kind.MOVED ? 1 : 0);
+  private static Head pointerTo(Survey.Sighting later, long generation) {
     return Head.newBuilder()
         .setKind(Head.Kind.MOVED)
         .setMovedTo(later.seat())
@@ -357,7 +323,7 @@ public final class Verification implements Doubt.Judge {
       }
       String why =
           "which must answer first, or be retired and abandoned: " + other.refusal().reason();
-      if (mayHaveGoneTo(table, doubt, other)) {
+      if (doubt.mayHaveGoneTo(table, configView.seat(other.seat()))) {
         throw inDoubt(other, why);
       }
       if (doubt.unconfirmed()) {
@@ -374,7 +340,7 @@ public final class Verification implements Doubt.Judge {
       return;
     }
     for (Survey.Sighting other : others) {
-      if (mayHaveGoneTo(table, doubt, other)
+      if (doubt.mayHaveGoneTo(table, configView.seat(other.seat()))
           && configView.losses().missing(table, other.seat(), id).atSeat().isWrittenOff()) {
         throw inDoubt(
             other,
@@ -382,12 +348,6 @@ public final class Verification implements Doubt.Judge {
                 + " cluster that holds it now, goes on from the copy that it has");
       }
     }
-  }
-
-  private boolean mayHaveGoneTo(int table, Doubt doubt, Survey.Sighting other) {
-    Seat seat = configView.seat(other.seat());
-    return doubt.rebuilds().stream()
-        .anyMatch(rebuild -> Rebuilds.mayHaveSentTo(rebuild, table, seat));
   }
 
   private Refusal inDoubt(Survey.Sighting other, String why) {

@@ -5,6 +5,7 @@ import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.Seat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ public record Doubt(
                 Rebuilds.keptAlone(rebuild, table)
                     || (rebuild.getMergedTablesList().contains(table) && atSeat != Loss.NOTHING)
                     || rebuild.getSpreadTablesList().contains(table));
+  }
+
+  /** Whether a departure for that seat may have been forgotten. */
+  public boolean mayHaveGoneTo(int table, Seat seat) {
+    return rebuilds.stream().anyMatch(rebuild -> Rebuilds.mayHaveSentTo(rebuild, table, seat));
   }
 
   /** Whether an operator has said to go on from the survivors' copies. */
