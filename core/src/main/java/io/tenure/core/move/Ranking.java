@@ -32,15 +32,19 @@ record Ranking(ConfigView configView, int table, int seat, String id) {
 
   private record Rank(long generation, long heldUntil, int seat) {}
 
-  /** The seats whose verdicts an unconfirmed candidate awaits. */
+  /** The seats whose verdicts an unconfirmed candidate awaits. A pointer awaits none itself. */
   List<Integer> outranked(Doubt doubt, Survey.Sightings others) {
     if (!doubt.unconfirmed()) {
       return List.of();
     }
     Rank own = rank(seat, doubt.candidate());
     return others.all().stream()
-        .filter(each -> each.isCandidate() && holds(each.head()))
-        .filter(each -> ORDER.compare(rank(each.seat(), each.head()), own) < 0)
+        .filter(Survey.Sighting::isCandidate)
+        .filter(
+            each ->
+                holds(each.head())
+                    ? ORDER.compare(rank(each.seat(), each.head()), own) < 0
+                    : isInMidMove(each.head(), others))
         .map(Survey.Sighting::seat)
         .toList();
   }
@@ -54,7 +58,7 @@ record Ranking(ConfigView configView, int table, int seat, String id) {
     Head own = doubt.candidate();
     Predicate<Survey.Sighting> wasPassedOver =
         each ->
-            holds(own)
+            (holds(own) || isInMidMove(own, others))
                 && mayHaveBeenPassedOver(each)
                 && !doubt.mayHaveGoneTo(table, configView.seat(each.seat()))
                 && heldUntil(each.seat(), each.head()) <= surelyHeldIn(own);
@@ -86,14 +90,33 @@ record Ranking(ConfigView configView, int table, int seat, String id) {
     return Math.min(seen, departure);
   }
 
+  /** A seat that beyond doubt has the object, for another which has yet to collect it. */
+  Optional<Survey.Sighting> carrier(Survey.Sightings others) {
+    return others.all().stream()
+        .filter(each -> !each.isCandidate() && isInMidMove(each.head(), others))
+        .findFirst();
+  }
+
+  /** Whether its receiver surely never had what it carries, so that the object has not gone on. */
+  private boolean isInMidMove(Head head, Survey.Sightings others) {
+    return head.getCarrying() != Head.Kind.NONE
+        && others.all().stream()
+            .filter(each -> leadsTo(each.seat(), head) && !each.isCandidate())
+            .filter(each -> each.head().getGeneration() < head.getGeneration())
+            .anyMatch(each -> missing(each).atSeat() == Loss.NOTHING);
+  }
+
+  private MissingRecord missing(Survey.Sighting at) {
+    return configView.losses().missing(table, at.seat(), id);
+  }
+
   /** Whether another seat's candidate may be {@linkplain Doubt#unconfirmed unconfirmed}. */
   private boolean mayHaveBeenPassedOver(Survey.Sighting other) {
-    MissingRecord missing = configView.losses().missing(table, other.seat(), id);
     return other.isCandidate()
         && holds(other.head())
         && other.head().getUnconfirmed()
         && listsFrom(other.seat(), other.head())
-            .anyMatch(list -> missing.atStandbys(list) != Loss.NOTHING);
+            .anyMatch(list -> missing(other).atStandbys(list) != Loss.NOTHING);
   }
 
   private Rank rank(int at, Head candidate) {

@@ -116,7 +116,9 @@ public final class Verification implements Doubt.Judge {
       return Head.getDefaultInstance();
     }
     Optional<Survey.Sighting> rival =
-        doubt.unconfirmed() ? rival(seat, doubt.candidate(), others) : Optional.empty();
+        doubt.unconfirmed()
+            ? rival(seat, doubt.candidate(), others).or(() -> ranking.carrier(others))
+            : Optional.empty();
     return rival.isPresent()
         ? pointerTo(rival.get(), ranking.leftAt(doubt.candidate(), rival.get(), others))
         : verdict(table, id, ranking, loss, doubt, others, erased);

@@ -16,6 +16,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardBatch;
@@ -28,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -50,6 +52,7 @@ class KeptByOlderReleaseTest {
   private final Stage stage = Stage.of("a", "b", "c", "d", "e");
   private final Forgetting forgetting = new Forgetting(stage);
   private final String id = Forgetting.idIn(Forgetting.ESCROW, SHARD, "p");
+  private int gainOfKept = 1;
 
   @BeforeEach
   void nameStandbys() {
@@ -100,6 +103,42 @@ class KeptByOlderReleaseTest {
     stage.awaitHandover("c");
 
     assertKept(Use.UPDATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void evenInMidMove(boolean rebuiltAgain, boolean twoHeirs) throws Exception {
+    // A second heir would put the arrival one more generation ahead.
+    gainOfKept = twoHeirs ? 0 : 1;
+    SimNetwork.Fault dark = keepAtTheSender("a");
+    make(Use.UPDATE);
+    SimNetwork.Fault undelivered =
+        stage
+            .world
+            .network()
+            .drop(
+                flight ->
+                    flight.body() instanceof ClusterAnswer answer
+                        && answer.getHead().getCarrying() == Head.Kind.HELD
+                        && flight.to().cluster().equals("e"));
+    var _ = stage.client("e").prefetch("escrow", id, false);
+    stage.run(3);
+    stage.killClient("e");
+    SimNetwork.Fault unheard = stage.drop(PEEK, (_, _) -> true);
+    if (rebuiltAgain) {
+      stage.rebuild("a");
+    }
+
+    dark.heal();
+    stage.run(30);
+    unheard.heal();
+    stage.run(30);
+    undelivered.heal();
+    stage.awaitHandover("c");
+
+    Holding held = stage.hold("e", "escrow", id);
+    assertThat(Stage.text(held)).isEqualTo("shield");
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("OWNED");
   }
 
   /** The object's first home is rebuilt while the arrival shows, and has yet to be judged. */
@@ -182,7 +221,7 @@ class KeptByOlderReleaseTest {
     uncollected.heal();
     stage.await(stage.client("a").look("escrow", id));
     stage.run(5);
-    lowerKeptRecordsTo(Epochs.generationOf(held.epoch()) + 1);
+    lowerKeptRecordsTo(Epochs.generationOf(held.epoch()) + gainOfKept);
     forgetting.giveUp("c", Forgetting.ESCROW, SHARD);
     unfinished.heal();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
@@ -214,7 +253,7 @@ class KeptByOlderReleaseTest {
       for (Key key : stage.records(cluster)) {
         if (key.subject() == SEAT_OF_A && key.kind() != Key.Kind.DIRECTORY && key.id().equals(id)) {
           Head head = Head.parseFrom(primary.head(key.bytes()));
-          if (head.getGeneration() > generation) {
+          if (head.getKind() == Head.Kind.HELD && head.getGeneration() > generation) {
             Head older = head.toBuilder().setGeneration(generation).clearHinted().build();
             stage.await(primary.commit(new Change.Amend(key.bytes(), older.toByteString())));
             lowered++;
