@@ -67,5 +67,6 @@ nothing, so the list of those offered overflows too, and asks for the scan itsel
 
 ## Known limits
 
-- A wall clock that steps forward is noticed only at the next sweep, within an hour. The offer is late, and never early.
+- A wall clock that steps forward is noticed within 30 s, and the shards that have had due times are then searched. At first only the hourly sweep did that.
+  Each debt notes the clock too, or a step back and forth between two looks would go unseen. Capping every debt at 30 s was not built: all distant times would then cost a turn that often.
 - An object that is claimed and not cleared comes again in 30 s, or sooner if its record changes or its shard is searched.

@@ -34,7 +34,8 @@ import java.util.function.Function;
  * Scans one shard at a time for {@link OwedWork}. A <b>sweep</b> also removes the records of
  * finished lists: a while after the shard came here, when a list of this cluster finishes, and
  * hourly. A <b>search</b> is for work that somebody awaits, and so is prompt: when such work did
- * not fit in memory, or a shard comes here that has had open tickets.
+ * not fit in memory, or, in a shard that has had open tickets or due times, when that comes here or
+ * the wall clock steps ahead.
  */
 public final class Housekeeper {
   private static final long TICK_NANOS = SECONDS.toNanos(30);
@@ -92,7 +93,7 @@ public final class Housekeeper {
 
   public void start() {
     scheduler.every(ROUND_NANOS, () -> shards.primaries().forEach(this::sweepSoon));
-    scheduler.every(TICK_NANOS, this::noticeFinishedLists);
+    scheduler.every(TICK_NANOS, this::tick);
   }
 
   /** For a shard that may have garbage. */
@@ -120,6 +121,13 @@ public final class Housekeeper {
     if (watchedVersion != configView.version()) {
       watchedVersion = configView.version();
       watched.addAll(configView.unfinishedOfOurs());
+    }
+  }
+
+  private void tick() {
+    noticeFinishedLists();
+    if (owed.clockHasSteppedAhead()) {
+      shards.primaries().forEach(primary -> newcomers.add(primary, 0));
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.core.record;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.port.Ports;
@@ -42,6 +43,8 @@ public final class OwedWork {
 
   private static final long AWAITED_PAUSE_NANOS = SECONDS.toNanos(16);
 
+  private static final long CLOCK_STEP_MS = 1_000;
+
   private record Place(ServedShard served, Key key) {}
 
   private final Ports ports;
@@ -50,6 +53,9 @@ public final class OwedWork {
 
   /** The number of each shard's last scan that came to its end, among all that this host began. */
   private final Map<ServedShard, Long> lastScans = new WeakHashMap<>();
+
+  /** The least that the wall clock has been ahead of the steady one, of late. */
+  private long leastLeadMs = Long.MAX_VALUE;
 
   private long scansBegun;
   private ObjLongConsumer<ServedShard> search = (_, _) -> {};
@@ -96,6 +102,23 @@ public final class OwedWork {
     return taken;
   }
 
+  /**
+   * Whether work that falls due by the wall clock may be due sooner than was noted. Says so once.
+   */
+  public boolean clockHasSteppedAhead() {
+    long leadMs = noteClock();
+    boolean stepped = leadMs - leastLeadMs > CLOCK_STEP_MS;
+    leastLeadMs = stepped ? leadMs : leastLeadMs;
+    return stepped;
+  }
+
+  private long noteClock() {
+    long leadMs =
+        ports.scheduler().wallMillis() - NANOSECONDS.toMillis(ports.scheduler().nowNanos());
+    leastLeadMs = Math.min(leastLeadMs, leadMs);
+    return leadMs;
+  }
+
   private long freeRoom() {
     long free = LISTS * Memory.mostNotes(ports.heapBytes(), ENTRY_BYTES);
     for (Account account : accounts) {
@@ -136,6 +159,7 @@ public final class OwedWork {
     @Override
     public void owe(ServedShard served, Key key, long inNanos) {
       var place = new Place(served, key);
+      noteClock();
       if (inNanos > HORIZON_NANOS) {
         leaveToScan(place, inNanos);
       } else if (agenda.contains(place) || hasRoom(inNanos > FAR_NANOS ? 0.5 : 1)) {

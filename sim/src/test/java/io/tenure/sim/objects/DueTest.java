@@ -86,6 +86,30 @@ class DueTest {
     assertThat(claim("a", RACK, 6).orElseThrow().contents().getDueAtMs()).isEqualTo(time);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 200_000})
+  void oneThatTheClockStepsPastIsOfferedWithinHalfAMinute(int inSeconds) {
+    start(_ -> {});
+    stage.run(60);
+    long time = put(RACK, "p", inSeconds);
+
+    stage.group.hosts().forEach(host -> host.stepWallClock(ofSeconds(inSeconds)));
+
+    assertThat(claim("a", RACK, 31)).map(due -> due.contents().getDueAtMs()).contains(time);
+  }
+
+  @Test
+  void soIsOneThatWasSavedWhileTheClockWasBehindForAMoment() {
+    start(_ -> {});
+    stage.run(60);
+    stage.group.hosts().forEach(host -> host.stepWallClock(ofDays(-1)));
+    long time = put(RACK, "p", 0);
+
+    stage.group.hosts().forEach(host -> host.stepWallClock(ofDays(1)));
+
+    assertThat(claim("a", RACK, 31)).map(due -> due.contents().getDueAtMs()).contains(time);
+  }
+
   @Test
   void anOwnedObjectIsOfferedOnceItsOwnerHasGone() {
     start(_ -> {});
