@@ -88,6 +88,20 @@ class WorkSchedulerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "full-cluster-repairs-slowly: a repair gives way to calls, down to its least share",
+      withExceptions = AssertionError.class)
+  void aRepairHasItsQuarterAtTheGreatestLoadToo() {
+    thread.every(SECOND, work::noteClaim);
+    offer(5, 10, this::claim);
+    keepBusy(Work.REFILL);
+
+    offer(10, 10, this::claim);
+
+    assertThat(share(Work.REFILL) / 10).isGreaterThan(0.18);
+  }
+
+  @Test
   void gentleWorkTakesAnIdleThreadOnlyWhileNobodyClaimsAtEitherEnd() {
     keepBusy(Work.HANDOVER);
     assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
@@ -135,6 +149,25 @@ class WorkSchedulerTest {
     thread.run(20 * SECOND, 20 * MICRO);
 
     assertThat((double) p99(waits) / steady).isLessThan(1.2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "retirement-is-felt: a handover's share doubles for as long as it is behind",
+      withExceptions = AssertionError.class)
+  void aHandoverThatIsFeltKeepsTheWaitsWithinAFifthAndStillAdvances() {
+    List<Long> waits = claimsWaitLongerBy(2);
+    thread.run(10 * SECOND, 20 * MICRO);
+    long steady = p99(waits);
+    keepBusy(Work.HANDOVER);
+    thread.run(10 * SECOND, 20 * MICRO);
+    waits.clear();
+    usedNanos.clear();
+
+    thread.run(30 * SECOND, 20 * MICRO);
+
+    assertThat((double) p99(waits) / steady).isLessThan(1.2);
+    assertThat(share(Work.HANDOVER) / 30).isBetween(0.03, 0.1);
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that no owner makes, and where they meet the other mechanisms. */
 class UpdateTest {
@@ -101,6 +102,24 @@ class UpdateTest {
 
     assertThat(stage.await(Async.all(rivals)))
         .containsExactlyInAnyOrder("OK", "CONFLICT", "CONFLICT", "CONFLICT", "CONFLICT");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rival-updates-are-uneven: a tag is outdated before a distant caller can use it",
+      withExceptions = AssertionError.class)
+  void aDistantAdderHasItsTurnBesideANearOne() {
+    stage.put("a", RACK, "p", "0");
+    SimClient near = stage.client("a");
+    Async<Integer> distant = add(stage.client("b"), RACK, 1);
+    long end = stage.world.nowNanos() + ofSeconds(15).toNanos();
+
+    while (!distant.isDone() && stage.world.nowNanos() < end) {
+      stage.await(add(near, RACK, 1));
+      stage.world.runFor(ofMillis(10));
+    }
+
+    assertThat(distant.succeeded()).as("the distant update is made within 15 s").isTrue();
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The judge of hosts' health, under a steady load. The limits are in simulated time. */
 class SickHostsTest {
@@ -187,6 +189,60 @@ class SickHostsTest {
 
     assertThat(playUntil(() -> verdicts().containsKey(sick.name())))
         .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sick-hosts-are-found-late: witnesses see too few of its answers",
+      withExceptions = AssertionError.class)
+  void orAtTwo() {
+    start(12, 4);
+    Machine<Node> sick = follower();
+    betweenCalls = Duration.ofMillis(500);
+
+    Sickness.LATE.afflict(sick);
+
+    assertThat(playUntil(() -> verdicts().containsKey(sick.name())))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void eachRelapseMakesAHostsProbationFourTimesAsLong() {
+    start(12, 4);
+    Machine<Node> weak = follower();
+
+    for (int seconds : List.of(3, 12, 48)) {
+      Runnable cure = Sickness.LATE.afflict(weak);
+      playUntil(() -> verdicts().containsKey(weak.name()));
+      play(1);
+      cure.run();
+
+      assertThat(secondsUntil(() -> verdicts().isEmpty())).isBetween(seconds - 1L, seconds + 1L);
+      world.runFor(Duration.ofSeconds(15));
+    }
+  }
+
+  /** Among so many hosts, a few lasting verdicts overdraw a budget that haste has spent. */
+  @Test
+  void whileTheBudgetIsOverdrawnEvenAFirstProbationTakes48Seconds() {
+    start(60, 20);
+    spendTheBudget();
+    var cures = new ArrayList<Runnable>();
+    // Those that spent the budget came from the front.
+    for (Machine<Node> host : group.hosts().subList(40, 50)) {
+      cures.add(Sickness.LATE.afflict(host));
+    }
+    play(8);
+    int setAside = verdicts().size();
+
+    cures.forEach(Runnable::run);
+
+    world.runFor(Duration.ofSeconds(10));
+    int kept = verdicts().size();
+    assertThat(kept).as("all but those that overdrew it").isBetween(1, setAside - 1);
+    world.runFor(Duration.ofSeconds(37));
+    assertThat(verdicts()).hasSize(kept);
+    assertThat(secondsUntil(() -> verdicts().isEmpty())).isLessThan(8);
   }
 
   @Test
@@ -556,6 +612,13 @@ class SickHostsTest {
       world.runFor(betweenCalls);
     }
     return Duration.ofNanos(world.nowNanos() - began);
+  }
+
+  /** With no calls. */
+  private long secondsUntil(BooleanSupplier done) {
+    long began = world.nowNanos();
+    assertThat(world.pollWithin(Duration.ofMinutes(1), done)).isTrue();
+    return Duration.ofNanos(world.nowNanos() - began).toSeconds();
   }
 
   private int fewestCopies() {
