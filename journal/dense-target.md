@@ -1,0 +1,8 @@
+# The whole target on 200 hosts
+
+## The question
+
+[The run of 3,010 hosts](crowded-target.md) carried a quarter of the load, as most of a crowded host's cost is fixed. Do 200 hosts of four cores carry the same 90 million objects and 400,000 activations a second,
+through the same events and a launch of 1,000,000? Where does their time go, and what gives way first?
+
+These are the target's own data and load. One machine holds a twenty-fifth of those cores, so it takes 200 machines, and 54 for the load.
