@@ -278,7 +278,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A healthy host is set aside for a busy spell](hosts/busy-spell-sets-aside.md)
 - [A host that was closed in a test's process reported a bug](hosts/closing-host-reports-a-bug.md)
 - [Each election gave a dead game server a whole lease again](hosts/elections-put-off-leases.md)
-- [A killed rack's complaints swamp a crowded leader](hosts/killed-rack-costs-leases.md)
+- [A killed rack swamps a crowded leader](hosts/killed-rack-costs-leases.md)
 - [A large cluster that fell behind sent its voters more](hosts/large-clusters-lose-leases.md)
 - [Late answers put off a host's next renewal, until its lease ended](hosts/late-answers-end-host-leases.md)
 - [On very slow disks a new leader resigned, or none was elected](hosts/leader-deposed-on-slow-disks.md)
