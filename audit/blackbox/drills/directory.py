@@ -41,6 +41,7 @@ class Directory(Stage):
         ],
         "The directory keeps its marks of erasure": ["ERASURE_PROCEEDS", "ERASED_STAYS_ERASED"],
     }
+    _erased: frozenset[str] = frozenset()  # An import leaves these alone, so no wave draws them.
 
     def play(self) -> None:
         lab, dice = self.lab, self.dice("names")
@@ -83,7 +84,8 @@ class Directory(Stage):
         with file.open("w") as lines:
             for _ in range(WAVE):
                 name = f"{dice.choice(PREFIXES)}{dice.randrange(1 << dice.choice((12, 40)))}"
-                if (key := f"inventory/{name}") not in self._saved:
+                key = f"inventory/{name}"
+                if key not in self._saved and key not in self._erased:
                     self._saved[key] = states.fresh(16)
                     line = {"id": name, "state": states.encode(self._saved[key])}
                     print(json.dumps(line | {"home": dice.choice(homes)}), file=lines)
@@ -117,6 +119,7 @@ class Directory(Stage):
             answer = self.lab.game_server.call(url, "POST", path_of(key) + "/erase", body)
             self.expect("ERASURE_PROCEEDS", answer.ok, key, answer)
             del self._saved[key]
+        self._erased |= set(keys)
         game.close()
 
     def _find_all(self, cluster: str) -> None:
