@@ -44,14 +44,16 @@ This was the known issue `kept-by-0.4.1`. An heir had taken the arrival, and gon
 Two records of one object are related in one of three ways. The object went from this one to the other, which the last condition excludes. Or this one was passed over for the other, whose holder would then have been retired later.
 Or the other was passed over. It then has no standby, so it is never inherited without a verdict, and that awaits this one's and finds a rival.
 
-A pointer counts as the object if its receiver has lost nothing, and never had what it carries. An unconfirmed candidate awaits its verdict and gives way to it, whatever the generations.
+A pointer counts as the object if its receiver has lost nothing, was never rebuilt, and lacks what it carries. An unconfirmed candidate awaits its verdict and gives way to it, whatever the generations.
+**That was wrong at first.** It took any answer that is no candidate for verified, but a rebuilt seat shows a blank as it lies. A true record then gave way to an old carried state, with no 0.4.1 involved. A story that was meant to fail passed, which gave it away; 119 disaster seeds had not.
 
 A pointer to a record that may have been passed over takes the generation at which the object left the pointer's seat. That is what the seat would have had without its rebuild, and it is never above the kept record. Every seat must answer for it, since a silent one may still carry a state.
 
-**What is left,** from reading. Each needs all of the start: a rebuild under 0.4.1, an uncopied arrival, its uncopied inheritance, the loss of their standby, and their holder's return. The arrival then still wins if one of these is also so:
+**What is left.** `orIfBothEnds…` shows the second and is expected to fail; the rest is from reading. Each needs all of the start: a rebuild under 0.4.1, an uncopied arrival, its uncopied inheritance, the loss of their standby, and their holder's return. The arrival then still wins if one of these is also so:
 
 - The kept record's seat has lost records, or is rebuilt again from hosts that missed the receiver's retirement or lacked whole shards. The object may then really have gone to the receiver, and the records look alike.
-- The kept object is in mid-move to a seat that is itself in doubt, or makes a whole move between two answers of the arrival's survey. Both can then live on.
+- The kept object is in mid-move to a seat that is rebuilt or has lost records. Or it makes a whole move between two answers of the arrival's survey, and then both live on.
 - A class heir took the place of either holder, for which no version is on record, and the order cannot be told otherwise.
 
 **Tests.** The four stories failed before the fix, and each rule has a planted bug. `butASenderThatForgot…` guards the other side. The story with a deletion passed before too, since the claim's move makes it a tie.
+A tester, a model, staged the first story on real hosts with release 0.4.1: 5 posts of 5 were lost before the fix, and none of 20 posts and writes after.

@@ -4,6 +4,7 @@ import static io.tenure.core.move.Verification.holds;
 import static io.tenure.core.move.Verification.leadsTo;
 
 import io.tenure.core.config.change.Loss;
+import io.tenure.core.config.change.Rebuilds;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Doubt;
 import io.tenure.core.record.MissingRecord;
@@ -103,7 +104,14 @@ record Ranking(ConfigView configView, int table, int seat, String id) {
         && others.all().stream()
             .filter(each -> leadsTo(each.seat(), head) && !each.isCandidate())
             .filter(each -> each.head().getGeneration() < head.getGeneration())
-            .anyMatch(each -> missing(each).atSeat() == Loss.NOTHING);
+            .anyMatch(this::hasForgottenNothing);
+  }
+
+  /** A rebuilt seat shows a blank unverified, and may have forgotten that the object came. */
+  private boolean hasForgottenNothing(Survey.Sighting at) {
+    MissingRecord missing = missing(at);
+    return missing.atSeat() == Loss.NOTHING
+        && Rebuilds.along(missing.configuration(), missing.chain()).isEmpty();
   }
 
   private MissingRecord missing(Survey.Sighting at) {

@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static io.tenure.core.wire.ClusterRequest.KindCase.COLLECT_FROM;
 import static io.tenure.core.wire.ClusterRequest.KindCase.COPY;
 import static io.tenure.core.wire.ClusterRequest.KindCase.PEEK;
+import static io.tenure.core.wire.ClusterRequest.KindCase.RECEIVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A protected object moves from a to b, and d inherits it from b. No standby gets either record,
@@ -110,6 +112,18 @@ class KeptByOlderReleaseTest {
   void evenInMidMove(boolean rebuiltAgain, boolean twoHeirs) throws Exception {
     // A second heir would put the arrival one more generation ahead.
     gainOfKept = twoHeirs ? 0 : 1;
+    assertKeptInMidMove(rebuiltAgain ? List.of("a") : List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "kept-by-0.4.1: a rebuilt receiver cannot vouch that it never had the carried state",
+      withExceptions = AssertionError.class)
+  void orIfBothEndsOfThatMoveAreRebuilt() throws Exception {
+    assertKeptInMidMove(List.of("a", "e"));
+  }
+
+  private void assertKeptInMidMove(List<String> rebuilt) throws InvalidProtocolBufferException {
     SimNetwork.Fault dark = keepAtTheSender("a");
     make(Use.UPDATE);
     SimNetwork.Fault undelivered =
@@ -124,10 +138,9 @@ class KeptByOlderReleaseTest {
     var _ = stage.client("e").prefetch("escrow", id, false);
     stage.run(3);
     stage.killClient("e");
+    stage.client("e");
     SimNetwork.Fault unheard = stage.drop(PEEK, (_, _) -> true);
-    if (rebuiltAgain) {
-      stage.rebuild("a");
-    }
+    rebuilt.forEach(stage::rebuild);
 
     dark.heal();
     stage.run(30);
@@ -167,6 +180,33 @@ class KeptByOlderReleaseTest {
     stage.run(5);
     stage.group.host("a/h3").powerOff();
     stage.run(10);
+
+    assertAWriteAtTheReceiverOutlivesTheSendersRebuild();
+  }
+
+  /**
+   * It came from d, which never hears so. Removing a's record stands for a survivor that lacks it.
+   */
+  @Test
+  void andSoDoesAStateThatIsStillCarriedForOneThatForgotItsArrivalToo() {
+    stage.put("d", "escrow", id, "sword");
+    stage.run(5);
+    stage.drop(RECEIVED, (_, to) -> to.equals("d"));
+    stage.drop(COLLECT_FROM, (_, _) -> true);
+    stage.get("a", "escrow", id);
+    stage.get("b", "escrow", id);
+    stage.run(5);
+    var forgotten = new Key(Key.Kind.HOME, SEAT_OF_A, 0, id).bytes();
+    PrimaryHandle primary = forgetting.primary("a", new ShardId(Forgetting.ESCROW, SHARD));
+    assertThat(primary.head(forgotten)).isNotNull();
+    stage.await(primary.commit(new Change.Remove(forgotten)));
+    stage.group.host("a/h3").powerOff();
+    stage.run(10);
+
+    assertAWriteAtTheReceiverOutlivesTheSendersRebuild();
+  }
+
+  private void assertAWriteAtTheReceiverOutlivesTheSendersRebuild() {
     stage.drop(COPY, (from, to) -> from.equals("b") && to.equals("e"));
     Holding held = stage.hold("b", "escrow", id);
     stage.run(1);
