@@ -174,6 +174,7 @@ class ColdStartTest {
     putBack(voters, images);
 
     assertThat(stage.group.hosts("a")).noneMatch(host -> group(host).active());
+    assertThat(stage.world.probe("controller_behind_its_report")).isPositive();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tenure.sim.objects;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,7 @@ import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -386,9 +388,15 @@ class RebootTest {
     run(5);
     copy.powerOff();
     group.swapAddresses(original, copy);
+    SimNetwork.Fault slow = world.network().hold(flight -> flight.from().cluster().equals("b"));
 
     original.start();
+    world.runUntil(() -> original.get().controller().leading());
+    world.after(ofMillis(1_500), slow::heal);
 
+    // The lack of standing would keep it from granting, but not from answering by its old records.
+    assertThat(world.runWithin(ofSeconds(10), () -> member(original).doubtAboutDisks() == null))
+        .isEqualTo(joined.equals("a"));
     assertThat(world.runWithin(ofSeconds(10), this::anyIsActive)).isEqualTo(joined.equals("a"));
   }
 
