@@ -27,7 +27,7 @@ def _ends(results: Results, found: list[jobs.Job]) -> None:
         "WHEN THEY HAD FINISHED, in seconds. Hosts are seen to within a sample, of 4 to 10 s.",
         (
             {"": job.name, "length": job.length, "of": f"{len(job.ends)} {job.who}"}
-            | {"half": job.by(0.5), "90%": job.by(0.9), "last": job.by(1)}
+            | {"half": _by(job, 0.5), "90%": _by(job, 0.9), "last": _by(job, 1)}
             for job in found
         ),
     )
@@ -42,6 +42,13 @@ def _ends(results: Results, found: list[jobs.Job]) -> None:
             for each in repair.after(results, event)
         ),
     )
+
+
+def _by(job: jobs.Job, share: float) -> object:
+    """In a job that never ended, a host that was last seen at work may have had more to do."""
+    seconds = job.by(share)
+    unsure = math.isinf(job.length) and math.isfinite(seconds)
+    return f"at least {table.cell(seconds)}" if unsure else seconds
 
 
 def _calls(results: Results) -> None:
