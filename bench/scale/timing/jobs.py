@@ -94,7 +94,7 @@ def _handover(results: Results, fleet: Fleet, event: Event, seen: Any) -> Iterat
 
 
 def _handover_seconds(results: Results, event: Event, seen: Any) -> float:
-    """Until it was safe to switch off, or else until nothing in the group was left to hand over."""
+    """Until it was safe or off, or else until nothing in the group was left to hand over."""
     start = results.run["from"] + event.second
     for off in results.run["events"]:
         if (off["kind"], off["what"]) == ("off", event.what) and off["safeSAfterRetiring"]:
@@ -102,6 +102,8 @@ def _handover_seconds(results: Results, event: Event, seen: Any) -> float:
     polled = [second for second, left in seen.get("unfinished", []) if left == 0]
     logged = [at - start for log in results.last_logs for at in log["handedOver"]]
     after = [each for each in logged if each > seen["answeredS"]]
+    seen_off = (each.get(event.what) for each in gather(results.out, "read-back.off").values())
+    after += [at - start for at in seen_off if at]
     return float(min(after + (polled if event.kind == "add" else []), default=math.inf))
 
 
