@@ -180,6 +180,21 @@ class LeasesTest {
   }
 
   @Test
+  void aClusterThatMissedAChangeAndRestartedDoesNotTakeItsOwnWord() {
+    Rig rig = Rig.of("abc", "d");
+    var cut = rig.isolate("b");
+    rig.change("a", add("d"));
+    rig.hosts("b").forEach(Machine::restart);
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.leader("b").get().group().doubtAboutDisks()).isNull();
+
+    Operator back = rig.leader("b").get().group().operator();
+    assertThatThrownBy(() -> rig.world.await(back.current())).hasMessageContaining("version 1 on");
+    cut.heal();
+    assertThat(rig.world.await(back.current()).getVersion()).isEqualTo(2);
+  }
+
+  @Test
   void aClusterThatIsRolledBackWholeDoesNotTakeItsOwnWord() {
     Rig rig = Rig.of("abc", "d");
     var old = rig.hosts("b").stream().map(host -> host.disk().snapshot()).toList().iterator();

@@ -13,6 +13,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
 import io.tenure.sim.group.SimClient;
+import io.tenure.core.wire.StandingRequest;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
@@ -33,6 +34,7 @@ class RolledBackTest {
   private SimGroup group;
   private Machine<Node> host;
   private SimDisk.Snapshot copy;
+  private boolean reportsRuns = true;
 
   RolledBackTest() {
     foundAnew(Release.CURRENT);
@@ -40,6 +42,13 @@ class RolledBackTest {
 
   private void foundAnew(Release release) {
     world = new World(1);
+    world
+        .network()
+        .rewrite(
+            body ->
+                !reportsRuns && body instanceof StandingRequest report
+                    ? report.toBuilder().clearRun().build()
+                    : body);
     group = new SimGroup(world, Settings.DEFAULTS);
     List.of("a", "b").forEach(cluster -> group.addCluster(cluster, 1, 1));
     group.hosts().forEach(each -> each.install(release));
@@ -148,6 +157,19 @@ class RolledBackTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertStopped();
+  }
+
+  /** Releases before 0.4.1 named none, so only positions tell their milestones apart. */
+  @Test
+  void withoutRunsRestartsDoNotHideItEither() {
+    reportsRuns = false;
+    restartsWhileItIsCutOffDoNotHideIt(Release.CURRENT);
+  }
+
+  @Test
+  void withoutRunsNorDoesAnEarlySnapshot() {
+    reportsRuns = false;
+    norDoesASnapshotFromBeforeItsFirstMilestone(Release.CURRENT);
   }
 
   static List<Release> releases() {
