@@ -63,3 +63,18 @@ Those five are one edit each again, and they and the last four are caught. Each 
 | `repeated-mint-calls-its-state-saved` | A dark standby does not countersign either | A repeat after the class was protected, whose record no standby has yet |
 
 **A wrong guess.** For the mint, dropping only the copies caught nothing: a record that is marked as unconfirmed is sent again before any turn.
+
+## Before 0.5.0
+
+All 507 ran at 30c2d2c3, with `run.py`'s functions called for nine at a time. Tests caught 492, seeds caught 11, and the last four below were missed. None was out of date.
+The first four had been missed by an earlier run of 111, and were mended before it. Each of the eight now fails its test, which passes without it. No product code changed.
+
+| Planted | Why it was missed | Now |
+|---|---|---|
+| `cold-start-believes-the-quickest` | The test asked only whether the host grants, which takes standing too. And the witness objected before the first lease | The witness is 1.5 s late, and the host must stay in doubt of its disks |
+| `host-vouches-for-a-shorter-log` | The voters' own evidence keeps the cluster closed (from reading) | The leader must also find that it is behind |
+| `older-holder-finishes-its-list` | The standbys swept soon enough | `OlderHolderTest` stalls their sweeps |
+| `unconfirmed-record-has-no-rival` | A kept record is now raised above the arrival (from reading) | Names a test of `KeptByOlderReleaseTest`, which already caught it |
+| `logs-end-passes-for-a-milestone`, `milestone-before-standing` | Their cases moved from 0.4.0 to 0.4.1, whose milestones name a run | Both stories again, with the run taken out of each report |
+| `disk-is-taken-at-its-word-for-the-version` | A cluster that was put back does not count even its own word | A cluster that missed a change and only restarted |
+| `shipped-names-are-not-kept` | Shipped names now come by the page, past the line that it removed | It is planted on that path. The old edit is `parcel-of-rows-is-not-kept`, which makes 508 |
