@@ -584,6 +584,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A ruined pin closed its shard until it was given up](recovery/ruined-pin-needs-give-up.md)
 - [Two unconfirmed candidates gave way to each other](recovery/seats-point-at-each-other.md)
 - [Records that were sent to an heir were written off with it](recovery/sent-to-an-abandoned-heir.md)
+- [A look said `NOT_FOUND` of an object that moved meanwhile](recovery/stale-blank-is-not-found.md)
 - [The list of stranded names was empty, and exited 0, once a lone cluster had been rebuilt](recovery/stranded-list-empty-after-rebuild.md)
 - [A rebuild and a give-up together lost the objects that were moving into that cluster](recovery/travellers-lost-after-a-rebuild.md)
 - [Two give-ups on one list never ended](recovery/two-give-ups-never-end.md)

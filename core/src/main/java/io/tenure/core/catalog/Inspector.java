@@ -16,6 +16,7 @@ import io.tenure.core.wire.Peek;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Looks an object up by asking every seat. It neither claims nor moves it. */
@@ -92,6 +93,11 @@ public final class Inspector {
   Async<Found> findRecord(int table, String id, Peek peek) {
     configView.requireNoRewriting();
     int era = configView.group().configuration().getEra();
+    return askSeats(table, id, peek, era, blanks -> askDirectory(table, id, peek, era, blanks));
+  }
+
+  private Async<Found> askSeats(
+      int table, String id, Peek peek, int era, Function<Survey.Sightings, Async<Found>> ifNone) {
     return survey
         .ask(table, id, peek)
         .then(sightings -> unlessRestoredSince(era, sightings))
@@ -100,7 +106,7 @@ public final class Inspector {
                 sightings
                     .latest()
                     .map(latest -> Async.of(found(table, id, sightings, latest)))
-                    .orElseGet(() -> explainAbsence(table, id, sightings)));
+                    .orElseGet(() -> ifNone.apply(sightings)));
   }
 
   /** A restore that this host had yet to hear of may have dropped the object for a while. */
@@ -123,16 +129,24 @@ public final class Inspector {
             });
   }
 
-  private Async<Found> explainAbsence(int table, String id, Survey.Sightings sightings) {
+  /**
+   * In place of a lost entry, the directory names any seat that has a record by now. So a blank
+   * counts only if the seat has shown it after it was named.
+   */
+  private Async<Found> askDirectory(
+      int table, String id, Peek peek, int era, Survey.Sightings blanks) {
     return directory
         .firstHome(table, id)
         .then(
-            first -> {
-              checkAnswered(table, id, first, sightings);
-              throw configView.losses().wasRestoredAsLost(table, id)
-                  ? Refusals.lost()
-                  : Refusals.notFound();
-            });
+            first ->
+                first != 0 && configView.losses().entryLostIn(Directory.name(table, id)) != 0
+                    ? askSeats(table, id, peek, era, anew -> explainAbsence(table, id, first, anew))
+                    : explainAbsence(table, id, first, blanks));
+  }
+
+  private Async<Found> explainAbsence(int table, String id, int first, Survey.Sightings blanks) {
+    checkAnswered(table, id, first, blanks);
+    throw configView.losses().wasRestoredAsLost(table, id) ? Refusals.lost() : Refusals.notFound();
   }
 
   private Found found(int table, String id, Survey.Sightings sightings, Survey.Sighting latest) {
