@@ -59,3 +59,24 @@ That is the cause that "Add no voter while a cluster's disks are in doubt" remov
 **1023650.** The id was being forgotten, so seats 2 and 3 both had a tombstone of generation 2. Their holder was retired 1.5 s later, with a rebuilt heir. Both seats ended with an inferred pointer of generation 2 to the other, and a claim goes round until its time is up.
 By reading, `Verification.rival` did that: an unconfirmed candidate gives way to a candidate of the same generation, so two that are judged at once both give way. Nothing was lost here, as the right answer is `NOT_FOUND`.
 Two unconfirmed live copies of one generation would drop each other in the same way. No run has shown such a pair. The tie needs one winner, but a confirmed candidate never gives way, and a survey does not say which kind it saw.
+
+## Before 0.5.0
+
+Two of the 1,069 such seeds in 2000001..2135000 [gave an epoch twice](bugs/ownership/update-repeats-epoch.md). These ran after that fix, and none had run before. "All three" is `--with disaster,outage,slow_handover`.
+
+| Commit | Range | Choice | Seeds | Failed |
+|---|---|---|---|---|
+| fceba062 | 3000001..3036000 | All three | 314 | 0 |
+| fceba062 | 3500001..3500300 | Any | 300 | 0 |
+| 48232bbc | 3036001..3072000 | All three | 304 | 0 |
+| 7fd686db | 3100001..3102500 | `outage,abandon,slow_handover` | 331 | 0 |
+| 7fd686db | 3500301..3500900 | Any | 600 | 0 |
+| af585f84 | 3072001..3090000 | All three | 131 | 0 |
+| d94404c1 | 3200001..3242000 | All three | 347 | 0 |
+| d94404c1 | 3600001..3600500 | Any | 500 | 0 |
+| d94404c1 | From 3242001, stopped at its failure | All three | Not counted | 1: [a wrong `NOT_FOUND`](bugs/recovery/stale-blank-is-not-found.md), since fixed |
+| bee043fb | 3330001..3372000 | All three | 328 | 0 |
+| 1d072fcf | 3400001..3499999 and 3700001..3726000 | All three | 1,013 | 0 |
+| 1d072fcf | 3600501..3601000 | Any | 500 | 0 |
+
+The last two rows ran on that commit's sources before it was made. Each of these bugs showed in about one seed in 500 to 3,000, so a thousand clean seeds do not rule out another as rare.

@@ -1,6 +1,6 @@
 # A look said `NOT_FOUND` of an object that moved meanwhile
 
-**Found by** the simulator: seed 3260449 broke `WRITTEN_NEVER_LOST` at d94404c1. It was one of about 800 new seeds with a disaster, an outage and a slow handover on that code. By reading, `object show` in 0.4.1 has the same fault.
+**Found by** the simulator: seed 3260449 broke `WRITTEN_NEVER_LOST` at d94404c1. No other of [those sweeps](../../disasters-beside-outages.md#before-050) failed. By reading, `object show` in 0.4.1 has the same fault.
 
 **How it showed.** A name's directory entry was lost with an abandoned cluster, and so was the object. While a look waited 2 s for a silent host, a game began the object anew. The look said `NOT_FOUND`, which had at no time been true. A script then got the same answer for an object that was never lost, and only moved. Posts, updates and the steps of transfers find their objects in the same way.
 
@@ -16,4 +16,4 @@
 
 **Cost.** One more survey, only if the entry may have been lost, no seat showed a record, and the directory still names one.
 
-**Test.** `LookBesideAMoveTest` got `NOT_FOUND` before the fix. It was not tried on real hosts.
+**Test.** `LookBesideAMoveTest` got `NOT_FOUND` before the fix. A tester, a model, could not get that answer from real hosts, with or without the fix. The seed passes with it, but takes another course.
