@@ -180,7 +180,7 @@ models are not in this repository.
 | [erasing-in-one-call](erasing-in-one-call.md) | An erasure is a claim, and ends once the directory knows |
 | [activating-together](activating-together.md) | Several objects, all or none, in client code alone |
 | [updates](updates.md) | Writing without owning, and settling a lost answer |
-| [patches](patches.md) | Small changes to large states; unfinished |
+| [patches](patches.md) | Small changes to large states |
 | [transfers](transfers.md) | One mechanism gives atomic writes and letters; each simpler variant breaks |
 | [clients-redial](clients-redial.md) | A silent host is dialled again beside its connection, and the one that answers first is kept |
 | [due-times](due-times.md) | Due times lie in the envelope, and offers are hints |
@@ -207,3 +207,6 @@ models are not in this repository.
 | [trying-pages-loops-and-updates](trying-pages-loops-and-updates.md) | A tester's trials of 0.5.0's new mechanisms on real hosts |
 | [trying-recoveries-and-clients-paths](trying-recoveries-and-clients-paths.md) | A tester's trials of recoveries, overload and clients' paths |
 | [crowded-target](crowded-target.md) | The whole target ran at a quarter of its load, with fourteen hosts to a machine |
+| [dense-target](dense-target.md) | 200 hosts served three quarters of the target's load, and finished no retirement under it |
+| [where-the-time-goes](where-the-time-goes.md) | Each job at full size beside its limit, and what stands in the way |
+| [performance-of-0.5](performance-of-0.5.md) | A plain cycle costs what it did in 0.4.1, and a protected one a tenth more |

@@ -71,7 +71,7 @@ The median machine had 5% of its time stolen, and nine had over a quarter. No ge
 | 220,000 | 218,000 | 136; 1,638 | 2,105 | 0.15% | 80% |
 | 280,000 | 272,000 | 200; a refusal | A refusal | 1.2% | 83% |
 
-So the events came at 100,000. [Scale](../docs/scale.md) has their table.
+So the events came at 100,000. [Scale](../docs/scale.md) has their table. The add's own cluster is not in it; the machines' CPU for an activation was 11.5 ms, the least free disk 2.7 GiB, and 123,324 sampled calls kept every promise.
 
 - **The ramp was too early.** Its first step had three times the p99 of the same rate three minutes later. The optimizing compilers took 30% of the hosts' CPU then. Fourteen processes on a machine each compile everything, and a longer warm-up was beyond the budget. So 100,000 is a low reading of what holds.
 - **One cluster gave way first.** Nine in ten of the ramp's refusals were in `sgp`, whose 84 hosts were 94% busy. Eight clusters kept a p99 under 650 ms even at 280,000. A small cluster keeps as much of the directory as a large one, which is a likely cause, but was not shown.
@@ -92,3 +92,14 @@ Against 0.4.0's [run of 3,003 hosts](region-and-dense-target.md#wide-leases-gave
 | Do [bounded complaints](bugs/hosts/killed-rack-costs-leases.md) end the outage after a killed rack? The build without them runs on the same machines | The cause is inferred from a model whose costs were chosen. 32 cores hold half that cluster, with no tunnel | 448 hosts on 32 machines of eight cores |
 | What share of 60,000 activations a second do those hosts hold, when the generators are not the limit? | Likewise | The same, with twelve generators of four cores |
 | That run still lost every lease once. Does a higher priority for the control thread keep them? | The cause is the wait for a core beside thirteen other hosts and a tunnel | The same servers, and five generators |
+
+Both answers are yes, with a stall left. [The bug's entry](bugs/hosts/killed-rack-costs-leases.md) has the four runs, which took 111 core-hours. The ramp is from the first two, each on hosts that had run for two minutes:
+
+| Offered a second | Local median; p99 of the median 5 s, ms: before | With bounded complaints | The machines' CPU for an activation, ms |
+|---|---|---|---|
+| 15,000 | 52; 216 | 44; 188 | 11.7 |
+| 30,000 | 62; 250 | 52; 218 | 5.9 |
+| 45,000 | 66; 270 | 72; 455 | 4.0 |
+| 60,000 | 91; 578 | 74; 426 | 3.0 |
+
+So the hosts hold their whole share, and the first run's seconds of waiting were its generators'. The machines were 66 to 73% busy at every rate.
