@@ -1,6 +1,7 @@
 from dataclasses import replace
+from typing import Any
 
-from blackbox.record import UNKNOWN, Call, Letter, Record, Restoration
+from blackbox.record import UNKNOWN, Call, Closing, Letter, Record, Restoration
 
 from .records import JudgeTest, call, grant, write
 
@@ -73,6 +74,19 @@ class LetterTest(JudgeTest):
         back = inbox(2, Letter("sword", BOB, "7", returned=True), key=ANN)
         self.passes([HELD[0], SENT, back])
         self.breaks([*HELD, SENT, back], "RETURNS_ONLY_FOR_CAUSE")
+
+    def test_a_closing_excuses_only_the_returns_of_its_class_and_time(self) -> None:
+        calls = [*HELD, SENT, inbox(2, Letter("sword", BOB, "7", returned=True), key=ANN)]
+        self.passes(Record(calls=calls, closings=[Closing("inventory", 0, 5)]))
+        for other in (Closing("inventory", 3, 5), Closing("escrow", 0, 5)):
+            self.breaks(Record(calls=calls, closings=[other]), "RETURNS_ONLY_FOR_CAUSE")
+
+    def test_a_closing_excuses_invalid_only_for_new_work_in_its_class(self) -> None:
+        refusal: dict[str, Any] = {"outcome": "INVALID", "status": 400}
+        claim, closed = grant(1, "b", 0, **refusal), [Closing("inventory", 0, 5)]
+        self.passes(Record(calls=[claim], closings=closed))
+        for wrong in (replace(claim, key="escrow/e"), write(1, "a", 1, 1, "x", key=ANN, **refusal)):
+            self.breaks(Record(calls=[*HELD, wrong], closings=closed), "ERRORS_AS_DOCUMENTED")
 
     def test_a_repeated_post_is_called_new(self) -> None:
         arrived = [*HELD, POSTED, inbox(2, replace(FOUND, other=""))]

@@ -33,6 +33,11 @@ def count(record: Record) -> dict[str, int]:
     return {letter.body: copies[letter.body] for call in left for letter in call.sends}
 
 
+def may_be_closed(record: Record, key: str, start: float, end: float) -> bool:
+    kind = key.split("/", maxsplit=1)[0]
+    return any(c.kind == kind and c.start < end and start < c.end for c in record.closings)
+
+
 def _copies(saved: list[Call], inboxes: Iterable[Call]) -> Counter[str]:
     consumed = Counter(letter.body for write in saved for letter in write.consumes)
     return consumed + Counter(letter.body for call in inboxes for letter in call.inbox)
@@ -57,10 +62,7 @@ def _judge_arrivals(record: Record, fates: Fates, tally: Tally) -> None:
             tally.check("CONSUMED_LETTER_IS_GONE", not gone, *gone[:1], seen, found)
             if found.returned and origins:
                 existed = any(call.end < origins[0].start for call in done[found.other])
-                closed = any(
-                    found.other.startswith(each.kind) and origins[0].start < each.end
-                    for each in record.closings
-                )
+                closed = may_be_closed(record, found.other, origins[0].start, seen.end)
                 tally.check("RETURNS_ONLY_FOR_CAUSE", closed or not existed, origins[0], found)
 
 

@@ -81,6 +81,7 @@ STATUSES = {
     503: ["UNAVAILABLE", "NOT_JOINED", "STRANDED", "RULES_UNMET"],
     504: ["UNKNOWN"],
 }
+NOT_WHILE_CLOSED = ("activate", "reserve", "prefetch", "post")  # And atomic writes.
 SHOWN = 3  # Breaches of each rule.
 
 
@@ -94,8 +95,9 @@ def judge(record: Record) -> Tally:
     for call in record.calls:
         if call.status:
             documented = call.outcome in STATUSES.get(call.status, []) or (
-                call.outcome == "INVALID"
-                and any(c.start < call.end and call.start < c.end for c in record.closings)
+                (call.status, call.outcome) == (400, "INVALID")
+                and (call.op in NOT_WHILE_CLOSED or bool(call.atomic))
+                and transfers.may_be_closed(record, call.key, call.start, call.end)
             )
             tally.check("ERRORS_AS_DOCUMENTED", documented, call.status, call)
     return tally
