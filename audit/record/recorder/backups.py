@@ -6,6 +6,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+from . import ballast
 from .terms import Json, tag
 
 Fields = defaultdict[int, list[Any]]
@@ -48,11 +49,15 @@ def world(folder: Path) -> Json:
     states: dict[str, str] = {}
     envelopes: dict[str, Fields] = {}
     twice = []
+    idle: set[str] = set()
     for file in folder.glob("*,*.jsonl"):
         for line in map(json.loads, file.read_text().splitlines()):
             key = file.name.split(",")[0] + "/" + line["id"]
-            if key in states:
+            if key in states or key in idle:
                 twice.append(key)
+            if ballast.intact(line):
+                idle.add(key)
+                continue
             states[key] = tag(base64.b64decode(line.get("state", "")))
             envelopes[key] = proto(base64.b64decode(line.get("envelope", "")))
 
@@ -77,4 +82,5 @@ def world(folder: Path) -> Json:
                 letters.append(letter[3][0].decode())
     under_way = (BOOKED, OUTBOX, PREPARED, DECIDED)
     busy = [key for key, each in envelopes.items() if any(each[field] for field in under_way)]
-    return {"states": states, "letters": letters, "twice": twice, "ends": ends, "busy": busy}
+    transfers = {"letters": letters, "ends": ends, "busy": busy}
+    return {"states": states, "twice": twice, "ballast": len(idle), **transfers}

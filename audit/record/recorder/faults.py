@@ -2,19 +2,21 @@
 
 import asyncio
 import json
+import os
 import shutil
 from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from typing import Any
 
-from .lab import LOSSY, Heal, Lab, named, now, succeeded
+from .lab import LOSSY, Ask, Heal, Lab, named, now, succeeded
 from .terms import Json
 
 SOLITARY = ["kill", "pause", "term", "slow"]  # Even in a cluster of one host.
 NEED_A_SPARE = ["wipe", "rollback", "drain"]
 LOCAL = [*SOLITARY, "cut", "oneway", "link", "lodge", *NEED_A_SPARE]
 OF_SEVERAL = ["rack", "three"]
+OF_A_RACK = ["stutter", "silent", "severed", "links"]
 RETIREMENTS = ["retire", "darkretire", "offretire", "frozenretire", "midretire"]
 WIDE = ["dark", "darkoneway", "freeze", "power", "classes", "rebuild", *RETIREMENTS]
 DISASTERS = ["rebuild", *LOSSY]
@@ -40,6 +42,8 @@ class Faults:
         """Plays every fault of a cluster, in rounds, until its seconds are over. Ends healed."""
         lab = self.lab
         local = [lab.spawn(self._harm_hosts(cluster)) for cluster in lab.sizes]
+        local += [lab.spawn(self._throttle())] if "throttle" in lab.faults else []
+        local += [lab.spawn(self._crowd())] if "crowd" in lab.faults else []
         upgrade = lab.spawn(self._upgrade())
         menu = [fault for fault in lab.faults if fault in WIDE + LOSSY]
         while now() < self.began + self.seconds or not upgrade.done():
@@ -69,6 +73,34 @@ class Faults:
         # What waits for the last host, such as the move into cells, meets faults too.
         await asyncio.sleep(self.seconds / 3 if lab.older else 0)
 
+    async def _throttle(self) -> None:
+        """Holds repairs back, so that the next fault finds them unfinished."""
+        lab = self.lab
+
+        def order(cluster: str, verb: str, **body: int) -> Ask:
+            return lambda: lab.http(lab.up(cluster), "POST", f"/v1/repair/{verb}", body)
+
+        while not lab.calm.is_set():
+            cluster, rate = lab.any_cluster(), self.dice.choice([0, 1 << 16, 1 << 20])
+            hold = (
+                order(cluster, "throttle", bytesPerSecond=rate) if rate else order(cluster, "pause")
+            )
+            lab.say("throttle", c=cluster, rate=rate, done=succeeded(await hold()))
+            await lab.until_calm(self.dice.uniform(5, 25))
+            await lab.must("resume", order(cluster, "resume"), 90)
+            await lab.must("throttle", order(cluster, "throttle", bytesPerSecond=1 << 25), 90)
+
+    async def _crowd(self) -> None:
+        """Takes the hosts' cores in spells, so that their loops rest between turns."""
+        lab = self.lab
+        while not lab.calm.is_set():
+            count = self.dice.choice([1, 2]) * len(os.sched_getaffinity(0))
+            lab.say("crowd", spinners=count)
+            line = ["timeout", str(self.dice.randint(8, 25)), "sh", "-c", "while :; do :; done"]
+            for spinner in [await asyncio.create_subprocess_exec(*line) for _ in range(count)]:
+                await spinner.wait()
+            await lab.until_calm(self.dice.uniform(3, 15))
+
     async def _whole(self, cluster: str, seconds: float) -> bool:
         lab, end = self.lab, now() + seconds
         while now() < end:
@@ -88,7 +120,7 @@ class Faults:
     async def _harm_hosts(self, cluster: str) -> None:
         lab, hosts = self.lab, self.lab.of(cluster)
         if len(hosts) > 3:
-            able, pause = LOCAL + OF_SEVERAL, (1, 6)
+            able, pause = LOCAL + OF_SEVERAL + OF_A_RACK, (1, 6)
         elif len(hosts) > 1:
             able, pause = [fault for fault in LOCAL if fault not in NEED_A_SPARE], (8, 22)
         else:
@@ -114,8 +146,10 @@ class Faults:
 
     async def _harm_host(self, fault: str, host: Json, others: list[Json]) -> None:
         lab, dice, cluster = self.lab, self.dice, host["cluster"]
-        if fault in OF_SEVERAL:
-            rack = [host, *(each for each in others if each["rack"] == host["rack"])]
+        rack = [host, *(each for each in others if each["rack"] == host["rack"])]
+        if fault in OF_A_RACK:
+            await self._harm_rack(fault, rack, [each for each in others if each not in rack])
+        elif fault in OF_SEVERAL:
             struck = rack if fault == "rack" else [host, *dice.sample(others, 2)]
             for each in struck:
                 lab.stall(each)
@@ -161,6 +195,34 @@ class Faults:
             await self._slow(host, 0, 0)
         else:
             await self._replace_disk(host, fault == "rollback")
+
+    async def _harm_rack(self, fault: str, rack: list[Json], rest: list[Json]) -> None:
+        lab, dice = self.lab, self.dice
+        if fault == "stutter":  # Stalls around the silence that a verdict takes. The last may stay.
+            for _ in range(dice.randint(2, 8)):
+                lab.send(SIGSTOP, *rack)
+                await lab.nap(0.1, 1.5)
+                lab.send(SIGCONT, *rack)
+                await lab.nap(0.05, 1)
+            if dice.random() < 0.5:
+                await self._harm_rack("silent", rack, rest)
+        elif fault == "silent":  # It refuses no connection, and comes back as from a power cut.
+            for host in rack:
+                lab.stall(host)
+            lab.send(SIGSTOP, *rack)
+            await lab.nap(1, 12)
+            await lab.unplug(*rack)
+            await lab.start(*rack)
+        else:
+            if fault == "links":
+                rack, rest = (
+                    dice.sample(rack, (len(rack) + 1) // 2),
+                    dice.sample(rest, len(rest) // 3),
+                )
+            one, other = dice.sample([list(map(named, rack)), list(map(named, rest))], 2)
+            heal = await lab.cut(one, other, dice.random() < 0.5)
+            await lab.nap(1, 10)
+            await heal()
 
     async def _snapshot(self, *hosts: Json) -> None:
         self.lab.send(SIGSTOP, *hosts)

@@ -82,6 +82,10 @@ def judge(record: Record) -> Tally:
     history.judge(record.feed, writes, {k for op in erasures.by_operator for k in op["ks"]}, rule)
     dues.judge(record.ops, record.slack, rule)
     _configuration(record, calls, rule)
+    for imported in record.named("ballast"):
+        for op in (op for op in record.named("backup") if "w" in op):
+            whole = op["w"]["ballast"] == imported["count"]
+            rule("R11 C15 idle objects stay as imported", whole, op["dir"], op["w"]["ballast"])
     for op in record.named("event"):
         rule("F4 no host dies by itself", op["what"] != "DIED", op)
         rule("no host logs a bug of its own", op["what"] != "BUG", op)

@@ -12,10 +12,12 @@ from typing import Any
 from blackbox import power
 from blackbox.lab import BUG
 
+from . import ballast
 from .faults import Faults, handed_over
 from .games import Games
 from .lab import QUICK_JAVA, Lab, named, now
 from .operators import Operators
+from .terms import Json
 
 
 async def record(
@@ -89,6 +91,8 @@ async def _set_up(operators: Operators) -> bool:
         await lab.start(*lab.hosts)
         for host in lab.hosts:
             await lab.must("start", partial(lab.http, host, "GET", "/health"))
+    if "ballast" in lab.faults:
+        await _import_ballast(lab)
     if not lab.archived:
         return True
     operators.start_archiver()
@@ -96,6 +100,19 @@ async def _set_up(operators: Operators) -> bool:
         if "Took a base" not in (lab.out / "archiver.log").read_text():
             await asyncio.sleep(0.5)
     return True
+
+
+async def _import_ballast(lab: Lab) -> None:
+    file = lab.out / "ballast.jsonl"
+    ballast.write(file, list(lab.sizes))
+
+    async def load(kind: str) -> Json:
+        status, said = await lab.cli("import", kind, file, "--host", lab.any_host()["http"])
+        return {"error": said[-300:]} if status else {}
+
+    for kind in lab.classes:
+        await lab.must("import", partial(load, kind), 150)
+    lab.note(op="ballast", count=ballast.COUNT * len(lab.classes))
 
 
 async def _play(operators: Operators, seconds: float) -> None:

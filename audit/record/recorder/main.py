@@ -13,7 +13,7 @@ from pathlib import Path
 from blackbox.lab import TENURE
 
 from . import judge, load, plants
-from .faults import LOCAL, OF_SEVERAL, WIDE
+from .faults import LOCAL, OF_A_RACK, OF_SEVERAL, RETIREMENTS, WIDE
 from .terms import parts, when
 
 # Each part's least seconds of faults, the faults, and the clusters' sizes.
@@ -49,6 +49,19 @@ PARTS = {
         240,
         ["kill", "pause", "cut", "lodge", "wipe", *OF_SEVERAL, "unsynced", "unarchived"],
         {"use": 30, "usc": 3, "usw": 3},
+    ),
+    "racks": (
+        150,
+        ["pause", "rack", *OF_A_RACK, "unsynced", "unarchived"],
+        {"use": 48, "usc": 3, "usw": 3},
+    ),
+    "strain": (
+        150,
+        [
+            *["kill", "slow", "lodge", "drain", "rack", *OF_A_RACK, *RETIREMENTS],
+            *["crowd", "throttle", "ballast", "restore", "unsynced", "loops", "unarchived"],
+        ],
+        {"use": 12, "usc": 3, "usw": 3},
     ),
     "losses": (
         35,

@@ -87,6 +87,7 @@ class Plants:
             "torn backup": ("R1 one cut", self._torn("backup")),
             "torn moment": ("H9 one cut", self._torn("moment")),
             "letter doubled in a backup": ("R1 T20 each letter", self._doubled_in_backup()),
+            "idle object lost": ("R11 C15", self._idle_lost()),
             "change missing from the feed": ("H1 every save", self._unfed()),
             "feed out of order": ("H3 in order", self._swapped()),
             "configuration reverts": ("B4 C1", self._reverted()),
@@ -303,6 +304,11 @@ class Plants:
             for body in letters:
                 if body in self.acked and body in self.plain_letters:
                     yield partial(letters.append, body)
+
+    def _idle_lost(self) -> Spots:
+        for op in self._good("backup"):
+            if count := op["w"]["ballast"]:
+                yield partial(op["w"].update, ballast=count - 1)
 
     def _unfed(self) -> Spots:
         feed, gaps = self.record.feed, gaps_of(self.record.feed)
