@@ -124,12 +124,14 @@ def _placement(record: Record, rule: Tally) -> None:
         copies = Counter(host.split("/")[0] for host in op["hosts"])
         at_home = copies.pop(op["home"], 0)
         rule("B1 D1 a save is in the files of every replica", at_home >= op["replicas"], op)
+        spread = len(set(op["racks"])) >= op["replicas"]
+        rule("B9 P1 those files are in as many racks", spread, op)
         if op["key"][:3] == "esc":
             enough = max(copies.values(), default=0) >= min(2, op["replicas"])
             rule("D2 a protected save is in a standby's files", enough, op)
     for op in record.named("show"):
         if hosts := [replica["host"] for replica in op["r"].get("placement") or []]:
-            rule("P1 replicas on different hosts and racks", len(hosts) == len(set(hosts)), op)
+            rule("P1 replicas on different hosts", len(hosts) == len(set(hosts)), op)
 
 
 def _worlds(

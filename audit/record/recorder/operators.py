@@ -138,7 +138,8 @@ class Operators:
                 found = await self._scan([state], lab.hosts if key[:3] == "esc" else lab.of(home))
                 if tampered == lab.tampered:
                     where = {"home": home, "replicas": lab.replicas, "hosts": found}
-                    lab.note(op="placed", t0=now(), key=key, **where)
+                    racks = [host["rack"] for host in lab.of(home) if named(host) in found]
+                    lab.note(op="placed", t0=now(), key=key, racks=racks, **where)
             await session.close()
 
     async def keep_erasing(self) -> None:

@@ -94,6 +94,7 @@ class Plants:
             "erased object is back": ("E1 E3 E6", self._revived()),
             "erased state on a disk": ("E1 E2", self._changed("erase", before=1, left=["h"])),
             "save on too few disks": ("B1", self._too_few_disks()),
+            "save in too few racks": ("B9", self._changed("placed", racks=[])),
         }
 
     def _good(self, name: str) -> list[Json]:
