@@ -39,6 +39,7 @@ from .drills.late_restore import LateRestore
 from .drills.ledger import Ledger, LedgerOfClosings, LedgerOfRecovery, LedgerOnS3
 from .drills.libraries import Java, Native
 from .drills.log import Log
+from .drills.long_repair import LongRepair
 from .drills.losing_vote import LosingVote, LosingVoteBesideASilentHost
 from .drills.market import Market
 from .drills.minute import Minute, MinuteStayingRetired, MinuteUnaided
@@ -71,6 +72,7 @@ from .drills.stale_survivor import StaleSurvivor, StaleSurvivorOfWrites
 from .drills.stranded import Stranded, StrandedUntold
 from .drills.stranger import Stranger
 from .drills.together import Together
+from .drills.uncopied_grants import UncopiedGrants
 from .drills.unrecorded import Unrecorded, UnrecordedWithVoters
 from .drills.upheaval import Upheaval
 from .drills.wrong_clocks import WrongClocks
@@ -84,6 +86,7 @@ from .stage import Stage
 PARTS: dict[str, type[Stage]] = {
     "main": Scenario,
     "repair": Repair,
+    "long-repair": LongRepair,
     "power-cut": PowerCut,
     "network": Network,
     "directory": Directory,
@@ -141,6 +144,7 @@ PARTS: dict[str, type[Stage]] = {
     "repeated-erasures": RepeatedErasures,
     "kept-erasures": KeptErasures,
     "kept-arrivals": KeptArrivals,
+    "uncopied-grants": UncopiedGrants,
     "damaged-directory": DamagedDirectory,
     "late-claims": LateClaims,
     "cloned": Cloned,

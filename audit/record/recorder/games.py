@@ -3,16 +3,16 @@
 import asyncio
 import base64
 import hashlib
-import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
 from .lab import Lab, now, short, succeeded
-from .terms import UPDATER, Json, key_of, tag
+from .terms import UPDATER, Json, in_tag, key_of, tag
 
 AGAIN = ("UNKNOWN", "NOCONN", "UNAVAILABLE", "OVERLOADED", "RULES_UNMET")
 PADDING = hashlib.shake_128().digest(6000)  # Makes states so alike that they travel as patches.
+GRANTS = 1 << 24  # In a generation of epochs. No update takes the first.
 OFFERED_AGAIN = 30 + 5  # Seconds within which a due object must be.
 PAUSE = 0.15  # Between a player's visits, on average.
 
@@ -149,16 +149,16 @@ class Games:
             await asyncio.sleep(lab.dice.choice([0, 0.1, 1, 6]))
 
     async def _update(self, key: str) -> None:
-        """It is recorded as a write, under the epoch after its tag's."""
+        """It is recorded as a write, under the epoch that its tag foretells."""
         lab, path = self.lab, f"/v1/objects/{key}"
         seen = await lab.call(lab.any_host(), "look", "GET", f"{path}/look", k=key)
         if not seen.get("tag"):
             return
         await asyncio.sleep(lab.dice.choice([0, 0, 0, 0.05, 1, 12]))
-        _, epoch, version = struct.unpack(">3q", base64.urlsafe_b64decode(seen["tag"]))
+        epoch, version = in_tag(seen["tag"])
         body = {"tag": seen["tag"], "key": f"U{lab.fresh()}", "writer": UPDATER} | self.due()
         body["state"] = b64(self.state(seen["state"]))
-        write = body | {"epoch": epoch + 1, "version": version + 1}
+        write = body | {"epoch": epoch + (1 if epoch % GRANTS else 2), "version": version + 1}
         for _ in range(5):
             host, sent = lab.any_host(), now()
             if self.stopping or host["cluster"] in lab.away:

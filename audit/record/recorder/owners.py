@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 from typing import Any
 
-from .terms import INF, Json, Tally, epoch, err, key_of, lets_go, perhaps
+from .terms import INF, Json, Tally, epoch, err, in_tag, key_of, lets_go, perhaps
 
 
 class Earliest(dict[Any, float]):
@@ -179,6 +179,8 @@ class Owners:
                 free = free or self._taken(key, before, op["t1"])
                 self.rule("an update waits for the owner to go", free, op)
                 self.rule("an update's epoch is no grant's", epoch(op) not in self.grants[key], op)
+                foretold = in_tag(op["r"]["tag"]) == (epoch(op), op["q"]["version"])
+                self.rule("an update is answered with its epoch and version", foretold, op)
 
     def _uses(self) -> None:
         for op in self.calls:

@@ -317,7 +317,7 @@ class Plants:
         def drop(state: str) -> None:
             feed[:] = [line for line in feed if line.get("state") != state]
 
-        for op in self._good("write"):
+        for op in self._good("write") if feed else []:
             sent = min(each["t0"] for each in self.attempts[op["q"]["state"]])
             if not any(c == op["k"][:3] and a <= op["t1"] and sent <= b for c, a, b in gaps):
                 yield partial(drop, op["q"]["state"])

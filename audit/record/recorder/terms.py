@@ -5,7 +5,9 @@ its cluster `c`, host `h`, session `s`, key `k` (CLASS/ID), question `q` and rep
 recorded as `NUMBER<PARENT:CRC`, so it names itself and the state that it replaces.
 """
 
+import base64
 import datetime
+import struct
 import zlib
 from collections import Counter, defaultdict
 from typing import Any
@@ -73,3 +75,9 @@ def epoch(op: Json) -> int:
 
 def lets_go(op: Json) -> bool:
     return op["op"] in ("release", "delete") or bool(op["q"].get("release"))
+
+
+def in_tag(text: str) -> tuple[int, int]:
+    """The epoch and version that a look or an update names."""
+    _, under, version = struct.unpack(">3q", base64.urlsafe_b64decode(text))
+    return under, version
