@@ -304,6 +304,9 @@ class NewestCopyTest {
     stage.abandon("b", "c");
 
     assertThat(shown(stage, "a", "c")).containsOnly("old");
+    // Until the word is repeated, c's unprotected objects are held back.
+    keepOlder(stage, "a");
+    stage.awaitHandover("b");
   }
 
   /** Unless c has outlived the rebuild, its list counts on copies that a has forgotten. */
