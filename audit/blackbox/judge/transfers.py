@@ -34,8 +34,8 @@ def count(record: Record) -> dict[str, int]:
 
 
 def may_be_closed(record: Record, key: str, start: float, end: float) -> bool:
-    kind = key.split("/", maxsplit=1)[0]
-    return any(c.kind == kind and c.start < end and start < c.end for c in record.closings)
+    kind = key.split("/", maxsplit=1)[0]  # An atomic write's call names none.
+    return any(kind in ("", c.kind) and c.start < end and start < c.end for c in record.closings)
 
 
 def _copies(saved: list[Call], inboxes: Iterable[Call]) -> Counter[str]:

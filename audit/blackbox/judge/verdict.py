@@ -81,7 +81,7 @@ STATUSES = {
     503: ["UNAVAILABLE", "NOT_JOINED", "STRANDED", "RULES_UNMET"],
     504: ["UNKNOWN"],
 }
-NOT_WHILE_CLOSED = ("activate", "reserve", "prefetch", "post")  # And atomic writes.
+NOT_WHILE_CLOSED = ("activate", "reserve", "prefetch", "post", "write-all")
 SHOWN = 3  # Breaches of each rule.
 
 
@@ -96,7 +96,7 @@ def judge(record: Record) -> Tally:
         if call.status:
             documented = call.outcome in STATUSES.get(call.status, []) or (
                 (call.status, call.outcome) == (400, "INVALID")
-                and (call.op in NOT_WHILE_CLOSED or bool(call.atomic))
+                and call.op in NOT_WHILE_CLOSED
                 and transfers.may_be_closed(record, call.key, call.start, call.end)
             )
             tally.check("ERRORS_AS_DOCUMENTED", documented, call.status, call)
