@@ -51,7 +51,7 @@ PARTS = {
         {"use": 30, "usc": 3, "usw": 3},
     ),
     "racks": (
-        150,
+        240,
         ["pause", "rack", *OF_A_RACK, "unsynced", "unarchived"],
         {"use": 48, "usc": 3, "usw": 3},
     ),
