@@ -58,7 +58,12 @@ from .drills.refounded import Refounded
 from .drills.repair import Repair
 from .drills.repeated_erasures import RepeatedErasures
 from .drills.retirement import Retirement
-from .drills.returning_holder import ReturningHolder, ReturningPastAnAbandonment, TiedCandidates
+from .drills.returning_holder import (
+    InheritedArrivals,
+    ReturningHolder,
+    ReturningPastAnAbandonment,
+    TiedCandidates,
+)
 from .drills.roaming import Roaming
 from .drills.rolled_back import RolledBack
 from .drills.seal import Seal
@@ -127,6 +132,7 @@ PARTS: dict[str, type[Stage]] = {
     "kept-mints": KeptMints,
     "ledger-s3": LedgerOnS3,
     "tied-candidates": TiedCandidates,
+    "inherited-arrivals": InheritedArrivals,
     "client-paths": ClientPaths,
     "host-paths": HostPaths,
     "outages": Outages,

@@ -4,11 +4,13 @@ Their sender is rebuilt from a rack that missed the moves, while the receiver is
 Its heir cannot save meanwhile, so the handover is still open when the receiver returns.
 """
 
+import signal
 import time
 from functools import partial
 from typing import ClassVar
 
 from .. import group, states, steps, stock
+from ..api import Json
 from ..crew import together
 from ..lab import Host
 from ..mail import MailSession
@@ -17,6 +19,8 @@ from ..session import Holding, Session, held
 from ..stage import Stage
 
 SENDER, RECEIVER, HEIR, STANDBY = "use", "aus", "deu", "usc"
+FIRST_HEIR = "usw"
+NATIVES = 40  # Objects that the receiver has from the start.
 SPACING = 0.03  # Seconds between claims, so that the cut meets a move at each of its steps.
 
 
@@ -59,7 +63,7 @@ class ReturningHolder(Stage):
         lab = self.lab
         *lost, survivor = lab.of(SENDER)
         self.dice("order").shuffle(keys)
-        stock.lay(self, RECEIVER, stock.names("native", 40, ["escrow"]))
+        stock.lay(self, RECEIVER, stock.names("native", NATIVES, ["escrow"]))
         time.sleep(3)
         steps.require(self, survivor, "repair", "pause")
         lab.kill([survivor])
@@ -69,7 +73,7 @@ class ReturningHolder(Stage):
         # It is back for the retirement, so that `--unchanged` is true.
         lab.start(survivor)
         time.sleep(3)
-        self.change(partial(self.operators.retire, HEIR, RECEIVER, HEIR))
+        self.retire_the_receiver()
         time.sleep(1)
         lab.kill(lost)
         lab.command("cut", STANDBY, HEIR)
@@ -100,6 +104,9 @@ class ReturningHolder(Stage):
         self.lab.kill(hosts)
         self.record.note(f"the receiver goes dark; {stock.outcomes(claims)}")
         self.expect("ARRIVALS_ARE_UNCOPIED", not all(claim.ok for claim in claims))
+
+    def retire_the_receiver(self) -> None:
+        self.change(partial(self.operators.retire, HEIR, RECEIVER, HEIR))
 
     def fetch(self, player: Session, key: str) -> Call:
         return player.activate(key)
@@ -190,7 +197,7 @@ class TiedCandidates(ReturningHolder):
             together(lab.start, [host for host in lab.of(HEIR) if host is not absent])
         lab.start(absent)
         time.sleep(20)
-        together(lab.start, lab.of(SENDER) + lab.of(RECEIVER))
+        together(lab.start, lab.of(SENDER) + lab.of(RECEIVER) + lab.of(FIRST_HEIR))
         self.await_handover("after both return")
         judged = lab.count("handover_unconfirmed_in_doubt")
         self.record.note(f"{judged} unconfirmed records were judged")
@@ -205,3 +212,46 @@ class TiedCandidates(ReturningHolder):
 
     def fetch(self, player: Session, key: str) -> Call:
         return player.prefetch(key) if "mailed" in key else player.activate(key, create=True)
+
+
+def _with_a_first_heir() -> Json:
+    group_of_five = group.plain(dict.fromkeys((SENDER, RECEIVER, HEIR, STANDBY, FIRST_HEIR), 3))
+    holders = (SENDER, RECEIVER, FIRST_HEIR)
+    group_of_five["classes"]["escrow"]["standbys"] = {each: [HEIR, STANDBY] for each in holders}
+    return group_of_five | {key: ReturningHolder.topology[key] for key in ("shards", "settings")}
+
+
+class InheritedArrivals(TiedCandidates):
+    """A first heir inherits the arrivals, which raises their generation, and goes dark as well."""
+
+    topology = _with_a_first_heir()
+    movers: ClassVar = [
+        key for story in ("written", "mailed") for key in stock.names(story, 20, ["escrow"])
+    ]
+
+    def move_into_the_dark(self, keys: list[str]) -> None:
+        """The standbys hear that the objects are asked for, but not that they have come."""
+        player, senders = steps.opened(self, RECEIVER), self.lab.of(SENDER)
+        for host in senders:
+            host.signal(signal.SIGSTOP)
+        together(player.prefetch, keys)
+        time.sleep(0.7)
+        self._cut_from_its_standbys(RECEIVER)
+        for host in senders:
+            host.signal(signal.SIGCONT)
+        time.sleep(2)
+        player.go_silent()
+
+    def retire_the_receiver(self) -> None:
+        lab = self.lab
+        self._cut_from_its_standbys(FIRST_HEIR)
+        self.change(partial(self.operators.retire, SENDER, RECEIVER, FIRST_HEIR))
+        time.sleep(14)
+        inherited = lab.count("handover_inherited")
+        self.expect("ARRIVALS_ARE_UNCOPIED", inherited > NATIVES, inherited)
+        lab.kill(lab.of(RECEIVER) + lab.of(FIRST_HEIR))
+        self.change(partial(self.operators.retire, HEIR, FIRST_HEIR, HEIR, force=True))
+
+    def _cut_from_its_standbys(self, cluster: str) -> None:
+        hosts, standbys = self.lab.of(cluster), self.lab.of(HEIR) + self.lab.of(STANDBY)
+        together(lambda host: self.lab.cut_at(host, (hosts, standbys), (standbys, hosts)), hosts)
