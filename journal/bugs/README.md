@@ -520,6 +520,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [After a give-up, a restart let the old owner outlast the wait](recovery/give-up-owner-outlives.md)
 - [Giving up shards whose hosts still run relied on clocks](recovery/give-up-relies-on-clocks.md)
 - [A standby's give-up of one record stopped a retired cluster's last saves](recovery/give-up-stops-last-saves.md)
+- [An object on its way to a shard that is given up waits for a claim](recovery/given-up-move-needs-a-claim.md)
 - [An heir that had not heard of a give-up took the emptied shard at its word](recovery/heir-unaware-of-give-up.md)
 - [`--keep-older` also agreed to losses that had yet to happen](recovery/keep-older-covers-later-losses.md)
 - [After `--keep-older`, an object that was on its way there was `LOST`](recovery/keep-older-loses-arrival.md)
