@@ -11,3 +11,5 @@
 **Not built:** let a collection that meets a loss go through `Salvage` too.
 
 **Seen once, with no test.** Three scripts on real hosts aimed at the move, with a cut or with pauses, and in each the posts were taken with no claim. So either they missed the moment, or the cause takes more than is said here. In the record, claims also came while the owners were still being outwaited.
+
+**A clue.** In that run a standby had been abandoned and added back, and that handover ended only as the snapshot was taken. After the give-up, 371 names that had never been made were `LOST`, though the command had named no such loss. The other run had no `LOST` at all, and the scripts abandoned nothing. So the give-up had probably written off an earlier list, and that is needed too.
