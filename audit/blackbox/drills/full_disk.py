@@ -129,6 +129,10 @@ class FullDisk(Stage):
             self.lab.prefix = [*enter, f"--target={mounter.pid}"]
             try:
                 restart(self.lab, self.record, self.lab.hosts, move)
+                # A cluster whose folders were copied waits for an operator's word.
+                words = ("cluster", "recover", "--current")
+                answer = partial(self.lab.refusal, self.lab.hosts[0], *words)
+                self.service.demand("FULL_SERVICE", "after the move", answer, now() + RECOVERY)
                 yield
             finally:
                 self.lab.prefix = []
