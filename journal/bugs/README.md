@@ -160,6 +160,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A class file that was not UTF-8 was applied with other rules than it had](commands/class-file-not-utf8.md)
 - [A host in a container, killed during its first start, never started again](commands/launcher-lock-own-pid.md)
 - [Two containers that share a cache folder break each other's lock](commands/launcher-two-containers.md)
+- [A listing with TLS failed on one starved handshake](commands/listing-churns-handshakes.md)
 - [In a lab with TLS, `tenure load` played as an operator](commands/load-plays-as-operator.md)
 - [After the clock was set back, a host's start waited for it to catch up](commands/lock-from-the-future.md)
 - [With no locale, `object show` denied an object that exists](commands/show-in-c-locale.md)
