@@ -17,7 +17,7 @@ The code was frozen at d94404c1. Two fixes to the core came after that, bee043fb
 | The testers' seven scripts of network faults | d94404c1 | All kept |
 | Their controls | 61bd9b00, two at d94404c1 | Kept, but for one run. That of `forgotten-connections` was **broken** while it shared two cores with another lab: a save took 5.3 s, where 5 are allowed, and had taken 1.3 s before any fault. Alone, the longest took 3.3 s |
 | The other 210 scripts | 54 at 61bd9b00, 156 at d94404c1 | 195 kept. `K25-give-up-evicts` is **broken**, and an open bug. 14 could not set themselves up |
-| The audit, with TLS and seed 50001 | See below | Of 88 parts, 59 passed, 4 **failed** (`repair`, `network`, `retirement`, `client-paths`), and 25 did not run |
+| The audit, with TLS and seed 50001 | See below | Of 88 parts, 61 passed, 4 **failed** (`repair`, `network`, `client-paths`, `outages`), and 23 did not run |
 
 ## The audit's failures
 
@@ -26,9 +26,10 @@ None was a lost write, a second owner or a wrong answer.
 | Part | Failure | Cause |
 |---|---|---|
 | `repair` | It refused 80,000, 99,000 and 75,000 of 1.4 million local activations in three runs, nearly all as `OVERLOADED` | The product, and open. See below |
-| `retirement`, at first | `object list --stranded` exited 1, as one of its TLS handshakes timed out after 10 s | [The product](bugs/commands/listing-churns-handshakes.md), changed in 39080c63. It had not run again when this was written |
+| `retirement`, at first | `object list --stranded` exited 1, as one of its TLS handshakes timed out after 10 s | [The product](bugs/commands/listing-churns-handshakes.md), changed in 39080c63. It then passed once |
 | `client-paths` | In four of its faults, the native client's saves waited 8.1 to 9.5 s. Java's waited at most 2.5 s. No call failed | Not traced, and open. Each came 6 s after another fault of the same host, as in [a bug that was held to be fixed](bugs/clients/relapse-is-left-late.md) |
 | `network` | A save waited 5.4 s, where 5 are allowed | The known `narrow-host-holds-calls` |
+| `outages` | After two of six outages, calls resumed late: one claim after 29 s, others after 2.3 s | The known `tls-outage-resumes-late` |
 | `ledger-s3`, at first | Its last restore was refused, as an erased object had yet to deliver a letter | The part did not expect that refusal. It now answers it with `--force`, and passed |
 | `directory`, at first | Three imported names were `NOT_FOUND` | It had drawn names that it had just erased, and an import leaves those alone. Replaying its dice gave exactly those three. It now skips them, and passed |
 | `full-disk`, at first | The cluster granted nothing | Its set-up copies the data folders, after which a cluster now waits for `cluster recover --current`. It now says so, and passed |
@@ -57,10 +58,10 @@ The scripts that use addresses beyond loopback were given the group's id.
 
 | At | Passed |
 |---|---|
-| 61bd9b00 only | `main`, `power-cut`, `ledger`, `parcels`, `data`, `upheaval`, `seal` |
-| d94404c1 | `directory`, `redealing`, `java`, `native`, `backup`, `cut`, `market`, `ledger-recovery`, `cascade`, `overload`, `sick`, `give-up`, `drain`, `roaming`, `handover`, `stranded`, `stranded-untold`, `shortage`, `log`, `stranger`, `returning-abandoned`, `returning-holder`, `wrong-clocks`, `forgotten-mints`, `losing-vote`, `losing-vote-silent`, `refilling-survivor`, `excluded`, `older-backup`, `kept-mints`, `ledger-s3`, `tied-candidates`, `abandon`, `recover`, `stale-survivor`, `stale-survivor-writes`, `forgotten-votes`, `minute`, `minute-retired`, `minute-unaided`, `late-export`, `late-restore`, `refounded`, `sole-voter`, `take`, `trade-login`, `sectors`, `calls`, `last-write`, `parity`, `spread` |
-| 1d072fcf or 39080c63 | `full-disk` |
+| 61bd9b00 only | `main`, `power-cut`, `ledger`, `parcels`, `upheaval`, `seal` |
+| d94404c1 | `directory`, `redealing`, `java`, `native`, `backup`, `cut`, `market`, `ledger-recovery`, `cascade`, `overload`, `sick`, `give-up`, `drain`, `roaming`, `handover`, `stranded`, `stranded-untold`, `shortage`, `log`, `stranger`, `returning-abandoned`, `returning-holder`, `wrong-clocks`, `forgotten-mints`, `losing-vote`, `losing-vote-silent`, `refilling-survivor`, `excluded`, `older-backup`, `kept-mints`, `ledger-s3`, `tied-candidates`, `host-paths`, `abandon`, `recover`, `stale-survivor`, `stale-survivor-writes`, `forgotten-votes`, `minute`, `minute-retired`, `minute-unaided`, `late-export`, `late-restore`, `refounded`, `sole-voter`, `take`, `trade-login`, `sectors`, `calls`, `last-write`, `parity`, `spread` |
+| 1d072fcf or 39080c63 | `retirement`, `data`, `full-disk` |
 
-**These did not run:** `host-paths`, `outages`, `deep-overload`, `sick-racks`, `added-back`, `relapses`, `lost-directory`, `busy-cuts`, `warm-restarts`, `ledger-closings`, `due-restores`, `rolled-back`, `erasures`, `repeated-erasures`, `kept-erasures`, `kept-arrivals`, `damaged-directory`, `late-claims`, `cloned`, `second-cluster`, `second-cluster-of-three`, `unrecorded`, `unrecorded-voters`, `keeper`, `together`.
+**These did not run:** `deep-overload`, `sick-racks`, `added-back`, `relapses`, `lost-directory`, `busy-cuts`, `warm-restarts`, `ledger-closings`, `due-restores`, `rolled-back`, `erasures`, `repeated-erasures`, `kept-erasures`, `kept-arrivals`, `damaged-directory`, `late-claims`, `cloned`, `second-cluster`, `second-cluster-of-three`, `unrecorded`, `unrecorded-voters`, `keeper`, `together`.
 
 Nor did the controls of the 210 scripts, or the six scripts that the audit had replaced earlier. No script has run on 1d072fcf or later, and the upgrade to it had not ended when this was written.
