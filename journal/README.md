@@ -210,3 +210,5 @@ models are not in this repository.
 | [dense-target](dense-target.md) | 200 hosts served three quarters of the target's load, and finished no retirement under it |
 | [where-the-time-goes](where-the-time-goes.md) | Each job at full size beside its limit, and what stands in the way |
 | [performance-of-0.5](performance-of-0.5.md) | A plain cycle costs what it did in 0.4.1, and a protected one a tenth more |
+| [trying-the-last-fixes](trying-the-last-fixes.md) | A tester staged two bugs on real hosts, ran the record before the release, and read the changed tests |
+| [final-check-0-5-0](final-check-0-5-0.md) | What ran on this release's last code, what failed, and what did not run |

@@ -77,6 +77,6 @@ Two of the 1,069 such seeds in 2000001..2135000 [gave an epoch twice](bugs/owner
 | d94404c1 | From 3242001, stopped at its failure | All three | Not counted | 1: [a wrong `NOT_FOUND`](bugs/recovery/stale-blank-is-not-found.md), since fixed |
 | bee043fb | 3330001..3372000 | All three | 328 | 0 |
 | 1d072fcf | 3400001..3499999 and 3700001..3726000 | All three | 1,013 | 0 |
-| 1d072fcf | 3600501..3601000 | Any | 500 | 0 |
+| 1d072fcf | 3600501..3601000 and 3800001..3800500 | Any | 1,000 | 0 |
 
 The last two rows ran on that commit's sources before it was made. Each of these bugs showed in about one seed in 500 to 3,000, so a thousand clean seeds do not rule out another as rare.

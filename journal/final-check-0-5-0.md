@@ -12,7 +12,7 @@ The code was frozen at d94404c1. Two fixes to the core came after that, bee043fb
 | The same | d94404c1 | Every rule held in seven parts of eight. `cells` was stopped |
 | The same | 1d072fcf | `storm` and `clocks` held. `losses` **broke** three rules on one object, whose letters and due time waited for a claim after a give-up (`given-up-move-needs-a-claim`). Nothing was lost. The other parts had not ended |
 | [New seeds](disasters-beside-outages.md#before-050) | d94404c1 | Seed 3260449 **failed**, with [a wrong `NOT_FOUND`](bugs/recovery/stale-blank-is-not-found.md) that 1d072fcf fixes. 847 others passed |
-| The same | 1d072fcf | 1,513 passed, of which 1,013 have a disaster beside an outage. The aim was 2,000 |
+| The same | 1d072fcf | All 2,013 passed, of which 1,013 have a disaster beside an outage |
 | Planted bugs | 30c2d2c3 | 4 of 507 were missed, after 4 others in an earlier pass. [Each is caught now](bugs/tests/planted-bugs-are-missed.md#before-050), but the whole list has not run again |
 | The testers' seven scripts of network faults | d94404c1 | All kept |
 | Their controls | 61bd9b00, two at d94404c1 | Kept, but for one run. That of `forgotten-connections` was **broken** while it shared two cores with another lab: a save took 5.3 s, where 5 are allowed, and had taken 1.3 s before any fault. Alone, the longest took 3.3 s |
