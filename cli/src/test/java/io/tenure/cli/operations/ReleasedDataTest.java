@@ -37,6 +37,9 @@ class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("src/test/resources/released-data");
   private static final Path AFTER_A_LOSS = FIXTURES.resolve("after-a-loss");
   private static final Path WITH_TRANSFERS = FIXTURES.resolve("with-transfers");
+  private static final Path WITH_LOOPS = FIXTURES.resolve("with-loops");
+  private static final Instant LONG_AGO = Instant.parse("2020-01-01T00:00:00Z");
+  private static final Instant FAR_AHEAD = Instant.parse("2100-01-01T00:00:00Z");
   private static final List<String> CLUSTERS = List.of("use", "deu", "jpn");
   private static final int OBJECTS = 20;
   private static final String TOPOLOGY =
@@ -53,6 +56,8 @@ class ReleasedDataTest {
   private static final String QUICK_TO_ABANDON =
       TOPOLOGY.replace(
           "{session-ttl", "{standing: 6s, isolation-limit: 6s, host-lease: 3s, session-ttl");
+
+  private static final String THREE_LOOPS = TOPOLOGY + "loops: 3\n";
 
   @TempDir Path folder;
 
@@ -82,7 +87,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip", "0.4.0.zip", "0.4.1.zip"})
+  @ValueSource(strings = {"0.3.0.zip", "0.3.1.zip", "0.4.0.zip", "0.4.1.zip", "0.5.0.zip"})
   void whatWasLostStaysLost(String fixture) throws IOException {
     unpack(AFTER_A_LOSS.resolve(fixture));
     try (Lab lab = up(QUICK_TO_ABANDON)) {
@@ -91,7 +96,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.1.zip", "0.4.0.zip", "0.4.1.zip"})
+  @ValueSource(strings = {"0.3.1.zip", "0.4.0.zip", "0.4.1.zip", "0.5.0.zip"})
   void aBackupBringsItsLossesToAnotherGroup(String fixture) throws IOException {
     unpack(AFTER_A_LOSS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 2");
@@ -134,7 +139,7 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip", "0.5.0.zip"})
   void transfersOpenWhole(String fixture) throws IOException {
     unpack(WITH_TRANSFERS.resolve(fixture));
     try (Lab lab = up(TOPOLOGY)) {
@@ -143,13 +148,32 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip"})
+  @ValueSource(strings = {"0.4.0.zip", "0.4.1.zip", "0.5.0.zip"})
   void aBackupBringsItsTransfersToAnotherGroup(String fixture) throws IOException {
     unpack(WITH_TRANSFERS.resolve(fixture));
     assertThat(backup().resolve("backup.json")).content().containsPattern("\"format\" ?: 3");
     try (Lab lab = anotherGroup()) {
       new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
       assertEachTransferWasMadeOnce(lab);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.5.0.zip")
+  void severalLoopsPackedNamesAndDueTimesOpenWhole(String fixture) throws IOException {
+    unpack(WITH_LOOPS.resolve(fixture));
+    try (Lab lab = up(THREE_LOOPS)) {
+      assertNamesAndDueTimesAreKept(lab);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.5.0.zip")
+  void aBackupBringsItsDueTimesToAnotherGroup(String fixture) throws IOException {
+    unpack(WITH_LOOPS.resolve(fixture));
+    try (Lab lab = anotherGroup()) {
+      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      assertNamesAndDueTimesAreKept(lab);
     }
   }
 
@@ -237,6 +261,22 @@ class ReleasedDataTest {
     }
   }
 
+  private static void assertNamesAndDueTimesAreKept(Lab lab) {
+    var players = new Players(lab, "use");
+    for (int i = 0; i < OBJECTS; i++) {
+      assertThat(players.load("inventory", "p" + i, Claim.WAIT.orCreate())).isEqualTo(state(i));
+    }
+    assertThat(players.load("inventory", "deleted")).isEqualTo("NOT_FOUND");
+    try (Tenure tenure = players.connect();
+        var expired = tenure.claimDue("escrow", Duration.ofMinutes(1)).orElseThrow();
+        var open = tenure.activate("escrow", "open", Claim.WAIT)) {
+      assertThat(expired.id()).isEqualTo("expired");
+      assertThat(expired.dueAt()).contains(LONG_AGO);
+      assertThat(open.dueAt()).contains(FAR_AHEAD);
+      assertThat(open.state()).isEqualTo(bytes("silver"));
+    }
+  }
+
   private void assertOnlyWhatJpnHadIsLost(Lab lab) throws IOException {
     var players = new Players(lab, "use");
     assertThat(List.of("kept", "lost", Files.readString(folder.resolve("minted.txt"))))
@@ -315,6 +355,33 @@ class ReleasedDataTest {
       }
     }
     pack(WITH_TRANSFERS, "backup");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "release", matches = ".+")
+  void writeAFixtureWithLoops() throws IOException {
+    try (Lab lab = up(THREE_LOOPS)) {
+      for (int i = 0; i < OBJECTS; i++) {
+        new Players(lab, CLUSTERS.get(i % 3)).save("inventory", "p" + i, state(i));
+      }
+      try (Tenure tenure = new Players(lab, "use").connect()) {
+        Claim create = Claim.FAIL.orCreate();
+        tenure.activate("inventory", "deleted", create).delete();
+        var expired = tenure.activate("escrow", "expired", create);
+        expired.saving(bytes("gold")).dueAt(LONG_AGO).writeAndRelease();
+        var open = tenure.activate("escrow", "open", create);
+        open.saving(bytes("silver")).dueAt(FAR_AHEAD).writeAndRelease();
+      }
+      for (LabHost host : lab.hosts()) {
+        until(
+            () ->
+                assertThat(new String(host.client().get("/metrics", byte[].class), UTF_8))
+                    .containsPattern("directory_rows_folded.* [1-9]"));
+      }
+      new Terminal(lab.host("use/h1")).run("backup " + backup());
+      lab.hosts().stream().map(LabHost::id).forEach(lab::kill);
+    }
+    pack(WITH_LOOPS, "backup");
   }
 
   private static byte[] bytes(String text) {
