@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tenure</groupId>
     <artifactId>tenure</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tenure-host</artifactId>
   <description>Disk, network, HTTP and wiring of a real host</description>

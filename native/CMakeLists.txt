@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.20)
-project(Tenure VERSION 0.5.0 LANGUAGES C CXX)
+project(Tenure VERSION 0.5.1 LANGUAGES C CXX)
 
 option(TENURE_TESTS "Build the tests and tools, which need GoogleTest" OFF)
 set(TENURE_PROTO_DIR "${PROJECT_SOURCE_DIR}/../protocol/src/main/protobuf"

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tenure</groupId>
     <artifactId>tenure</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tenure-bench-tools</artifactId>

@@ -23,7 +23,7 @@
     <dependency>
       <groupId>io.tenure</groupId>
       <artifactId>tenure-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.5.1</version>
     </dependency>
   </dependencies>
 </project>

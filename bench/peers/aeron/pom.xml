@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tenure</groupId>
     <artifactId>tenure-peers</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tenure-peers-aeron</artifactId>
   <description>Ownership as a bare state machine on Aeron Cluster</description>

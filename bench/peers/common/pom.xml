@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tenure</groupId>
     <artifactId>tenure-peers</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tenure-peers-common</artifactId>
   <description>The load, its checks and the servers' processes</description>

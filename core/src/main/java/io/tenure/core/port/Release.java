@@ -13,7 +13,8 @@ public record Release(int number) implements Comparable<Release> {
   public static final Release V0_4 = new Release(400);
   public static final Release V0_4_1 = new Release(401);
   public static final Release V0_5 = new Release(500);
-  public static final Release CURRENT = V0_5;
+  public static final Release V0_5_1 = new Release(501);
+  public static final Release CURRENT = V0_5_1;
 
   /** The oldest release that this one runs beside. Data of every release opens. */
   public static final Release OLDEST_PEER = V0_4_1;

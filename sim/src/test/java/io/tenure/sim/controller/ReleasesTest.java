@@ -50,7 +50,7 @@ class ReleasesTest {
     Machine<Node> old = group.host("b/h4");
     assertThat(group.node("b").controller().status().hosts())
         .extracting(host -> host.release())
-        .containsExactly("0.5.0", "0.5.0", "0.5.0", "0.4.1");
+        .containsExactly("0.5.1", "0.5.1", "0.5.1", "0.4.1");
     old.kill();
     world.runFor(Duration.ofSeconds(20));
     assertThat(clusterRuns("a")).isTrue();
@@ -90,7 +90,7 @@ class ReleasesTest {
     old.install(Release.V0_4_1);
     old.start();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(old.get().controller().problem()).contains("runs 0.4.1", "moved on to 0.5.0");
+    assertThat(old.get().controller().problem()).contains("runs 0.4.1", "moved on to 0.5.1");
     assertThat(group.node("a").roster().host(old.name())).isNull();
   }
 
