@@ -172,7 +172,7 @@ class ReleasedDataTest {
   void aBackupBringsItsDueTimesToAnotherGroup(String fixture) throws IOException {
     unpack(WITH_LOOPS.resolve(fixture));
     try (Lab lab = anotherGroup()) {
-      new Terminal(lab.host("use/h1")).run("restore " + backup());
+      new Terminal(lab.host("use/h1")).run("restore --revive-erased " + backup());
       assertNamesAndDueTimesAreKept(lab);
     }
   }
