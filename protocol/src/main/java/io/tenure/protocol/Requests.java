@@ -39,6 +39,15 @@ public final class Requests {
     };
   }
 
+  /** Whether a host of release 0.4.1 could have made this of a call that it did not understand. */
+  public static boolean mayHaveNeededLevelOf05(RequestOrBuilder request) {
+    return switch (request.getCallCase()) {
+      case ACTIVATE, MINT, TRANSACT -> true;
+      case WRITE -> request.getWrite().getState().isEmpty();
+      default -> false;
+    };
+  }
+
   /** Whether a plain write can stand for the part. */
   public static boolean isOnlyAState(Part part) {
     return part.getSendCount() + part.getConsumeCount() == 0 && !part.hasDueAtMs();

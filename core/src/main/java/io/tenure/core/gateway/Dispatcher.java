@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
@@ -23,6 +24,7 @@ final class Dispatcher implements Gateway {
   private final Router router;
 
   Dispatcher(
+      Scheduler scheduler,
       Messenger messenger,
       ConfigView configView,
       ServedShards servedShards,
@@ -34,11 +36,13 @@ final class Dispatcher implements Gateway {
     this.routes = routes;
     this.objectCalls = objectCalls;
     var origins = new Origins(configView::group);
-    router = new Router(configView, servedShards, origins, intake);
+    router =
+        new Router(
+            configView, servedShards, origins, new Forwarders(scheduler, configView), intake);
     messenger.serve(
         ForwardedCall.class,
         Messenger.Scope.CLUSTER,
-        (from, call) -> handle(new Router.Forwarded(call.getPrincipal()), call.getRequest()));
+        (from, call) -> handle(new Router.Forwarded(from, call.getPrincipal()), call.getRequest()));
   }
 
   static void refuse(ConfigView configView, long id, Refusal refusal, Reply reply) {

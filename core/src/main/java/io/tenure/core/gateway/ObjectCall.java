@@ -34,6 +34,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   /** What the call has waited for on its way to a primary. It does so once for each, in order. */
   private enum Awaited {
     NOTHING,
+    FORWARDER,
     ROUTES,
     FAILOVER
   }
@@ -100,6 +101,12 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   private Async<?> route() {
     if (calls.configView().view().hints().cutOff()) {
       throw Hints.cutOffRefusal();
+    }
+    if (awaited == Awaited.NOTHING
+        && caller instanceof Router.Forwarded forwarded
+        && !router.forwarders().isIntact(forwarded.by(), request)) {
+      awaited = Awaited.FORWARDER;
+      return routeAfter(router.forwarders().vet(forwarded.by()));
     }
     if (Requests.isSessionless(request)) {
       return calls.transfers().performAnywhere(request, caller.principal());

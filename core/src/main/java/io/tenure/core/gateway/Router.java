@@ -1,6 +1,7 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.config.change.Closing;
+import io.tenure.core.port.Peer;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
 import io.tenure.core.rpc.Async;
@@ -16,10 +17,15 @@ import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Tenancy;
 
 /** Finds the shard of a call, and passes the call on if another host serves that. */
-record Router(ConfigView configView, ServedShards servedShards, Origins origins, Intake intake) {
+record Router(
+    ConfigView configView,
+    ServedShards servedShards,
+    Origins origins,
+    Forwarders forwarders,
+    Intake intake) {
 
   /** A client behind another host hears that an object is wanted when it renews its session. */
-  record Forwarded(String principal) implements Caller {
+  record Forwarded(Peer by, String principal) implements Caller {
     @Override
     public boolean tellWanted(Tenancy tenancy) {
       return false;
