@@ -2,6 +2,7 @@ package io.tenure.core.controller;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Paced;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

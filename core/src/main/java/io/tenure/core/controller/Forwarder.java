@@ -6,6 +6,7 @@ import io.tenure.core.port.Address;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlCommand;
 import io.tenure.core.wire.ControlResults;

@@ -9,6 +9,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.wire.ControlFetch;
 import io.tenure.core.wire.ControlFetched;
 import io.tenure.core.wire.ControlPush;

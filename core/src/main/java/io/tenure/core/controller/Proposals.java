@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ControlBatch;
 import io.tenure.core.wire.ControlCommand;

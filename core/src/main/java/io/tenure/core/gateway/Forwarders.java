@@ -2,7 +2,6 @@ package io.tenure.core.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.core.controller.Paced;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Release;
@@ -11,6 +10,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.view.ClusterView;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Request;

@@ -1,12 +1,12 @@
 package io.tenure.core.session;
 
 import io.tenure.core.controller.Controller;
-import io.tenure.core.controller.Paced;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Coalesced;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.SessionCommand;
 import io.tenure.core.wire.SessionResult;

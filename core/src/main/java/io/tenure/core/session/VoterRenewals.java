@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.controller.Electorate.Majority;
-import io.tenure.core.controller.Paced;
 import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.wire.SessionPoll;
 import io.tenure.core.wire.SessionRenewal;
 import io.tenure.core.wire.SessionTestimony;

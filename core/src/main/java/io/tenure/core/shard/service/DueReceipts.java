@@ -1,7 +1,7 @@
 package io.tenure.core.shard.service;
 
-import io.tenure.core.controller.Paced;
 import io.tenure.core.port.Scheduler;
+import io.tenure.core.rpc.Paced;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.CommitReceipt;
 import io.tenure.core.wire.CommitReceipts;

@@ -1,7 +1,6 @@
-package io.tenure.core.controller;
+package io.tenure.core.rpc;
 
 import io.tenure.core.port.Scheduler;
-import io.tenure.core.rpc.Async;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a task once for any number of requests: at once, or when its last rest is over. */
