@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Restarts, reboots, copies and puts back real hosts, with the default settings.
+"""Restarts, reboots, copies and puts back real hosts.
 
 Each host is started as `deploy/tenure.service` says, but without systemd: as an unprivileged user,
 with a /run that it cannot write to, a firmware UUID that it cannot read, and the unit's runtime
@@ -31,6 +31,7 @@ ROOT = Path(__file__).resolve().parent.parent
 TENURE = str(ROOT / "bin/tenure")
 NOBODY = 65534
 COMMAND = "cluster recover --current"
+WITNESSES = {"cold-start": "witnesses"}
 # Mounts the machine's parts over the real ones, and then drops every privilege.
 ENTER = f"""
 mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && mount --bind "$0/run" /run &&
@@ -244,16 +245,22 @@ def lone(folder: Path, _: str | None) -> None:
 def regions(folder: Path, _: str | None) -> None:
     hosts = group(folder, {"a": 3, "b": 1, "c": 1}, "a,b,c")
     a, b = hosts[:3], hosts[3:4]
+    each(a, Machine.power_off, Machine.start)
+    waits("a power cut in a", a)
+    assert a[0].run(COMMAND)[0]
+    serves("the command", a)
+    for host in hosts:
+        host.settings = WITNESSES
     for region in a, b:
         each(region, Machine.power_off, Machine.start)
-        serves(f"a power cut in {region[0].cluster}", region)
+        serves(f"a power cut in {region[0].cluster}, set to witnesses", region)
     each(hosts, Machine.kill, Machine.start)
     serves("every process of the group restarts", hosts)
     each(hosts, Machine.power_off, Machine.start)
     waits("the whole group's power cut", hosts)
     assert hosts[0].run(COMMAND + " --all-clusters")[0]
     serves("one command", hosts)
-    b[0].settings = {"cold-start": "ask"}
+    b[0].settings = {}
     each(b, Machine.kill, Machine.start)
     serves("a restart, set to ask", b)
     each(b, Machine.power_off, Machine.start)
@@ -262,8 +269,9 @@ def regions(folder: Path, _: str | None) -> None:
 
 def spare(folder: Path, _: str | None) -> None:
     a = group(folder, {"a": 1, "b": 1}, "a")[:1]
+    a[0].settings = WITNESSES
     each(a, Machine.power_off, Machine.start)
-    serves("a lone cluster's power cut beside a spare", a)
+    serves("a lone cluster's power cut beside a spare, set to witnesses", a)
 
 
 def copies(folder: Path, _: str | None) -> None:
@@ -322,7 +330,9 @@ def upgrade(folder: Path, old: str | None) -> None:
         serves(f"{host.cluster}/{host.name} is upgraded", hosts)
     time.sleep(5)
     each(a, Machine.power_off, Machine.start)
-    serves("a power cut in a", a)
+    waits("a power cut in a", a)
+    assert a[0].run(COMMAND)[0]
+    serves("the command", a)
     b.kill()
     copy.join = b.join
     copy.start()

@@ -61,6 +61,19 @@ tests:
           - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }
 
+  - name: a cluster that waits after a reboot raises the alert that names the command, and no vaguer one
+    interval: 15s
+    input_series:
+      - { series: 'tenure_joined{cluster="eu",host="h1"}', values: 1x20 }
+      - { series: 'tenure_active{cluster="eu",host="h1"}', values: 0x20 }
+      - { series: 'tenure_disks_in_doubt{cluster="eu",host="h1"}', values: 1x20 }
+      - { series: 'tenure_disks_in_doubt{cluster="us",host="h1"}', values: 0x11 1 0x8 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TenureClusterWaitsAfterReboot",cluster="eu"}', value: 1 }
+
   - name: alerts outlast an election and a failed scrape, in which no leader is heard
     interval: 15s
     input_series:

@@ -47,8 +47,16 @@ groups:
           summary: "{{ $labels.cluster }} has no controller leader that can be scraped"
           action: Restart a majority of its voters. If they are gone, see `tenure cluster recover`.
 
+      - alert: TenureClusterWaitsAfterReboot
+        expr: max by (cluster) (tenure_disks_in_doubt) == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} serves nothing until an operator speaks for its disks"
+          action: After a power cut, run `tenure cluster recover --current` there. If disks were put back or copied, first read what `tenure cluster recover` says.
+
       - alert: TenureClusterInactive
-        expr: max by (cluster) (tenure_active) == 0 and max by (cluster) (tenure_joined) == 1
+        expr: max by (cluster) (tenure_active) == 0 and max by (cluster) (tenure_joined) == 1 unless max by (cluster) (tenure_disks_in_doubt) == 1
         for: 1m
         labels: { severity: page }
         annotations:

@@ -37,6 +37,7 @@ models are not in this repository.
 | [newest-copy-wins](newest-copy-wins.md) | `--keep-older` keeps every class, and each object comes from its newest copy |
 | [rebuild-questions](rebuild-questions.md) | A rebuild asks the operator the two facts that no host can know |
 | [missing-record-verdict](missing-record-verdict.md) | What a missing record proves is decided for its id, in one place |
+| [asking-after-a-reboot](asking-after-a-reboot.md) | By default only an operator reopens a cluster that has rebooted, since witnesses can be ignorant |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |

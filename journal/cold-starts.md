@@ -59,7 +59,7 @@ The plan was a model's, from reading 76f23d58. It put this work at 24 hours, and
 
 ## What is left
 
-Two pairs of runs still look alike. In each, one run is a region's power cut, which must need no operator. `cold-start: ask` refuses both runs of both pairs.
+Two pairs of runs still look alike, which is why [`ask` became the default](asking-after-a-reboot.md). In each, one run is a region's power cut, which must need no operator. `cold-start: ask` refuses both runs of both pairs.
 
 | One run | The other | Test in `RebootTest` |
 |---|---|---|

@@ -26,13 +26,14 @@ public record Settings(
     ColdStart coldStart) {
 
   public enum ColdStart {
-    /** Other clusters that kept running, or an operator. */
-    WITNESSES,
     /**
-     * Only an operator. That also catches copies with the original's hardware ids, and disks that
-     * are put back before anybody has heard of later work. It is not the default, as a region's
-     * power cut then waits for a person: see journal/cold-starts.md.
+     * Other clusters that kept running, or an operator. A region's power cut then needs no person.
+     * It is not the default, as it serves disks that were put back before anybody had heard of
+     * later work, and copies with the original's hardware ids. Use it only where no machine is ever
+     * rolled back or cloned: see journal/asking-after-a-reboot.md.
      */
+    WITNESSES,
+    /** Only an operator. */
     ASK
   }
 
@@ -67,7 +68,7 @@ public record Settings(
         standing,
         isolationLimit,
         forwardOnReceipt,
-        ColdStart.WITNESSES);
+        ColdStart.ASK);
   }
 
   public Settings with(ColdStart other) {

@@ -9,6 +9,7 @@ import io.tenure.client.Claim;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +82,25 @@ class PutBackTest {
 
       until(() -> assertThat(players.load("inventory", "ann")).isEqualTo("sword"));
       assertThat(nextEpoch(players)).isGreaterThan(forgotten).isGreaterThan(8L << 54);
+    }
+  }
+
+  @Test
+  void waitingClustersArePutBackThoughAnotherIsGone() throws IOException {
+    try (Lab lab = start("use: {hosts: 1}, deu: {hosts: 1}, jpn: {hosts: 1}", "use, deu, jpn")) {
+      List.of("use/h1", "deu/h1", "jpn/h1").forEach(lab::kill);
+      for (String cluster : List.of("use", "deu")) {
+        Path data = Path.of(lab.host(cluster + "/h1").data());
+        copy(Files.move(data, folder.resolve(cluster + "-original")), data);
+        lab.start(cluster + "/h1");
+      }
+      var operator = new Terminal(lab.host("use/h1"));
+      until(() -> assertThat(operator.refused("cluster recover")).contains("--put-back"));
+      until(() -> assertThat(operator.run("status")).containsPattern("jpn.*DARK"));
+
+      operator.run("cluster recover --put-back --above-era 5");
+
+      until(() -> assertThat(operator.run("status")).contains("--ignore-silent"));
     }
   }
 

@@ -7,7 +7,6 @@ import static io.tenure.core.wire.DiskEvidence.SAME_BOOT;
 import static io.tenure.core.wire.DiskEvidence.SAME_PLACE;
 import static io.tenure.core.wire.DiskEvidence.UNSTATED;
 
-import io.tenure.core.Settings;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
@@ -31,7 +30,8 @@ import java.util.concurrent.TimeUnit;
  * <ul>
  *   <li>If they ran on, that is enough.
  *   <li>If only their processes restarted, the {@link Witnesses} first have their time to object.
- *   <li>If they rebooted where they were, enough witnesses must also vouch.
+ *   <li>If they rebooted where they were, and are set to {@code cold-start: witnesses}, enough
+ *       witnesses must also vouch.
  *   <li>Anything less takes an {@linkplain OperatorsWord operator's word}.
  * </ul>
  *
@@ -39,8 +39,10 @@ import java.util.concurrent.TimeUnit;
  * processes that it rests on. Hosts learn it with their leases: see {@link DiskConfirmation}.
  */
 final class ColdStart {
-  private static final long OBJECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** The longest that a new leader takes to say whether its cluster waits. */
+  static final long VERDICT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** What one leader has found since it took office. */
   private static final class Inquiry {
@@ -143,7 +145,7 @@ final class ColdStart {
   }
 
   private long patienceNanos() {
-    return Math.min(OBJECTION_NANOS, parts.settings().standing().toNanos() / 2);
+    return Math.min(VERDICT_NANOS, parts.settings().standing().toNanos() / 2);
   }
 
   private void review() {
@@ -198,9 +200,7 @@ final class ColdStart {
         evidence == PUT_BACK
             ? "have lost what they had synced, so their disks were put back or damaged"
             : evidence == NO_EVIDENCE
-                ? parts.settings().coldStart() == Settings.ColdStart.ASK
-                    ? "have rebooted or moved, and cold-start is set to ask"
-                    : "have rebooted or moved, and nothing shows that they are not copies"
+                ? "have rebooted or moved, and nothing shows that their disks are the latest"
                 : "have rebooted, and " + Witnesses.of(parts).awaited(inquiry.vouching);
     return ("most voters of %1$s %2$s. If %1$s has the very disks that it last ran on, run `tenure"
             + " cluster recover --current` there; if they were put back, `--put-back`")

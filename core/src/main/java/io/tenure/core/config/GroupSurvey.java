@@ -60,12 +60,40 @@ record GroupSurvey(
           "%d clusters answer to the name %s; switch off all but one"
               .formatted(live.size(), cluster));
     }
+    if (!serves(live.getFirst())) {
+      throw new Refusal(
+          ErrorCode.UNAVAILABLE,
+          "%s cannot join yet. It %s".formatted(cluster, whyIdle(live.getFirst())),
+          1_000);
+    }
     return live.getFirst();
   }
 
-  @Override
-  public boolean answers(long cluster) {
+  boolean answers(long cluster) {
     return replies.containsKey(cluster);
+  }
+
+  @Override
+  public boolean serves(long cluster) {
+    SurveyReply reply = replies.get(cluster);
+    return reply != null && !reply.getColdStart();
+  }
+
+  /** Why a cluster does not serve, as what follows its name. */
+  String whyIdle(long cluster) {
+    SurveyReply reply = replies.get(cluster);
+    if (reply == null) {
+      return "does not answer";
+    }
+    return reply.getDoubt().isEmpty()
+        ? "has restarted, and asks other clusters about its disks"
+        : "waits, as " + reply.getDoubt();
+  }
+
+  /** Whether a leader is too new to say if its cluster will wait. */
+  boolean isUndecided() {
+    return replies.values().stream()
+        .anyMatch(reply -> reply.getColdStart() && reply.getDoubt().isEmpty());
   }
 
   @Override
@@ -77,7 +105,9 @@ record GroupSurvey(
   @Override
   public boolean saves(long cluster, int table) {
     SurveyReply reply = replies.get(cluster);
-    return reply != null && reply.getEvidence().getSavingTablesList().contains(table);
+    return reply != null
+        && serves(cluster)
+        && reply.getEvidence().getSavingTablesList().contains(table);
   }
 
   /**

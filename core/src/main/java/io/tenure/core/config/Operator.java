@@ -27,6 +27,7 @@ import io.tenure.core.wire.PastChange;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.SurveyReply;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -84,11 +85,20 @@ public final class Operator {
     List<String> named = request.change().clusters();
     return Async.attempt(() -> admit(request))
         .then(admitted -> Delays.until(parts.scheduler(), DISCOVERY_NANOS, () -> discovered(named)))
-        .then(
-            waited ->
-                surveyor.survey(
-                    named, Classes.needingStandbys(parts.held().get(), request.change().classes())))
+        .then(waited -> survey(request.change(), parts.nowNanos() + ColdStart.VERDICT_NANOS))
         .then(survey -> plan(request, survey, review));
+  }
+
+  /** Heirs and standbys are chosen once, so a new leader's verdict on its disks is waited for. */
+  private Async<GroupSurvey> survey(ConfigChange change, long untilNanos) {
+    return surveyor
+        .survey(change.clusters(), Classes.needingStandbys(parts.held().get(), change.classes()))
+        .then(
+            survey ->
+                survey.isUndecided() && parts.nowNanos() - untilNanos < 0
+                    ? Delays.after(parts.scheduler(), ColdStart.RETRY_NANOS)
+                        .then(_ -> survey(change, untilNanos))
+                    : Async.of(survey));
   }
 
   /** This host's configuration. Refused while its disk may have put it back to an earlier one. */
@@ -224,12 +234,21 @@ public final class Operator {
   }
 
   private static void requireLiveMajority(String which, List<Seat> seats, GroupSurvey survey) {
-    List<Seat> dark = seats.stream().filter(seat -> !survey.answers(seat.getClusterId())).toList();
-    if (!seats.isEmpty() && dark.size() * 2 >= seats.size()) {
+    List<Seat> idle = seats.stream().filter(seat -> !survey.serves(seat.getClusterId())).toList();
+    if (!seats.isEmpty() && idle.size() * 2 >= seats.size()) {
+      var reasons = new ArrayList<String>();
+      List<Seat> dark = idle.stream().filter(seat -> !survey.answers(seat.getClusterId())).toList();
+      if (!dark.isEmpty()) {
+        reasons.add("there is no answer from " + Seats.listed(dark));
+      }
+      idle.stream()
+          .filter(seat -> !dark.contains(seat))
+          .forEach(
+              seat -> reasons.add(seat.getCluster() + " " + survey.whyIdle(seat.getClusterId())));
       throw new Refusal(
           ErrorCode.UNAVAILABLE,
-          "a change needs a majority of the clusters %s (%s), and there is no answer from %s"
-              .formatted(which, Seats.listed(seats), Seats.listed(dark)),
+          "nothing was changed: a change needs a majority of the clusters %s (%s), and %s"
+              .formatted(which, Seats.listed(seats), String.join("; ", reasons)),
           2_000);
     }
   }

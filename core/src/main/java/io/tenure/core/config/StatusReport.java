@@ -98,7 +98,7 @@ final class StatusReport {
   private boolean isSavedNowhere(ObjectClass type) {
     return Seats.joined(configuration).stream()
         .map(Seat::getClusterId)
-        .allMatch(cluster -> survey.answers(cluster) && !survey.saves(cluster, type.getTable()));
+        .allMatch(cluster -> survey.serves(cluster) && !survey.saves(cluster, type.getTable()));
   }
 
   private boolean isNeedless(Seat seat) {
@@ -169,10 +169,8 @@ final class StatusReport {
     if (answers && Seats.of(configuration, id) != null && !reply.getHasStanding()) {
       notes.add("has no standing, so it grants nothing");
     }
-    if (!reply.getDoubt().isEmpty()) {
-      notes.add("waits, as " + reply.getDoubt());
-    } else if (reply.getColdStart()) {
-      notes.add("has restarted, and asks other clusters about its disks");
+    if (answers && !survey.serves(id)) {
+      notes.add(survey.whyIdle(id));
     }
     if (answers
         && configuration.hasLeases()

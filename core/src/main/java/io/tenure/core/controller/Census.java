@@ -1,5 +1,6 @@
 package io.tenure.core.controller;
 
+import io.tenure.core.config.change.Classes;
 import io.tenure.core.controller.raft.Consensus;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Finds the cluster's running hosts without a leader, by asking each for the others it knows. */
 final class Census {
@@ -134,11 +136,10 @@ final class Census {
       consensus.resumeWithout(query.getResumeWithoutList());
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
-      // A rebuild has its own questions about the survivors' disks.
       return fence(query.getFence())
           .then(
               done -> {
-                identity.confirmDisk();
+                identity.leaveDiskToRebuild();
                 return describeFully();
               });
     }
@@ -202,8 +203,11 @@ final class Census {
     return report;
   }
 
+  /** A disk that was put back may lack writes of any class, even of one that it never heard of. */
   private Async<HostReport> describeFully() {
-    return unsureTables.get().map(this::describeWith);
+    return identity.wasPutBack()
+        ? Async.of(describeWith(IntStream.rangeClosed(0, Classes.MAX_CLASSES).boxed().toList()))
+        : unsureTables.get().map(this::describeWith);
   }
 
   private HostReport describeWith(List<Integer> unsure) {

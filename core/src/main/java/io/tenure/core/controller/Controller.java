@@ -234,7 +234,7 @@ public abstract sealed class Controller implements VoterContacts permits Cluster
 
   /** The cluster's disks are the latest, and so is this host's once its log has caught up. */
   public void confirmOwnDisk() {
-    confirmationDue = identity.evidence() != DiskEvidence.RAN_ON;
+    confirmationDue = identity.evidence() != DiskEvidence.RAN_ON || identity.wasPutBack();
     confirmIfCaughtUp();
   }
 

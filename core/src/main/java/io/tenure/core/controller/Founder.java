@@ -47,7 +47,7 @@ final class Founder {
               if (identity.era() != founding.getEra()) {
                 throw new Refusal(ErrorCode.CONFLICT, "a later `cluster recover` took over");
               }
-              identity.confirmDisk();
+              identity.leaveDiskToRebuild();
               consensus.fence(founding.getEra());
               consensus.found(first.setFounding(founding));
               return Delays.until(

@@ -200,6 +200,27 @@ final class Identity {
     storePlace(ports.disk().place());
   }
 
+  /**
+   * Whether the folder lacks what it had synced, and no leader has confirmed it since. An emptied
+   * one lacks that too, but claims nothing.
+   */
+  boolean wasPutBack() {
+    return clusterId() != 0
+        && ports.disk().bootMemory().finding(disk()) == BootMemory.Finding.PUT_BACK;
+  }
+
+  /**
+   * A rebuild has its own questions about the survivors' disks. What the machine knows against this
+   * one stays, since the rebuild may be broken off and begun again.
+   */
+  void leaveDiskToRebuild() {
+    if (wasPutBack()) {
+      evidence = DiskEvidence.RAN_ON;
+    } else {
+      confirmDisk();
+    }
+  }
+
   private void storePlace(long place) {
     if (stored.getPlace() != place) {
       save(stored.toBuilder().setPlace(place));

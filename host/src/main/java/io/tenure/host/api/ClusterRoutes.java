@@ -203,7 +203,10 @@ public final class ClusterRoutes implements RouteSet {
     }
     boolean gathers =
         body.gather() || (body.putBack() && !body.rebuild() && node.controller().leader() != null);
-    return (gathers ? node.aftermath().salvage().requireGroupInReach() : Async.DONE)
+    // A cluster that waits can stop nothing more, and could not vote on the guard's way out.
+    return (gathers && !coldStart.isAwaited()
+            ? node.aftermath().salvage().requireGroupInReach()
+            : Async.DONE)
         .then(_ -> body.putBack() && era == null ? coldStart.requireEraKnown() : Async.DONE);
   }
 }

@@ -111,6 +111,10 @@ final class Gauges {
     release("group", group.leastRelease());
     flag("joined", "Whether the configuration joins this host's cluster", seat != null);
     flag("active", "Whether this host may grant", group.active());
+    flag(
+        "disks_in_doubt",
+        "Whether this host's cluster waits for word of its disks",
+        group.coldStart().isAwaited());
     add(
         "standing_left_seconds",
         "How long this host could go on granting if its cluster were cut off",

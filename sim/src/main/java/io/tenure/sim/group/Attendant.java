@@ -1,6 +1,7 @@
 package io.tenure.sim.group;
 
 import io.tenure.core.Node;
+import io.tenure.core.Settings;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,9 +14,9 @@ import java.util.function.Predicate;
 
 /**
  * An operator who says {@code cluster recover --current} when that is true, and only where the
- * manual says that it takes one: most voters have rebooted, and too few witnesses are up. A cluster
- * that waits for any other reason stays closed, which its test then notices. So does one whose
- * witness wrongly declines, or is away only for a moment.
+ * manual says that it takes one: most voters have rebooted, and witnesses do not count or are too
+ * few. A cluster that waits for any other reason stays closed, which its test then notices. So does
+ * one whose witness wrongly declines, or is away only for a moment.
  */
 final class Attendant {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -34,13 +35,15 @@ final class Attendant {
   private final Map<Machine<Node>, Seen> seen = new HashMap<>();
   private final Set<Machine<Node>> watched = new HashSet<>();
   private final HeardReports reports;
+  private final Settings.ColdStart setting;
 
   /** By waiting leader: when it last had enough witnesses, or else when it was first looked at. */
   private final Map<Machine<Node>, Long> hopefulAtNanos = new HashMap<>();
 
   private boolean dismissed;
 
-  Attendant(SimGroup group, HeardReports reports) {
+  Attendant(SimGroup group, HeardReports reports, Settings.ColdStart setting) {
+    this.setting = setting;
     this.group = group;
     this.reports = reports;
   }
@@ -86,7 +89,8 @@ final class Attendant {
       hopefulAtNanos.put(leader, now);
     }
     boolean hopeless =
-        now - hopefulAtNanos.getOrDefault(leader, now) >= PATIENCE.toNanos()
+        setting == Settings.ColdStart.ASK
+            || now - hopefulAtNanos.getOrDefault(leader, now) >= PATIENCE.toNanos()
             || !hasWitnesses(leader, this::mayBecomeWitness);
     return hopeless
         && !halfOfVoters(leader, host -> host.disk().restores() != seenOf(host).restores())

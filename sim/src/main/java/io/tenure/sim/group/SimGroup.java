@@ -77,7 +77,7 @@ public final class SimGroup {
   public SimGroup(World world, Settings settings) {
     this.world = world;
     this.settings = settings;
-    attendant = new Attendant(this, new HeardReports(world, settings));
+    attendant = new Attendant(this, new HeardReports(world, settings), settings.coldStart());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tenure.sim.config;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -40,7 +41,8 @@ class RandomFaultsTest {
     var world = new World(seed);
     world.drift(World.MAX_DRIFT);
     var rig = new Rig(world);
-    rig.settings = LeasesTest.settings(Duration.ofHours(1), seed % 4 != 0);
+    rig.settings =
+        LeasesTest.settings(Duration.ofHours(1), seed % 4 != 0).with(Settings.ColdStart.WITNESSES);
     int joined = world.random().nextInt(1, CLUSTERS.length() + 1);
     rig.found(CLUSTERS.substring(0, joined), CLUSTERS.substring(joined));
     world.network().loss(world.random().nextDouble(0.03));

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 /** Cluster a loses power, and b is its only witness. */
 class AttendantTest {
   private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimGroup group =
+      new SimGroup(world, Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES));
 
   @BeforeEach
   void cutThePower() {

@@ -15,6 +15,8 @@ import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.HostIdentity;
+import io.tenure.core.wire.VoteAnswer;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
@@ -37,7 +39,7 @@ class RebootTest {
   private static final String COMMAND = "tenure cluster recover --current";
 
   private final World world = new World(1);
-  private Settings settings = Settings.DEFAULTS;
+  private Settings settings = Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES);
   private SimGroup group;
   private List<Machine<Node>> hosts;
 
@@ -213,6 +215,19 @@ class RebootTest {
     var retire = new ConfigChange.Retire(List.of("b"), true, "c");
     assertThatThrownBy(() -> world.await(group.inject(group.host("c/h1"), retire)))
         .hasMessageContaining("nothing was changed");
+    // A proposer of an earlier release asks for the vote without looking first.
+    var prepare = VoteCommand.Prepare.newBuilder().setBase(group.node("c").group().configuration());
+    var ask =
+        VoteCommand.newBuilder()
+            .setTo(group.node("a").controller().clusterId())
+            .setPrepare(prepare);
+    var vote =
+        group
+            .node("c")
+            .messenger()
+            .call(
+                hosts.getFirst().address(), ask.build(), VoteAnswer.class, ofSeconds(5).toNanos());
+    assertThatThrownBy(() -> world.await(vote)).hasMessageContaining(COMMAND);
   }
 
   @Test
@@ -401,14 +416,28 @@ class RebootTest {
   }
 
   @Test
-  void askingSparesRestartsAndSingleReboots() {
-    settings = settings.with(Settings.ColdStart.ASK);
+  void byDefaultARegionsPowerCutWaitsForTheWordWhateverWitnessesSay() {
+    settings = Settings.DEFAULTS;
+    start(3, "abc", "");
+
+    reboot(hosts);
+    assertWaits();
+    world.await(member(hosts.getFirst()).coldStart().declareCurrent());
+
+    assertOpensWith("old");
+  }
+
+  @Test
+  void byDefaultRestartsAndRebootsInTurnNeedNobody() {
+    settings = Settings.DEFAULTS;
     start(3, "a", "");
 
     hosts.forEach(Machine::restart);
     assertOpensWith("old");
-    reboot(hosts.subList(0, 1));
-    assertOpensWith("old");
+    for (Machine<Node> host : hosts) {
+      reboot(List.of(host));
+      assertOpensWith("old");
+    }
   }
 
   @Test

@@ -49,7 +49,7 @@ class RolledBackTest {
                 !reportsRuns && body instanceof StandingRequest report
                     ? report.toBuilder().clearRun().build()
                     : body);
-    group = new SimGroup(world, Settings.DEFAULTS);
+    group = new SimGroup(world, Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES));
     List.of("a", "b").forEach(cluster -> group.addCluster(cluster, 1, 1));
     group.hosts().forEach(each -> each.install(release));
     group.init(2);

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The disk of cluster b's only host is copied to another machine. */
 class SoleVoterCloneTest {
   private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimGroup group =
+      new SimGroup(world, Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES));
 
   private Machine<Node> start(int clusters) {
     List<String> names =

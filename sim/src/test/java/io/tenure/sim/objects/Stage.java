@@ -66,6 +66,21 @@ final class Stage {
 
   /** The hosts are prepared before their first start. */
   Stage(World world, int racks, Consumer<SimGroup> prepare, List<String> joined, String... spare) {
+    this(world, racks, Settings.ColdStart.WITNESSES, prepare, joined, spare);
+  }
+
+  /** Other stages are set to {@code witnesses}, under which more can go wrong after a reboot. */
+  static Stage asking(Consumer<SimGroup> prepare, List<String> joined, String... spare) {
+    return new Stage(new World(1), 3, Settings.ColdStart.ASK, prepare, joined, spare);
+  }
+
+  private Stage(
+      World world,
+      int racks,
+      Settings.ColdStart coldStart,
+      Consumer<SimGroup> prepare,
+      List<String> joined,
+      String... spare) {
     this.world = world;
     Settings usual = Settings.DEFAULTS;
     group =
@@ -77,7 +92,8 @@ final class Stage {
                 usual.hostLease(),
                 usual.standing(),
                 ISOLATION,
-                true));
+                true,
+                coldStart));
     var all = new ArrayList<>(joined);
     all.addAll(List.of(spare));
     for (String cluster : all) {

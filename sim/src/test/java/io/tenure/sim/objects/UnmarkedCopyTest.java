@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Clusters a and b retire the cut-off c. Earlier copies of their hosts then start beside c. */
 class UnmarkedCopyTest {
   private final World world = new World(1);
-  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final SimGroup group =
+      new SimGroup(world, Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES));
 
   @Test
   void copiesOfTwoClustersDoNotVote() {

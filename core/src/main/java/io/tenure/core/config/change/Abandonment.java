@@ -123,10 +123,10 @@ final class Abandonment {
                 chain.getListsList().stream().anyMatch(list -> list.getMembers(0) == seat.getId()))
         .forEach(chain -> heirs.add(Seats.holder(next, chain)));
     for (Seat heir : heirs) {
-      if (!world.answers(heir.getClusterId())) {
+      if (!world.serves(heir.getClusterId())) {
         throw new Refusal(
             ErrorCode.UNAVAILABLE,
-            "%s may be handing over to its heir %s, which does not answer; bring that back, or retire it"
+            "%s may be handing over to its heir %s, which does not answer or waits for word of its disks; bring that back, or retire it"
                 .formatted(seat.getCluster(), heir.getCluster()),
             2_000);
       }

@@ -100,7 +100,7 @@ public final class Chains {
   }
 
   private boolean isUnable(Seat seat, ObjectClass type) {
-    return world.answers(seat.getClusterId()) && !world.saves(seat.getClusterId(), type.getTable());
+    return world.serves(seat.getClusterId()) && !world.saves(seat.getClusterId(), type.getTable());
   }
 
   /**
@@ -169,9 +169,9 @@ public final class Chains {
     return Stream.concat(Stream.of(holder), standbys).map(Seat::getId).toList();
   }
 
-  /** Clusters that answer come first, and of those the ones that can save these classes. */
+  /** Clusters that serve come first, and of those the ones that can save these classes. */
   static Comparator<Seat> nearestTo(Seat origin, List<ObjectClass> classes, Surroundings world) {
-    return Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
+    return Comparator.<Seat, Boolean>comparing(seat -> !world.serves(seat.getClusterId()))
         .thenComparingLong(
             seat ->
                 classes.stream()

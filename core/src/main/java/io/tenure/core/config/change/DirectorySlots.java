@@ -73,7 +73,7 @@ public final class DirectorySlots {
                 slot -> atRest.test(slot) && !altered.get(slot) && !slots.get(slot).contains(taker))
             .filter(
                 slot ->
-                    slots.get(slot).stream().allMatch(seat -> world.answers(seat.getClusterId())))
+                    slots.get(slot).stream().allMatch(seat -> world.serves(seat.getClusterId())))
             .boxed()
             .flatMap(slot -> slots.get(slot).stream().map(giver -> new Place(slot, giver)))
             .filter(place -> load(place.giver()) > share(place.giver()))
@@ -105,7 +105,7 @@ public final class DirectorySlots {
     return joined.stream()
         .filter(seat -> !slot.contains(seat))
         .min(
-            Comparator.<Seat, Boolean>comparing(seat -> !world.answers(seat.getClusterId()))
+            Comparator.<Seat, Boolean>comparing(seat -> !world.serves(seat.getClusterId()))
                 .thenComparingDouble(this::excess)
                 .thenComparingDouble(seat -> slot.isEmpty() ? 0 : remoteness(slot, seat))
                 .thenComparingLong(this::load))

@@ -94,7 +94,7 @@ public final class Handovers {
     var waitsFor = new LinkedHashSet<Seat>();
     for (KeeperList list : oldestFirst ? lists : lists.reversed()) {
       if (!list.getAbandoned() && !world.finished(chain, list)) {
-        waitsFor.addAll(seats(awaited(chain, list, world::answers)));
+        waitsFor.addAll(seats(awaited(chain, list, world::serves)));
         found.add(new Unfinished(chain, list, seats(list.getMembersList()), List.copyOf(waitsFor)));
       }
     }
@@ -144,7 +144,7 @@ public final class Handovers {
         ChainId.isDirectory(list.chain()) ? list.waitsFor() : list.members().subList(0, 1);
     return needs.stream()
         .map(Seat::getClusterId)
-        .allMatch(cluster -> Seats.of(configuration, cluster) == null && !world.answers(cluster));
+        .allMatch(cluster -> Seats.of(configuration, cluster) == null && !world.serves(cluster));
   }
 
   private boolean outlivesAMember(ListChain chain, KeeperList list) {
@@ -152,7 +152,7 @@ public final class Handovers {
     if (ChainId.isDirectory(chain)) {
       return members.stream()
           .map(Seat::getClusterId)
-          .allMatch(lost -> awaited(chain, list, id -> id != lost && world.answers(id)).isEmpty());
+          .allMatch(lost -> awaited(chain, list, id -> id != lost && world.serves(id)).isEmpty());
     }
     // A change waits for only one standby, so an heir needs an answer from both.
     return members.size() > Chains.STANDBYS

@@ -249,10 +249,11 @@ public final class NextConfiguration {
             .min(Chains.nearestTo(leaving, current.getClassesList(), world))
             .orElseThrow(
                 () -> invalid("the heir must be one that stays: %s", Seats.listed(staying)));
-    if (!world.answers(heir.getClusterId())) {
+    if (!world.serves(heir.getClusterId())) {
       throw new Refusal(
           ErrorCode.UNAVAILABLE,
-          "%s does not answer, so it cannot be the heir".formatted(heir.getCluster()));
+          "%s does not answer, or waits for word of its disks, so it cannot be the heir; see `tenure status`"
+              .formatted(heir.getCluster()));
     }
     return heir;
   }

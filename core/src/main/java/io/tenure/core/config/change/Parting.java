@@ -64,7 +64,7 @@ public final class Parting {
       Seat seat = next.getSeats(i);
       if (seat.getRemovedVersion() == next.getVersion()
           && Seats.of(next, seat.getClusterId()) == null
-          && world.answers(seat.getClusterId())) {
+          && world.serves(seat.getClusterId())) {
         next.getSeatsBuilder(i).setParting(true);
       }
     }

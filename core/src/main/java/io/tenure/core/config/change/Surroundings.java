@@ -9,13 +9,16 @@ public interface Surroundings {
   /** The id of the cluster that now goes by a name, or a refusal that says why there is none. */
   long identify(String cluster);
 
-  /** Whether the cluster answered just now. */
-  boolean answers(long cluster);
+  /**
+   * Whether the cluster answered just now, and does not wait for word of its disks. One that waits
+   * serves nothing and votes on nothing, so a change may no more lean on it than on a dark one.
+   */
+  boolean serves(long cluster);
 
   /** Whether it answered, or some cluster that did is in touch with any of its hosts. */
   boolean isHeard(long cluster);
 
-  /** Whether it answered, and can place every shard of the table and save in it. */
+  /** Whether it serves, and can place every shard of the table and save in it. */
   boolean saves(long cluster, int table);
 
   /** How many hosts it has; 0 if it did not answer. */

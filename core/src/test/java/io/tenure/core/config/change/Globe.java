@@ -112,18 +112,18 @@ final class Globe implements Surroundings {
   }
 
   @Override
-  public boolean answers(long cluster) {
+  public boolean serves(long cluster) {
     return !dark.contains(Character.toString((int) cluster));
   }
 
   @Override
   public boolean isHeard(long cluster) {
-    return answers(cluster);
+    return serves(cluster);
   }
 
   @Override
   public boolean saves(long cluster, int table) {
-    return answers(cluster);
+    return serves(cluster);
   }
 
   @Override
