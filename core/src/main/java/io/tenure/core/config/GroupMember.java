@@ -102,7 +102,7 @@ public final class GroupMember {
     lease = new HostLease(parts, acceptor, rollbacks, gathered);
     coldStart = new ColdStart(parts, lease, rollbacks);
     word = new OperatorsWord(parts, lease, rollbacks, coldStart);
-    acceptor.serve(coldStart::checked);
+    acceptor.serve(release, coldStart::checked);
     var finisher = new Finisher(parts, acceptor, proposer);
     standing = new Standing(parts, acceptor, finisher, otherEras, rollbacks, coldStart);
     partings = new PartingLeases(parts, acceptor, lease, coldStart);

@@ -3,11 +3,13 @@ package io.tenure.core.config;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.gossip.Knowledge;
+import io.tenure.core.port.Peer;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
+import io.tenure.core.wire.VoteCommand;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +36,20 @@ final class GroupRelease {
       least = knowledge.cards().leastRelease(needed);
     }
     return least;
+  }
+
+  /**
+   * Whoever proposes a version makes it, with the rules and fields of its own release. A host that
+   * is removed, or of a cluster that nothing needs, may be older than the group.
+   */
+  void requireAbleToPropose(Peer from, VoteCommand command) {
+    Release stated = command.getRelease() == 0 ? Release.V0_5 : new Release(command.getRelease());
+    if (!stated.atLeast(least())) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "the group has moved on to release %s, and %s has not; ask a host of a joined cluster"
+              .formatted(least(), from));
+    }
   }
 
   /** A dark cluster may have been upgraded since its last card, so only those that answer count. */

@@ -63,7 +63,8 @@ record Parts(
 
   /** Takes a step of the vote at that cluster. */
   Async<VoteAnswer> vote(long cluster, VoteCommand.Builder command) {
-    return calls.call(cluster, command.setTo(cluster).build(), VoteAnswer.class);
+    command.setTo(cluster).setRelease(ports.release().number());
+    return calls.call(cluster, command.build(), VoteAnswer.class);
   }
 
   /** Asks that cluster's leader how it stands. */

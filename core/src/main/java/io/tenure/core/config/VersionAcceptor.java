@@ -62,14 +62,17 @@ final class VersionAcceptor {
   }
 
   /** Disks that are in doubt may lack a vote, so they cast none. They may learn an outcome. */
-  void serve(Supplier<Async<Done>> disksChecked) {
+  void serve(GroupRelease release, Supplier<Async<Done>> disksChecked) {
     parts
         .messenger()
         .serve(
             VoteCommand.class,
             Messenger.Scope.GROUP,
-            (_, ask) -> {
+            (from, ask) -> {
               parts.calls().requireAddressedHere(ask.getTo());
+              if (ask.hasPrepare()) {
+                release.requireAbleToPropose(from, ask);
+              }
               return (ask.hasPrepare() || ask.hasAccept() ? disksChecked.get() : Async.DONE)
                   .then(_ -> answer(ask));
             });

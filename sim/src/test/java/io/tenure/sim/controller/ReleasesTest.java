@@ -95,6 +95,20 @@ class ReleasesTest {
   }
 
   @Test
+  void anOldSpareMakesNoVersionOnceTheGroupHasMovedOn() {
+    found("spare/h2");
+    var change = new ConfigChange.Inject(List.of("a", "b", "c"), false, null);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> world.await(group.inject(group.host("spare/h2"), change)))
+        .hasMessageContaining("ask a host of a joined cluster");
+    assertThat(group.node("a").group().configuration().getVersion()).isEqualTo(1);
+    assertThat(
+            world.await(group.inject(group.host("spare/h1"), change)).configuration().getVersion())
+        .isEqualTo(2);
+  }
+
+  @Test
   void anOldClusterCannotBeAddedOnceTheGroupHasMovedOn() {
     found("spare/h2");
     assertThat(groupRuns("a")).isTrue();

@@ -13,6 +13,7 @@ import io.tenure.core.config.GroupMember;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.HostIdentity;
 import io.tenure.core.wire.VoteAnswer;
@@ -215,12 +216,13 @@ class RebootTest {
     var retire = new ConfigChange.Retire(List.of("b"), true, "c");
     assertThatThrownBy(() -> world.await(group.inject(group.host("c/h1"), retire)))
         .hasMessageContaining("nothing was changed");
-    // A proposer of an earlier release asks for the vote without looking first.
+    // A proposer may have looked before the reboot.
     var prepare = VoteCommand.Prepare.newBuilder().setBase(group.node("c").group().configuration());
     var ask =
         VoteCommand.newBuilder()
             .setTo(group.node("a").controller().clusterId())
-            .setPrepare(prepare);
+            .setPrepare(prepare)
+            .setRelease(Release.CURRENT.number());
     var vote =
         group
             .node("c")
