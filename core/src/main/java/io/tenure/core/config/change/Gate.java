@@ -42,5 +42,12 @@ public final class Gate {
     if (next.getRebuildsList().stream().anyMatch(each -> each.getMergedTablesCount() > 0)) {
       next.setMergedVersion(next.getVersion());
     }
+    // Only heirs judge records, so a stranded cluster's release does not count.
+    if (Seats.clusters(Seats.joined(next)).stream()
+        .allMatch(cluster -> world.release(cluster).atLeast(Release.V0_5_1))) {
+      next.getRebuildsBuilderList().stream()
+          .filter(rebuild -> rebuild.getFencedFrom() == 0)
+          .forEach(rebuild -> rebuild.setFencedFrom(next.getVersion()));
+    }
   }
 }
