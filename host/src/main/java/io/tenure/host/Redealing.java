@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.core.controller.CopiedFolders;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
@@ -36,6 +37,10 @@ final class Redealing {
       if (old == count) {
         return;
       }
+      if (CopiedFolders.isCopy(disk)) {
+        keep(old, count, "its folder is a copy; restart it once it has joined its cluster");
+        return;
+      }
       log.info("Dealing the replicas of {} loops among {}", old, count);
       var self = new Peer(spec.cluster(), spec.name(), 0, new Address(""));
       var ports =
@@ -56,10 +61,14 @@ final class Redealing {
                   .whenDone(_ -> outcome.complete(null), outcome::complete));
       Refusal refusal = outcome.join();
       if (refusal != null) {
-        log.warn("This host keeps {} loops, and not {}: {}", old, count, refusal.reason());
+        keep(old, count, refusal.reason());
       }
     } catch (Refusal unfit) {
       throw new IOException(spec.data() + ": " + unfit.reason(), unfit);
     }
+  }
+
+  private static void keep(int old, int wanted, String why) {
+    log.warn("This host keeps {} loops, and not {}: {}", old, wanted, why);
   }
 }

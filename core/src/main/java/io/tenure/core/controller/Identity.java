@@ -5,6 +5,7 @@ import io.tenure.core.controller.raft.Formats;
 import io.tenure.core.controller.raft.Marks;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.BootMemory;
+import io.tenure.core.port.Disk;
 import io.tenure.core.port.Peer;
 import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
@@ -18,10 +19,10 @@ import io.tenure.core.wire.HostIdentity;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Whose data folder this is, and which cluster and era it belongs to. */
 final class Identity {
@@ -54,9 +55,7 @@ final class Identity {
     this.ports = ports;
     this.messenger = messenger;
     Peer self = ports.self();
-    ByteString first = ports.disk().load(FILE);
-    ByteString second = ports.disk().load(COPY);
-    ByteString bytes = first != null ? first : second;
+    ByteString bytes = bytesOn(ports.disk());
     if (bytes == null && ports.disk().list().contains(FILE)) {
       throw new Refusal(
           ErrorCode.INVALID,
@@ -85,9 +84,9 @@ final class Identity {
       // Once this host is admitted, nothing else shows the copy.
       stored = stored.toBuilder().setPlace(0).build();
     }
-    if (bytes != null && mayHaveLostReplicasUnnoted()) {
+    if (bytes != null && CopiedFolders.mayBeCopy(stored, ports.disk())) {
       var _ = noteLostReplicas();
-    } else if (!Objects.equals(first, second)) {
+    } else if (!Objects.equals(ports.disk().load(FILE), ports.disk().load(COPY))) {
       save(stored.toBuilder());
     }
   }
@@ -268,16 +267,12 @@ final class Identity {
 
   /** Whether the folder was copied, and this host has not been admitted since. */
   boolean isCopy() {
-    return stored.getCopiedAtMs() != 0 && mayHaveLostReplicasUnnoted();
+    return CopiedFolders.isCopy(stored, ports.disk());
   }
 
-  /** Whether the folder may be an earlier copy, or release 0.3.1 may have been the last to run. */
-  private boolean mayHaveLostReplicasUnnoted() {
-    SortedSet<Long> copies = ports.disk().copiedAtMillis();
-    // Release 0.4.0 stored only the latest.
-    return stored.getCopiesMsCount() == 0
-        ? stored.getCopiedAtMs() < copies.getLast()
-        : !Set.copyOf(stored.getCopiesMsList()).containsAll(copies);
+  static @Nullable ByteString bytesOn(Disk disk) {
+    ByteString first = disk.load(FILE);
+    return first != null ? first : disk.load(COPY);
   }
 
   private Async<Done> save(HostIdentity.Builder changed) {

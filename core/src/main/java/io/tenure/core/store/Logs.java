@@ -11,9 +11,11 @@ import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * A folder's logs, one for each shard loop. Their files' names say how many they are, and a lone
@@ -22,8 +24,14 @@ import java.util.regex.Pattern;
 public final class Logs {
   public static final int MOST = 64;
 
-  /** Says which set is whole, if there are two. */
+  /** Says which set is whole. A folder that has only ever had one log lacks it. */
   private static final String COUNT = "store.loops";
+
+  /**
+   * Each log has this file until a redeal has filled them all, so that the set speaks for itself if
+   * {@link #COUNT} is lost. It is named like a mark, which 0.5.0 also deletes with its set.
+   */
+  private static final String DEALING = "mark-dealing";
 
   /** An empty file, made once no release that knows only one log can run on the folder. */
   private static final String MAY_REDEAL = "store.past-0.4";
@@ -43,21 +51,35 @@ public final class Logs {
     usages = new AtomicReferenceArray<>(count);
   }
 
-  /** The set that the folder has. Only an empty folder gets the count that is wanted. */
+  /**
+   * The set that the folder has. Only an empty folder gets the count that is wanted. A set is not
+   * whole for being the only one, and is not dropped either, as it may be the last copy.
+   */
   public static Logs in(Disk disk, int wanted) {
     ByteString stated = disk.load(COUNT);
+    List<String> files = disk.list();
     List<Integer> found =
-        disk.list().stream().map(Logs::setOf).filter(count -> count > 0).distinct().toList();
+        files.stream().map(Logs::setOf).filter(count -> count > 0).distinct().toList();
     if (stated == null && found.size() > 1) {
       throw new Refusal(
           ErrorCode.INVALID,
           "%s is damaged, so it is not known which of two sets of logs is whole; move the folder away and start with an empty one"
               .formatted(COUNT));
     }
-    return new Logs(
-        found.size() == 1
-            ? found.getFirst()
-            : stated != null ? stated.byteAt(0) : disk.list().isEmpty() ? wanted : 1);
+    var logs =
+        new Logs(
+            stated != null
+                ? stated.byteAt(0)
+                : !found.isEmpty() ? found.getFirst() : files.isEmpty() ? wanted : 1);
+    boolean isUnfinished =
+        files.stream().anyMatch(name -> name.startsWith(DEALING) && logs.has(name));
+    if (isUnfinished || !(found.isEmpty() || found.contains(logs.count()))) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "its whole logs are gone, and those that a change of --loops has left may lack objects;"
+              + " put the deleted files back, or move the folder away and start with an empty one");
+    }
+    return logs;
   }
 
   public int count() {
@@ -82,11 +104,31 @@ public final class Logs {
     return disk.list().contains(MAY_REDEAL);
   }
 
+  /** Before anything is written to these logs. One that gets no replica must have a file too. */
+  Async<?> beginDeal(Disk disk) {
+    return Async.each(
+        IntStream.range(0, count()).mapToObj(loop -> diskOf(loop, disk)).toList(),
+        log -> saveEmpty(log, DEALING).then(_ -> saveEmpty(log, HighWater.PREFIX + 0)));
+  }
+
+  private static Async<Done> saveEmpty(Disk disk, String name) {
+    return synced(done -> disk.save(name, ByteString.EMPTY, done));
+  }
+
+  /** Once all that they are to hold has synced. */
+  Async<Done> endDeal(Disk disk) {
+    IntStream.range(0, count()).forEach(loop -> diskOf(loop, disk).delete(DEALING));
+    return synced(disk::syncDeletions).then(_ -> declareWhole(disk));
+  }
+
+  static Async<Done> synced(Consumer<Runnable> write) {
+    var synced = new Async<Done>();
+    write.accept(() -> synced.complete(Done.DONE));
+    return synced;
+  }
+
   Async<Done> declareWhole(Disk disk) {
-    var saved = new Async<Done>();
-    disk.save(
-        COUNT, ByteString.copyFrom(new byte[] {(byte) count()}), () -> saved.complete(Done.DONE));
-    return saved;
+    return synced(done -> disk.save(COUNT, ByteString.copyFrom(new byte[] {(byte) count()}), done));
   }
 
   /** If these logs are ever opened again in this boot, the folder was put back. */

@@ -65,7 +65,6 @@ public final class Redeal {
       return Async.refused(refusal("restart it once every host of its cluster runs 0.5.0"));
     }
     var logs = new Logs(count);
-    var tidied = new Async<Done>();
     return Async.attempt(
             () -> {
               requireRoom(disk, 0);
@@ -74,11 +73,11 @@ public final class Redeal {
         .then(
             _ -> {
               old.tidy(disk);
-              disk.syncDeletions(() -> tidied.complete(Done.DONE));
-              return tidied;
+              return Logs.synced(disk::syncDeletions);
             })
+        .then(_ -> logs.beginDeal(disk))
         .then(_ -> new Redeal(ports, old, logs).step())
-        .then(_ -> logs.declareWhole(disk))
+        .then(_ -> logs.endDeal(disk))
         .map(
             done -> {
               old.retire(disk);
@@ -112,9 +111,7 @@ public final class Redeal {
   }
 
   private static Async<Done> seal(LogStore store) {
-    var sealed = new Async<Done>();
-    store.syncSealed(() -> {}, () -> sealed.complete(Done.DONE));
-    return sealed;
+    return Logs.synced(done -> store.syncSealed(() -> {}, done));
   }
 
   /** Copies a page of records, or else the tail. Returns about how many bytes that took. */

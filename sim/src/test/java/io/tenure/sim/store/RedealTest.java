@@ -1,6 +1,7 @@
 package io.tenure.sim.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.port.BootMemory;
@@ -14,12 +15,14 @@ import io.tenure.core.work.WorkScheduler;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder that random calls have filled is dealt among other numbers of logs. */
@@ -59,6 +62,51 @@ class RedealTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2, false", "3, 2, true", "1, 2, true", "2, 1, true"})
+  void halfDealtLogsAreRefusedAndKeptOnceTheOldOnesAreGone(int old, int wanted, boolean countLost) {
+    fill(1);
+    finish(redeal(old));
+    openWhole();
+    machine.get().disk().syncDeletions(() -> {});
+    rig.rest();
+    List<String> whole =
+        machine.disk().list().stream()
+            .filter(name -> name.matches("(log|mark|store.reached)-.*"))
+            .toList();
+    var _ = redeal(wanted);
+    rig.world.runUntil(
+        () ->
+            machine.disk().list().stream()
+                .anyMatch(name -> name.startsWith("log-") && !whole.contains(name)));
+    machine.kill();
+    SimDisk.Snapshot beforeTheDeletion = machine.disk().snapshot();
+    machine.disk().wipe(name -> whole.contains(name) || (countLost && name.equals("store.loops")));
+    List<String> left = machine.disk().list();
+
+    run(_ -> {});
+    assertThatThrownBy(() -> Logs.in(machine.get().disk(), 9))
+        .hasMessageContaining("put the deleted files back");
+    assertThat(machine.disk().list()).isEqualTo(left);
+
+    machine.kill();
+    machine.disk().restore(beforeTheDeletion);
+    assertThat(openWhole()).isEqualTo(old);
+  }
+
+  /** Release 0.5.0 did not mark the logs that it was dealing. */
+  @Test
+  void logsAreRefusedIfTheCountNamesOthers() {
+    fill(1);
+    finish(redeal(3));
+    machine.kill();
+    machine.disk().wipe(name -> name.endsWith("of3"));
+
+    run(_ -> {});
+    assertThatThrownBy(() -> Logs.in(machine.get().disk(), 9))
+        .hasMessageContaining("its whole logs are gone");
+  }
+
   @Test
   void aFolderThatAnOlderReleaseMayYetOpenKeepsItsOneLog() {
     fill(1);
@@ -80,6 +128,20 @@ class RedealTest {
 
     assertThat(finish(redeal(1))).isEmpty();
     assertThat(openWhole()).isOne();
+  }
+
+  /** As a drained host's do. */
+  @Test
+  void logsThatHoldNoReplicaAreDealtToo() {
+    rig = new Rig(1, 1L << 30);
+    rig.put(0, 1, 300);
+    rig.sync();
+    rig.replica(0).drop();
+    models = Map.of();
+    adopt();
+
+    assertThat(finish(redeal(2))).isEmpty();
+    assertThat(openWhole()).isEqualTo(2);
   }
 
   @Test
