@@ -2,16 +2,13 @@ package io.tenure.cli.data;
 
 import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
+import io.tenure.core.backup.Marks;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.record.Wrapped;
-import io.tenure.core.wire.Envelope;
 import io.tenure.host.api.CatalogRoutes.Saved;
-import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.Letter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +38,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
               long mark = Erased.markIn(line.envelope());
               long erasedMs = lostMarks.getOrDefault(line.id(), 0L);
               if (selection.has(className, line.id())
-                  && !keepsOut(erasedMs, line.id(), mark, revivesThroughMs)) {
+                  && !Marks.keepsOut(erasedMs, line.id(), mark, revivesThroughMs)) {
                 saved.put(sum(line.id()), sum(BackupFolder.bodyOf(line)));
                 if (line.envelope() != null) {
                   marks.put(sum(line.id()), mark);
@@ -71,7 +68,7 @@ record Differences(String className, long unchanged, long changed, long broughtB
                     .body();
             boolean staysErased =
                 saved.containsKey(id)
-                    && keepsOut(
+                    && Marks.keepsOut(
                         body.envelope().getErasedMs(),
                         object.id(),
                         marks.get(id),
@@ -94,10 +91,6 @@ record Differences(String className, long unchanged, long changed, long broughtB
     return new Differences(className, unchanged.sum(), changed.sum(), gone, deleted.sum());
   }
 
-  private static boolean keepsOut(long erasedMs, String id, long savedMark, long revivesThroughMs) {
-    return erasedMs > Math.max(savedMark, Ids.isMintedAnywhere(id) ? 0 : revivesThroughMs);
-  }
-
   static String table(List<Differences> all) {
     var rows = new ArrayList<List<?>>();
     rows.add(List.of("CLASS", "UNCHANGED", "CHANGED", "BROUGHT BACK", "DELETED"));
@@ -108,17 +101,8 @@ record Differences(String className, long unchanged, long changed, long broughtB
     return Output.table(rows);
   }
 
-  /** Of the state and the letters. */
   private static long sum(Wrapped body) {
-    Envelope letters =
-        Envelope.newBuilder()
-            .addAllInbox(
-                body.envelope().getInboxList().stream()
-                    .sorted(Comparator.comparingLong(Letter::getId))
-                    .toList())
-            .addAllOutbox(body.envelope().getOutboxList())
-            .build();
-    return sum(new Wrapped(letters, body.state()).body().toByteArray());
+    return sum(body.savedWithLetters().body().toByteArray());
   }
 
   static long sum(String id) {

@@ -7,6 +7,7 @@ import io.tenure.core.move.Survey;
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Scanned;
 import io.tenure.core.record.SeatRecord;
@@ -184,7 +185,7 @@ final class Clearer {
   }
 
   private boolean isErasedId(String id, Head head) {
-    return Stamps.isErased(head) && rewriter.firstHomeIfMinted(id) != 0;
+    return Stamps.isErased(Heads.meant(head)) && rewriter.firstHomeIfMinted(id) != 0;
   }
 
   private Async<Done> clear(SeatRecord record, long restore) {
@@ -210,8 +211,7 @@ final class Clearer {
       return rewriter.delete(record);
     }
     // No tombstone may stay: it would hide the object, if that was restored at another seat.
-    var tombstone =
-        Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(head.getGeneration());
+    Head.Builder tombstone = Heads.bare(Head.Kind.DELETED, head.getGeneration());
     return record.change(tombstone, ByteString.EMPTY).then(deleted -> record.purge());
   }
 }

@@ -87,7 +87,7 @@ record Decisions(
           .filter(type -> type.getName().equals(other.getClassName()))
           .map(ObjectClass::getTable)
           .filter(table -> !configuration.getRestore().getWholeTablesList().contains(table))
-          .forEach(table -> told.add(askAlongTrail(table, seat, other.getId(), 0, apply)));
+          .forEach(table -> told.add(askAlongTrail(table, seat, other.getId(), apply)));
     }
     return Async.all(told);
   }
@@ -99,14 +99,18 @@ record Decisions(
             .setRewrite(rewrite));
   }
 
-  /** Asks each seat on an object's trail, from one whose record must be later than a generation. */
-  Async<Head> askAlongTrail(int table, int seat, String id, long generation, Rewrite question) {
+  /** Asks each seat on an object's trail. Gives the latest head, which in mid-move is a pointer. */
+  Async<Head> askAlongTrail(int table, int seat, String id, Rewrite question) {
+    return askAlongTrail(table, seat, id, Head.getDefaultInstance(), question);
+  }
+
+  private Async<Head> askAlongTrail(int table, int seat, String id, Head led, Rewrite question) {
     return ask(table, seat, id, question)
         .map(ClusterAnswer::getHead)
         .then(
             head ->
-                head.getKind() == Head.Kind.MOVED && head.getGeneration() > generation
-                    ? askAlongTrail(table, head.getMovedTo(), id, head.getGeneration(), question)
-                    : Async.of(head));
+                head.getKind() == Head.Kind.MOVED && head.getGeneration() > led.getGeneration()
+                    ? askAlongTrail(table, head.getMovedTo(), id, head, question)
+                    : Async.of(head.getGeneration() < led.getGeneration() ? led : head));
   }
 }

@@ -8,6 +8,7 @@ import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.Epochs;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.LossRules;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
@@ -130,10 +131,8 @@ final class Rewriter {
     return configView.losses().mayHaveTakenAny(table);
   }
 
-  /** An object that another group has made under an erased name lacks the mark too. */
   private boolean keepsOut(long erasedMs, String id, Envelope saved) {
-    return erasedMs > saved.getErasedMs()
-        && (erasedMs > underWay().getRevivesThroughMs() || Ids.isMintedAnywhere(id));
+    return Marks.keepsOut(erasedMs, id, saved.getErasedMs(), underWay().getRevivesThroughMs());
   }
 
   private static Absence asDeleted(String id, Envelope saved) {
@@ -150,7 +149,8 @@ final class Rewriter {
     }
     Rewrite pointer = rewrite.toBuilder().setPointTo(home).build();
     return decisions
-        .askAlongTrail(table, first, id, 0, trace(restore))
+        .askAlongTrail(table, first, id, trace(restore))
+        .map(Heads::meant)
         .then(
             end ->
                 Stamps.isErased(end)
@@ -236,7 +236,7 @@ final class Rewriter {
   }
 
   Async<Done> delete(SeatRecord record) {
-    return bury(record, wasLostUnlessNamed(record), 0);
+    return bury(record, record.head(), wasLostUnlessNamed(record), 0);
   }
 
   /** Whether the backup has the id as lost if it has no word of it. */
@@ -254,22 +254,23 @@ final class Rewriter {
     return configView.group().configuration().getRestore();
   }
 
-  private Async<Done> bury(SeatRecord record, boolean lost, long postsAfterMs) {
+  /** Here and below, {@code latest} is the record's head as {@link #withLatestName} gives it. */
+  private Async<Done> bury(SeatRecord record, Head latest, boolean lost, long postsAfterMs) {
     Head.Builder tombstone =
         head(Head.Kind.DELETED)
             .setLost(lost)
-            .setPostsAfterMs(Math.max(postsAfterMs, record.head().getPostsAfterMs()));
-    return record.change(stamped(record, tombstone), ByteString.EMPTY);
+            .setPostsAfterMs(Math.max(postsAfterMs, latest.getPostsAfterMs()));
+    return record.change(stamped(record, latest, tombstone), ByteString.EMPTY);
   }
 
   private Async<Done> markErased(SeatRecord record, long erasedMs) {
-    Stamp marked = Stamps.of(record.head()).toBuilder().setErasedMs(erasedMs).build();
-    Head.Builder tombstone = head(Head.Kind.DELETED).setStamp(marked.toByteString());
-    return record.change(Stamps.version(record, tombstone, Stamp.Cause.RESTORE), ByteString.EMPTY);
+    Stamp mark = Stamp.newBuilder().setErasedMs(erasedMs).build();
+    Head marked = head(Head.Kind.DELETED).setStamp(mark.toByteString()).build();
+    return bury(record, Heads.withNameOf(record.head(), marked), false, 0);
   }
 
-  private static Head.Builder stamped(SeatRecord record, Head.Builder draft) {
-    return Stamps.version(record, draft.setStamp(record.head().getStamp()), Stamp.Cause.RESTORE);
+  private static Head.Builder stamped(SeatRecord record, Head latest, Head.Builder draft) {
+    return Stamps.version(record, draft.setStamp(latest.getStamp()), Stamp.Cause.RESTORE);
   }
 
   /** Where the tombstone of an absent id would go; zero if anywhere will do. */
@@ -328,10 +329,22 @@ final class Rewriter {
 
   private static Rewrite ledBy(Head pointer, Rewrite rewrite) {
     var next = rewrite.toBuilder().setPromised(pointer.getGeneration()).clearCarriedVersion();
+    next.setOfName(Heads.withNameOf(nameIn(rewrite), pointer).toByteString());
     if (pointer.getCarrying() == Head.Kind.HELD) {
       next.setCarriedVersion(pointer.getVersion());
     }
     return next.build();
+  }
+
+  private static Head nameIn(Rewrite rewrite) {
+    return ServedShard.parse(rewrite.getOfName(), Head.getDefaultInstance());
+  }
+
+  /** Until the name has arrived, its latest head is the pointer that led here. */
+  private static Head withLatestName(Head own, Rewrite rewrite) {
+    return own.getGeneration() < rewrite.getPromised()
+        ? Heads.withNameOf(own, nameIn(rewrite))
+        : own;
   }
 
   private Async<ClusterAnswer> ask(int table, int seat, String id, Rewrite rewrite) {
@@ -381,6 +394,7 @@ final class Rewriter {
         && head.getGeneration() >= rewrite.getPromised()) {
       return Async.of(ClusterAnswer.newBuilder().setHead(head).build());
     }
+    Head latest = withLatestName(head, rewrite);
     Async<Done> changed =
         switch (rewrite.getTargetCase()) {
           case OBJECT -> {
@@ -389,16 +403,18 @@ final class Rewriter {
               held.addTrail(first);
             }
             Wrapped body = bodyOf(rewrite.getObject());
-            yield keepsOut(Stamps.of(head).getErasedMs(), record.id(), body.envelope())
-                ? bury(record, false, 0)
-                : record.change(stamped(record, held.setWrapping(body.wrapping())), body.body());
+            // The object's later posts are undone with it, so it gets the fence that it had.
+            yield keepsOut(Stamps.of(latest).getErasedMs(), record.id(), body.envelope())
+                ? bury(record, latest, false, 0)
+                : record.change(
+                    stamped(record, latest, held.setWrapping(body.wrapping())), body.body());
           }
           case POINT_TO ->
               record.change(
                   head(Head.Kind.MOVED).setMovedTo(rewrite.getPointTo()), ByteString.EMPTY);
-          case LOST -> bury(record, rewrite.getLost(), rewrite.getPostsAfterMs());
+          case LOST -> bury(record, latest, rewrite.getLost(), rewrite.getPostsAfterMs());
           case ERASED_MS -> markErased(record, rewrite.getErasedMs());
-          case TARGET_NOT_SET -> delete(record);
+          case TARGET_NOT_SET -> bury(record, latest, wasLostUnlessNamed(record), 0);
           case TRACE, APPLY -> throw new IllegalStateException("these replace nothing");
         };
     return changed.map(done -> outcome(record, rewrite));
@@ -434,7 +450,7 @@ final class Rewriter {
   }
 
   private Head.Builder head(Head.Kind kind) {
-    return Head.newBuilder().setKind(kind).setGeneration(generation());
+    return Heads.bare(kind, generation());
   }
 
   /** One above the era's own, which marks what was lost. */

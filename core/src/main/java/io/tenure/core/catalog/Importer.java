@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.config.change.Closing;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.directory.FastBallots;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.RecordBatch;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -18,6 +20,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Parcel;
 import io.tenure.core.wire.RestoreOutcome;
 import io.tenure.core.work.Work;
@@ -87,7 +90,8 @@ public final class Importer {
    */
   public Async<List<Async<RestoreOutcome>>> load(
       String className, List<Line> lines, boolean likelyThere) {
-    Closing.requireOpen(configView.objectClass(className));
+    requireOpenWhileMixed(className);
+    boolean onlyCompares = likelyThere || configView.objectClass(className).getClosed();
     var fence = EraFence.begin(configView);
     var byHome = new LinkedHashMap<@Nullable String, List<Line>>();
     var ids = new HashSet<String>();
@@ -102,7 +106,7 @@ public final class Importer {
         (home, some) ->
             parts.add(
                 Async.attempt(
-                        () -> new Batch(className, home, fence, outcomes).run(some, likelyThere))
+                        () -> new Batch(className, home, fence, outcomes).run(some, onlyCompares))
                     // Alone, each line gets the refusal that is its own.
                     .recover(refusal -> Async.DONE)));
     return Async.all(parts).then(together -> loadRest(className, lines, fence, outcomes));
@@ -110,7 +114,7 @@ public final class Importer {
 
   /** The same for deleted names. Of each line, only the fence in its envelope counts. */
   public Async<List<Async<RestoreOutcome>>> loadDeleted(String className, List<Line> lines) {
-
+    requireOpenWhileMixed(className);
     var fence = EraFence.begin(configView);
     return work.startAll(
         Work.BULK,
@@ -118,6 +122,14 @@ public final class Importer {
         _ -> 0,
         WorkScheduler.NO_DEADLINE,
         line -> restorer.restoreDeleted(className, line, fence));
+  }
+
+  /** Only a record can tell a repeat from a new line, but before 0.5.1 it refuses neither. */
+  private void requireOpenWhileMixed(String className) {
+    ObjectClass type = configView.objectClass(className);
+    if (!configView.groupRuns(Release.V0_5_1)) {
+      Closing.requireOpen(type);
+    }
   }
 
   private boolean isPlain(Line line) {
@@ -152,10 +164,12 @@ public final class Importer {
   /** Creates an item that has a head, and compares the state of any other. */
   private boolean take(RecordBatch batch, SeatRecord record, Parcel.Item item) {
     if (!item.hasHead()) {
-      return Restorer.hasState(record, item.getBody()) && Custody.isSecure(record);
+      return Restorer.isSame(record, Wrapped.bare(item.getBody())) && Custody.isSecure(record);
     }
     // An heir would have to look in the earlier lists for a record that it lacks.
-    if (!restorer.isUnused(record) || record.list().getHolderSince() > 0) {
+    if (!restorer.isUnused(record)
+        || record.list().getHolderSince() > 0
+        || restorer.classOf(record).getClosed()) {
       return false;
     }
     batch.change(record, Restorer.fresh(record, item.getHead().getVersion()), item.getBody());
@@ -215,11 +229,7 @@ public final class Importer {
       for (Line line : lines) {
         var item = Parcel.Item.newBuilder().setId(line.id()).setBody(line.state());
         if (ifTaken == RestoreOutcome.RESTORE_CREATED) {
-          item.setHead(
-              Head.newBuilder()
-                  .setKind(Head.Kind.HELD)
-                  .setGeneration(1)
-                  .setVersion(line.version()));
+          item.setHead(Heads.imported(Head.getDefaultInstance(), line.version()));
         }
         parcel.addItems(item);
       }

@@ -9,6 +9,7 @@ import io.tenure.core.directory.Keeping;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.Scanned;
@@ -441,13 +442,13 @@ public final class Pages {
     }
   }
 
-  /** Nothing moves during a restore, so no pointer needs to be followed. */
+  /** Nothing moves during a restore, so a pointer need only show what it carries. */
   private static boolean listIfMarked(
       PageAnswer.Listed.Builder listed, ServedShard served, Key key) {
     if (key.kind() != Key.Kind.HOME) {
       return false;
     }
-    Head head = served.read(key.bytes(), Head.getDefaultInstance());
+    Head head = Heads.meant(served.read(key.bytes(), Head.getDefaultInstance()));
     listed.setHead(head);
     return head.getKind() != Head.Kind.MOVED && Stamps.of(head).getErasedMs() > 0;
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.catalog;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.move.Survey;
@@ -10,6 +11,7 @@ import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Custody;
 import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.EraFence;
+import io.tenure.core.record.Heads;
 import io.tenure.core.record.PostFence;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.record.SeatRecord;
@@ -22,6 +24,7 @@ import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.PostKey;
 import io.tenure.core.wire.RestoreOutcome;
@@ -222,15 +225,12 @@ public final class Restorer {
   }
 
   static Head.Builder fresh(SeatRecord record, long version) {
-    Head before = record.head();
-    Head.Builder fresh =
-        Head.newBuilder()
-            .setKind(Head.Kind.HELD)
-            .setGeneration(before.getGeneration() + 1)
-            .setPostsAfterMs(before.getPostsAfterMs())
-            .setStamp(before.getStamp())
-            .setVersion(version);
-    return Stamps.version(record, fresh, Stamp.Cause.IMPORT);
+    return Stamps.version(record, Heads.imported(record.head(), version), Stamp.Cause.IMPORT);
+  }
+
+  /** The class of that record. If it is closed, a line may only be found to be there already. */
+  ObjectClass classOf(SeatRecord record) {
+    return configView.objectClass(record.served().table());
   }
 
   boolean isUnused(SeatRecord record) {
@@ -265,12 +265,15 @@ public final class Restorer {
             .allMatch(key -> keys.contains(key) || key.getIssuedAtMs() <= forgottenMs);
   }
 
-  static boolean hasState(SeatRecord record, ByteString state) {
+  /** Whether the record has the line's object, whatever has become of its letters. */
+  static boolean isSame(SeatRecord record, Wrapped line) {
     Head head = record.head();
-    return head.getKind() == Head.Kind.HELD
-        && (head.getWrapping() == Head.Wrapping.BARE
-            ? record.hasBody(state)
-            : Wrapped.parse(record.body(Memory.Use.READING)).state().equals(state));
+    if (head.getKind() != Head.Kind.HELD) {
+      return false;
+    }
+    return head.getWrapping() == Head.Wrapping.BARE
+        ? line.saved().wrapping() == Head.Wrapping.BARE && record.hasBody(line.state())
+        : Wrapped.parse(record.body(Memory.Use.READING)).saved().equals(line.saved());
   }
 
   /** A host that is not active may have missed the group's closing for a restore. */
@@ -302,13 +305,13 @@ public final class Restorer {
     Head.Wrapping wrapping = request.getWrapping();
     boolean isHome = request.getHomeSeat() == 0 || configView.isOurs(request.getHomeSeat());
     if (isUnused(record) || (isHome && isImportedTombstone(record.head()))) {
+      Closing.requireOpen(classOf(record));
       return record
           .change(fresh(record, contents.getVersion()).setWrapping(wrapping), contents.getState())
           .map(done -> RestoreOutcome.RESTORE_CREATED);
     }
     Wrapped line = Wrapped.of(wrapping, contents.getState());
-    return hasState(record, line.state())
-            && hasHadLetters(record, contents.getVersion(), line.envelope())
+    return isSame(record, line) && hasHadLetters(record, contents.getVersion(), line.envelope())
         ? Custody.secure(record).map(secure -> RestoreOutcome.RESTORE_IDENTICAL)
         : record.served().confirm().map(confirmed -> RestoreOutcome.RESTORE_KEPT);
   }
@@ -317,7 +320,8 @@ public final class Restorer {
   private Async<RestoreOutcome> raiseFence(SeatRecord record, PostFence line) {
     Head head = record.head();
     if (isUnused(record)) {
-      var tombstone = Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(1);
+      Closing.requireOpen(classOf(record));
+      Head.Builder tombstone = Heads.bare(Head.Kind.DELETED, 1);
       return record
           .change(Stamps.step(record, tombstone.setPostsAfterMs(line.stored())), ByteString.EMPTY)
           .map(done -> RestoreOutcome.RESTORE_CREATED);
@@ -338,6 +342,9 @@ public final class Restorer {
       next.setStamp(Stamp.newBuilder().setCause(Stamp.Cause.DELETE).build().toByteString());
     }
     boolean covered = raised.equals(own) && head.getPostsAhead().isEmpty();
+    if (!covered) {
+      Closing.requireOpen(classOf(record));
+    }
     // A line in the feed would have a lost name as deleted. Its next object takes no old post
     // anyway.
     if (!covered && !head.getLost()) {

@@ -1,7 +1,9 @@
 package io.tenure.core.record;
 
+import io.tenure.core.record.Fields.Role;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
+import io.tenure.core.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,16 @@ public final class Heads {
     return ofName(Head.Kind.HELD, before.getGeneration() + 1, before)
         .addAllTrail(before.getTrailList())
         .setCreated(true);
+  }
+
+  /** An imported object, where there was this tombstone or blank. */
+  public static Head.Builder imported(Head before, long version) {
+    return ofName(Head.Kind.HELD, before.getGeneration() + 1, before).setVersion(version);
+  }
+
+  /** A record that takes nothing from an earlier one. */
+  public static Head.Builder bare(Head.Kind kind, long generation) {
+    return Head.newBuilder().setKind(kind).setGeneration(generation);
   }
 
   public static Head.Builder granted(Head head, long session, long request, boolean created) {
@@ -68,6 +80,27 @@ public final class Heads {
         .build();
   }
 
+  /** The object or tombstone that a name's latest head stands for, which may be in mid-move. */
+  public static Head meant(Head latest) {
+    return latest.getCarrying() == Head.Kind.NONE ? latest : arrived(latest);
+  }
+
+  /**
+   * The same head, with the name's fields of a later one. The rest of that one's stamp stays
+   * behind, as it tells of a change that this seat never had. A mark of erasure never falls.
+   */
+  public static Head withNameOf(Head own, Head later) {
+    Stamp stamp =
+        Stamps.of(own).toBuilder()
+            .mergeFrom(Fields.only(Stamps.of(later), Role.NAME))
+            .setErasedMs(Math.max(Stamps.of(own).getErasedMs(), Stamps.of(later).getErasedMs()))
+            .build();
+    return own.toBuilder()
+        .mergeFrom(Fields.only(later, Role.NAME))
+        .setStamp(stamp.toByteString())
+        .build();
+  }
+
   /** A later holder's record. It has no owner, and outranks every grant that it may not know of. */
   public static Head.Builder inherited(Head found) {
     Head.Builder next =
@@ -85,11 +118,12 @@ public final class Heads {
         : next;
   }
 
-  /** Everything that a name takes along into its next object or seat. */
+  /**
+   * Takes the fields that are {@linkplain Role#NAME the name's} into its next object or seat. They
+   * are spelt out, since every move comes this way and reflection is slow.
+   */
   private static Head.Builder ofName(Head.Kind kind, long generation, Head from) {
-    return Head.newBuilder()
-        .setKind(kind)
-        .setGeneration(generation)
+    return bare(kind, generation)
         .setPostsAfterMs(from.getPostsAfterMs())
         .setPostsAhead(from.getPostsAhead())
         .setStamp(from.getStamp());

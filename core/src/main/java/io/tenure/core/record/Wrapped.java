@@ -3,12 +3,16 @@ package io.tenure.core.record;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.core.record.Fields.Role;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Envelope;
 import io.tenure.core.wire.Head;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Letter;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * A record's body, taken apart. Only its head says whether there is an envelope, so no state can be
@@ -62,19 +66,29 @@ public record Wrapped(Envelope envelope, ByteString state) {
     if (envelope.equals(NONE) && head.getPostsAfterMs() == 0 && erasedMs == 0) {
       return ByteString.EMPTY;
     }
-    Envelope.Builder exported = envelope.toBuilder();
+    Envelope.Builder exported =
+        Fields.only(envelope, Role.NAME, Role.OBJECT, Role.LETTERS, Role.TRANSFER).toBuilder();
     if (envelope.hasPrepared()) {
       exported.getPreparedBuilder().clearAwaited().clearSiblings();
     }
     return exported
-        .clearLastWrite()
-        .clearAtomicEpoch()
-        .clearUpdates()
-        .clearUpdatesFrom()
         .setErasedMs(Math.max(envelope.getErasedMs(), erasedMs))
         .setPostsAfterMs(Math.max(envelope.getPostsAfterMs(), head.getPostsAfterMs()))
         .build()
         .toByteString();
+  }
+
+  /** What only a save can change. Two bodies are of the same object if this is equal. */
+  public Wrapped saved() {
+    return envelope.equals(NONE) ? this : new Wrapped(Fields.only(envelope, Role.OBJECT), state);
+  }
+
+  /** The same, with the letters. Hosts may deliver those in any order. */
+  public Wrapped savedWithLetters() {
+    List<Letter> inbox =
+        envelope.getInboxList().stream().sorted(Comparator.comparingLong(Letter::getId)).toList();
+    Envelope.Builder kept = Fields.only(envelope, Role.OBJECT, Role.LETTERS).toBuilder();
+    return new Wrapped(kept.clearInbox().addAllInbox(inbox).build(), state);
   }
 
   /** What the head must say of this body. */
