@@ -59,7 +59,7 @@ final class InPlace {
 
   private @Nullable Seen look() {
     try {
-      return Backoff.retrying(() -> host.get(object.path() + "/look", Seen.class));
+      return Backoff.retrying(() -> host.get(pathOf("look"), Seen.class));
     } catch (CommandFailure failure) {
       if (callsForATake(failure.code())) {
         return null;
@@ -75,7 +75,7 @@ final class InPlace {
     return Backoff.retrying(
         () -> {
           try {
-            return host.post(object.path() + "/update", body, Seen.class);
+            return host.post(pathOf("update"), body, Seen.class);
           } catch (CommandFailure failure) {
             unsure |= failure.code() == ErrorCode.UNKNOWN;
             throw failure;
@@ -85,5 +85,11 @@ final class InPlace {
 
   private static boolean callsForATake(@Nullable ErrorCode code) {
     return code == ErrorCode.OWNED || code == ErrorCode.NOT_FOUND || code == ErrorCode.LOST;
+  }
+
+  /** A host without TLS may want its group named. Like every command, this means the host's own. */
+  private String pathOf(String call) {
+    String group = host.group();
+    return object.path() + "/" + call + (group == null ? "" : "?group=" + group);
   }
 }
