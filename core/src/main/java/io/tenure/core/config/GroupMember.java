@@ -337,7 +337,17 @@ public final class GroupMember {
    */
   public <R extends Message> Async<R> call(
       Seat seat, Message request, Class<R> reply, long timeoutNanos) {
-    return parts.calls().ask(seat.getClusterId(), request, reply, timeoutNanos);
+    return call(seat.getClusterId(), request, reply, timeoutNanos);
+  }
+
+  /** The same for any {@link KnownCluster}. */
+  public <R extends Message> Async<R> call(
+      long cluster, Message request, Class<R> reply, long timeoutNanos) {
+    return parts.calls().ask(cluster, request, reply, timeoutNanos);
+  }
+
+  public List<KnownCluster> knownClusters() {
+    return KnownCluster.all(configuration(), knowledge.cards());
   }
 
   /** Reports whether a call through a contact was answered, so that a silent one is passed over. */

@@ -52,14 +52,15 @@ final class StatusReport {
       if (handovers.safeToSwitchOff(seat.getClusterId()) && replaced(seat)) {
         continue;
       }
-      clusters.add(cluster(seat.getCluster(), seat.getClusterId(), state(seat)));
-      if (survey.caughtUp() && isNeedless(seat)) {
-        (isUnarchived(seat.getClusterId(), state(seat)) ? unarchived : safe).add(seat.getCluster());
+      clusters.add(cluster(seat.getCluster(), seat.getClusterId(), KnownCluster.stateOf(seat)));
+      if (survey.caughtUp() && isNeedless(seat.getClusterId())) {
+        (isUnarchived(seat.getClusterId(), KnownCluster.stateOf(seat)) ? unarchived : safe)
+            .add(seat.getCluster());
       }
     }
     // The operator goes by names, and an earlier cluster of the same one may still be needed.
     latest.values().stream()
-        .filter(seat -> !isNeedless(seat))
+        .filter(seat -> !isNeedless(seat.getClusterId()))
         .forEach(seat -> safe.remove(seat.getCluster()));
     for (ClusterCard card : survey.cards().all()) {
       if (!latest.containsKey(card.getId()) && survey.answers(card.getId())) {
@@ -101,9 +102,9 @@ final class StatusReport {
         .allMatch(cluster -> survey.serves(cluster) && !survey.saves(cluster, type.getTable()));
   }
 
-  private boolean isNeedless(Seat seat) {
-    return handovers.safeToSwitchOff(seat.getClusterId())
-        && (!listed.contains(seat.getClusterId()) || survey.isReleasedForGood(seat.getClusterId()));
+  private boolean isNeedless(long cluster) {
+    return handovers.safeToSwitchOff(cluster)
+        && (!listed.contains(cluster) || survey.isReleasedForGood(cluster));
   }
 
   private List<String> lagging(boolean settled) {
@@ -121,11 +122,16 @@ final class StatusReport {
             other -> other.getId() > seat.getId() && other.getCluster().equals(seat.getCluster()));
   }
 
-  private static String state(Seat seat) {
-    if (seat.getRemovedVersion() == 0) {
-      return "joined";
-    }
-    return seat.getAbandonedVersion() == 0 ? "retired" : "abandoned";
+  /** Such a one has no line of its own. */
+  private boolean hasNeedlessNamesake(String name) {
+    return KnownCluster.all(configuration, survey.cards()).stream()
+        .filter(other -> other.name().equals(name) && other.leftIn() != 0)
+        .anyMatch(
+            other ->
+                survey.caughtUp()
+                    && survey.answers(other.id())
+                    && isNeedless(other.id())
+                    && !isUnarchived(other.id(), other.state()));
   }
 
   private GroupStatus.Cluster cluster(String name, long id, String state) {
@@ -136,6 +142,11 @@ final class StatusReport {
       notes.add(
           "has lost records that were being handed over. If that does not end, make"
               + " any change, such as 'tenure config inject' with the present list");
+    }
+    if (state.equals("joined") && hasNeedlessNamesake(name)) {
+      notes.add(
+          "shares its name with a retired cluster that still runs. Nothing needs that one, so"
+              + " switch its hosts off; `GET /v1/clusters` names them");
     }
     if (isUnarchived(id, state)) {
       notes.add(GroupStatus.AWAITS_ARCHIVER);

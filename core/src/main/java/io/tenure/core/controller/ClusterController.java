@@ -60,6 +60,8 @@ public final class ClusterController extends Controller {
    * The cluster as this host sees it. See {@link #problem}.
    *
    * @param release this host's own; one before 0.3.1 gives none
+   * @param clusterId tells it from others of its name; null until it is formed, or before 0.5.1
+   * @param shards in each class; null until this host knows, or before 0.5.1
    */
   public record Status(
       boolean formed,
@@ -68,7 +70,13 @@ public final class ClusterController extends Controller {
       int votersWanted,
       List<Member> hosts,
       @Nullable String problem,
-      @Nullable String release) {}
+      @Nullable String release,
+      @Nullable String clusterId,
+      @Nullable Integer shards) {
+    /** Of a cluster that has not answered. */
+    public static final Status UNKNOWN =
+        new Status(false, null, List.of(), 0, List.of(), null, null, null, null);
+  }
 
   /** A host on the roster. */
   public record Member(
@@ -109,7 +117,18 @@ public final class ClusterController extends Controller {
         VoterPlan.wanted(roster.hosts(), roster.domains()),
         roster.hosts().stream().map(this::describe).toList(),
         problem(),
-        ports.release().toString());
+        ports.release().toString(),
+        identity.clusterId() == 0 ? null : idText(identity.clusterId()),
+        shardCount() == 0 ? null : shardCount());
+  }
+
+  public static String idText(long clusterId) {
+    return "%016x".formatted(clusterId);
+  }
+
+  /** The number of shards that a cluster of so many hosts gets unless its operator chooses. */
+  public static int usualShards(int hosts) {
+    return Formation.shardsFor(hosts);
   }
 
   private Member describe(Roster.Host host) {

@@ -94,14 +94,14 @@ final class Formation {
                       reply ->
                           new ClusterController.Formed(
                               ports.self().cluster(),
-                              "%016x".formatted(reply.getClusterId()),
+                              ClusterController.idText(reply.getClusterId()),
                               shards,
                               List.copyOf(reply.getHostsList()),
                               List.copyOf(reply.getVotersList())));
             });
   }
 
-  private static int shardsFor(int hosts) {
+  static int shardsFor(int hosts) {
     return Math.min(MAX_SHARDS, Math.ceilDiv(hosts * SHARDS_PER_HOST, SHARDS_STEP) * SHARDS_STEP);
   }
 

@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.RouteSet;
 import io.tenure.host.http.Router;
+import io.tenure.host.status.AllClusters;
 import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.status.Reporter;
 import io.tenure.host.status.Status;
@@ -22,6 +23,12 @@ public final class StatusRoutes implements RouteSet {
     router
         .get("/v1/status", Role.ANYONE, call -> reporter.status(!call.principal().isEmpty()))
         .describe("status", Status.class, "Shows the whole group");
+    router
+        .get("/v1/clusters", Role.OPERATOR, _ -> reporter.allClusters())
+        .describe(
+            "allClusters",
+            AllClusters.class,
+            "Lists every known cluster by its id, with its hosts");
     Binding.addRoute(router, node, reporter);
     router
         .get(

@@ -6,12 +6,12 @@ import io.tenure.core.controller.ClusterController;
 import io.tenure.core.handover.HandoverTally.Progress;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.port.Address;
+import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.ClusterDescription;
 import io.tenure.core.wire.DescribeCluster;
-import io.tenure.core.wire.Seat;
 import io.tenure.host.json.Json;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +31,7 @@ final class Describer {
       List<String> notes) {
 
     static Inside unknown(List<String> notes) {
-      var nobody = new ClusterController.Status(false, null, List.of(), 0, List.of(), null, null);
-      return new Inside(nobody, null, List.of(), notes);
+      return new Inside(ClusterController.Status.UNKNOWN, null, List.of(), notes);
     }
   }
 
@@ -62,12 +61,25 @@ final class Describer {
   }
 
   /** Never refused. */
-  Async<Inside> other(Seat seat) {
+  Async<Inside> of(long cluster) {
+    if (cluster == node.controller().clusterId()) {
+      return own();
+    }
     return node.group()
-        .call(seat, DescribeCluster.getDefaultInstance(), ClusterDescription.class, CLUSTER_NANOS)
+        .call(
+            cluster, DescribeCluster.getDefaultInstance(), ClusterDescription.class, CLUSTER_NANOS)
         .map(Describer::decode)
+        .map(inside -> requireOf(cluster, inside))
         .recover(
             refusal -> Async.of(Inside.unknown(List.of("gave no details: " + refusal.reason()))));
+  }
+
+  private static Inside requireOf(long cluster, Inside inside) {
+    String answered = inside.controller().clusterId();
+    if (answered != null && !answered.equals(ClusterController.idText(cluster))) {
+      throw Refusals.unavailable("its address now belongs to another cluster");
+    }
+    return inside;
   }
 
   private Async<Inside> ask(Address host, boolean forwarded, long timeoutNanos) {

@@ -14,6 +14,7 @@ import io.tenure.host.http.Router;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -78,16 +79,25 @@ public final class HttpAddresses {
     }
   }
 
-  /** A null cluster is this host's own. */
+  /** A null cluster is this host's own. Of several of one name, it means the last that joined. */
   public static Async<Listing> of(
       Node node, Status status, @Nullable String cluster, boolean every) {
-    String name = cluster == null ? node.ports().self().cluster() : cluster;
+    if (cluster == null) {
+      return of(node, node.controller().status().hosts(), every);
+    }
+    List<Status.Cluster> named =
+        status.clusters().stream().filter(each -> each.name().equals(cluster)).toList();
+    List<Member> hosts =
+        named.reversed().stream()
+            .min(Comparator.comparing(each -> each.state().equals("unjoined")))
+            .map(Status.Cluster::hosts)
+            .orElse(List.of());
+    return of(node, hosts, every);
+  }
+
+  static Async<Listing> of(Node node, List<Member> hosts, boolean every) {
     List<Member> up =
-        status.clusters().stream()
-            .filter(each -> each.name().equals(name))
-            .flatMap(each -> each.hosts().stream())
-            .filter(Member::up)
-            .collect(Collectors.toCollection(ArrayList::new));
+        hosts.stream().filter(Member::up).collect(Collectors.toCollection(ArrayList::new));
     // So that several senders between them use every host of a large cluster.
     Collections.shuffle(up, node.ports().random());
     List<Async<Stream<Entry>>> answers =

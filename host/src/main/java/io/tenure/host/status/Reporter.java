@@ -2,11 +2,12 @@ package io.tenure.host.status;
 
 import io.tenure.core.Node;
 import io.tenure.core.config.GroupStatus;
+import io.tenure.core.config.KnownCluster;
+import io.tenure.core.controller.ClusterController.Member;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.view.Hints;
-import io.tenure.core.wire.Seat;
 import io.tenure.host.status.Describer.Inside;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
@@ -68,6 +69,32 @@ public final class Reporter {
                     .map(clusters -> compose(group, clusters)));
   }
 
+  /** Asks every cluster that the group knows, whatever a status would show of it. */
+  public Async<AllClusters> allClusters() {
+    return node.group()
+        .operator()
+        .current()
+        .then(_ -> Async.each(node.group().knownClusters(), this::entryOf))
+        .map(entries -> new AllClusters(groupTag(), entries));
+  }
+
+  private Async<AllClusters.Entry> entryOf(KnownCluster cluster) {
+    return describer
+        .of(cluster.id())
+        .map(Inside::controller)
+        .then(
+            told -> {
+              List<Member> hosts = told.leader() == null ? List.of() : told.hosts();
+              return HttpAddresses.of(node, hosts, true)
+                  .map(http -> new AllClusters.Entry(cluster, hosts, http.hosts()));
+            });
+  }
+
+  private @Nullable String groupTag() {
+    long id = node.group().configuration().getGroup();
+    return id == 0 ? null : Ids.groupTag(id);
+  }
+
   /** A cluster that was never joined is found only through its leader, and it may have none. */
   private Stream<GroupStatus.Cluster> withOwn(List<GroupStatus.Cluster> found) {
     String own = node.ports().self().cluster();
@@ -83,12 +110,11 @@ public final class Reporter {
 
   private Status compose(GroupStatus group, List<Status.Cluster> clusters) {
     Refusal problem = problem();
-    long id = node.group().configuration().getGroup();
     return new Status(
         node.ports().self().toString(),
         node.ports().release().toString(),
         problem == null ? unfinishedRestore() : problem.reason(),
-        id == 0 ? null : Ids.groupTag(id),
+        groupTag(),
         group.version(),
         group.settled(),
         clusters,
@@ -155,15 +181,21 @@ public final class Reporter {
                 .formatted(shards, hosts));
   }
 
+  /** A status has no ids, so of the clusters of one name it takes the last in that state. */
   private Async<Inside> inside(GroupStatus.Cluster cluster) {
-    if (cluster.name().equals(node.ports().self().cluster())) {
-      return describer.own();
+    KnownCluster known =
+        node.group().knownClusters().reversed().stream()
+            .filter(each -> each.name().equals(cluster.name()))
+            .filter(each -> each.state().equals(cluster.state()))
+            .findFirst()
+            .orElse(null);
+    if (known == null || known.state().equals("unjoined")) {
+      return cluster.name().equals(node.ports().self().cluster())
+          ? describer.own()
+          : Async.of(Inside.unknown(List.of()));
     }
-    for (Seat seat : node.group().configuration().getSeatsList().reversed()) {
-      if (seat.getCluster().equals(cluster.name()) && !cluster.dark()) {
-        return describer.other(seat);
-      }
-    }
-    return Async.of(Inside.unknown(List.of()));
+    return cluster.dark() && known.id() != node.controller().clusterId()
+        ? Async.of(Inside.unknown(List.of()))
+        : describer.of(known.id());
   }
 }
