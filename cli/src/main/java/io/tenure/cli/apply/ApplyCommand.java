@@ -109,9 +109,7 @@ public final class ApplyCommand implements Subcommand, Runnable {
           "founded; add `group: %s` to the file, so that it never founds or changes another"
               .formatted(steps.contact().get("/v1/status", Status.class).group()));
     }
-    if (!strand) {
-      steps.requireRetiredAreSafe();
-    }
+    new Planner(steps.file(), steps.status(), steps).requireNothingLeft();
   }
 
   private Watch watch(Steps steps) {

@@ -98,6 +98,12 @@ record GroupFile(
   }
 
   private void check(Path file) {
+    StrictFile.requireValue(file, "group");
+    for (String name : clusters.keySet()) {
+      for (String key : List.of("hosts", "shards", "retired", "heir")) {
+        StrictFile.requireValue(file, "clusters", name, key);
+      }
+    }
     List<String> staying = staying();
     if (staying.isEmpty() || staying.size() > NextConfiguration.MAX_JOINED) {
       String cause = "list 1 to " + NextConfiguration.MAX_JOINED + " clusters that are not retired";

@@ -1,7 +1,10 @@
 package io.tenure.cli.apply;
 
 import io.tenure.cli.CommandFailure;
+import io.tenure.cli.Output;
 import io.tenure.cli.apply.Plan.Retirement;
+import io.tenure.cli.cluster.Forming;
+import io.tenure.core.controller.ClusterController;
 import io.tenure.core.layout.ClassEffect;
 import io.tenure.core.layout.LayoutStatus;
 import io.tenure.host.api.config.ClassEntry;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -41,8 +45,8 @@ final class Planner {
       requireMeantAsNew();
     }
     joinedClusters().forEach(this::checkJoined);
-    List<String> add = file.staying().stream().filter(name -> !joined.contains(name)).toList();
-    List<String> form = add.stream().filter(name -> !steps.isFormed(name)).toList();
+    List<String> add = additions();
+    List<String> form = add.stream().filter(name -> !checkFormed(name)).toList();
     if (!form.isEmpty()) {
       unchecked.add("add " + String.join(", ", add));
     } else if (!add.isEmpty()) {
@@ -54,7 +58,11 @@ final class Planner {
       requireKnownStandbys();
       review = ClassReview.of(Map.of(), file.allClasses());
     } else {
-      Map<String, ClassEntry> present = steps.presentClasses();
+      ClassRoutes.Listing listing = steps.presentClasses();
+      Map<String, ClassEntry> present = listing.classes();
+      Objects.requireNonNullElse(listing.closed(), List.<String>of()).stream()
+          .filter(file.allClasses()::containsKey)
+          .forEach(name -> notes.add("class " + name + " is closed, and stays so"));
       ClassRoutes.Applied tried = steps.applyClasses(without(add), status.version(), true);
       review =
           ClassReview.of(present, file.allClasses())
@@ -92,6 +100,52 @@ final class Planner {
         unchecked);
   }
 
+  /**
+   * After the steps, refuses unless nothing is left to plan. It only reports: if it made the steps
+   * again, two pipelines with different files would undo each other's for ever.
+   */
+  void requireNothingLeft() {
+    Map<String, ClassEntry> present = steps.presentClasses().classes();
+    List<String> unlisted =
+        joined.stream().filter(name -> !file.clusters().containsKey(name)).toList();
+    String left =
+        Output.lines("+ add ", additions())
+            + Output.lines("~ class ", ClassReview.of(present, file.allClasses()).changes())
+            + Output.lines("- ", retirements().stream().map(Retirement::describe).toList())
+            + Output.lines("? joined, but not in the file: ", unlisted);
+    if (!left.isEmpty()) {
+      throw CommandFailure.refused(
+          "somebody else has changed the group meanwhile, so switch no cluster off. See `tenure config history`, and apply the file that is meant. This one would still need:\n"
+              + left.stripTrailing());
+    }
+    // A script may switch them off next, though it was an earlier run that retired them.
+    for (Status.Cluster cluster : status.clusters()) {
+      if (!steps.strand()
+          && cluster.state().equals("retired")
+          && file.retired().contains(cluster.name())
+          && !status.safeToSwitchOff().contains(cluster.name())) {
+        throw CommandFailure.refused(
+            "%s is retired, but not yet safe to switch off; see `tenure status`, or say --strand to accept that"
+                .formatted(cluster.name()));
+      }
+    }
+  }
+
+  private List<String> additions() {
+    return file.staying().stream().filter(name -> !joined.contains(name)).toList();
+  }
+
+  /** Whether a cluster that is to be added is formed. Until it joins, it can be formed again. */
+  private boolean checkFormed(String name) {
+    ClusterController.Status found = steps.look(name);
+    Integer wanted = file.cluster(name).shards();
+    Forming.requireShards(name, wanted, found.shards());
+    if (found.formed() && wanted != null && found.shards() == null) {
+      notes.add(name + " is formed already, and does not say with how many shards");
+    }
+    return found.formed();
+  }
+
   private Stream<Status.Cluster> joinedClusters() {
     return status.clusters().stream().filter(cluster -> cluster.state().equals("joined"));
   }
@@ -124,13 +178,8 @@ final class Planner {
       notes.add(name + " is joined, but does not answer; see `tenure status`");
     }
     LayoutStatus layout = cluster.layout();
-    if (wanted.shards() != null && layout != null && !layout.classes().isEmpty()) {
-      int shards = layout.classes().getFirst().shards();
-      if (shards != wanted.shards()) {
-        throw CommandFailure.refused(
-            "%s was formed with %d shards, which cannot be changed; write that, or leave 'shards' out"
-                .formatted(name, shards));
-      }
+    if (layout != null && !layout.classes().isEmpty()) {
+      Forming.requireShards(name, wanted.shards(), layout.classes().getFirst().shards());
     }
   }
 
@@ -174,7 +223,7 @@ final class Planner {
   private List<Retirement> retirements() {
     var byHeir = new LinkedHashMap<Optional<String>, List<String>>();
     for (String name : joined) {
-      if (file.cluster(name).retired()) {
+      if (file.retired().contains(name)) {
         var heir = Optional.ofNullable(file.cluster(name).heir());
         byHeir.computeIfAbsent(heir, _ -> new ArrayList<>()).add(name);
       }

@@ -3,16 +3,15 @@ package io.tenure.cli.apply;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
-import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.apply.Plan.Retirement;
 import io.tenure.cli.cluster.Forming;
-import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.ClusterController;
 import io.tenure.host.api.config.ChangeBodies;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.api.config.ConfigDocument;
+import io.tenure.host.status.Status;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +31,8 @@ record Steps(
     @Nullable Boolean force,
     boolean strand) {
 
-  boolean isFormed(String cluster) {
-    return waits
-        .answer(() -> at(cluster).get("/v1/cluster", ClusterController.Status.class))
-        .formed();
+  ClusterController.Status look(String cluster) {
+    return waits.answer(() -> at(cluster).get("/v1/cluster", ClusterController.Status.class));
   }
 
   /** Also forms those that are not formed, so a dry run must name none such. */
@@ -58,8 +55,12 @@ record Steps(
     clusters.forEach(name -> waits.answer(() -> at(name).get("/health", Map.class)));
   }
 
-  Map<String, ClassEntry> presentClasses() {
-    return waits.answer(() -> contact.get("/v1/classes", ClassRoutes.Listing.class)).classes();
+  ClassRoutes.Listing presentClasses() {
+    return waits.answer(() -> contact.get("/v1/classes", ClassRoutes.Listing.class));
+  }
+
+  Status status() {
+    return waits.answer(() -> contact.get("/v1/status", Status.class));
   }
 
   ClassRoutes.Applied applyClasses(Map<String, ClassEntry> classes, long after, boolean dryRun) {
@@ -73,20 +74,6 @@ record Steps(
 
   ConfigDocument tryRetiringOnce(Retirement retirement, long after) {
     return postRetirement(retirement, after, true);
-  }
-
-  /** A script may switch them off next, though it was an earlier run that retired them. */
-  void requireRetiredAreSafe() {
-    GroupStatus status = waits.answer(() -> contact.get("/v1/config/status", GroupStatus.class));
-    for (GroupStatus.Cluster cluster : status.clusters()) {
-      if (cluster.state().equals("retired")
-          && file.retired().contains(cluster.name())
-          && !status.safeToSwitchOff().contains(cluster.name())) {
-        throw CommandFailure.refused(
-            "%s is retired, but not yet safe to switch off; see `tenure status`, or say --strand to accept that"
-                .formatted(cluster.name()));
-      }
-    }
   }
 
   private ConfigDocument postRetirement(Retirement retirement, long after, boolean dryRun) {

@@ -22,9 +22,10 @@ public final class Forming {
   public static @Nullable String obstacle(
       HostClient host, String cluster, int hosts, @Nullable Integer shards) {
     var found = host.get("/v1/cluster", ClusterController.Status.class);
+    requireShards(cluster, shards, found.shards());
     if (!found.formed()) {
       try {
-        host.post("/v1/cluster/init", new ClusterRoutes.Init(shards), Map.class);
+        host.post("/v1/cluster/init", new ClusterRoutes.Init(shardsFor(hosts, shards)), Map.class);
       } catch (CommandFailure refused) {
         // Another run has formed it, and this host is about to hear of that.
         if (refused.code() == ErrorCode.CONFLICT) {
@@ -38,6 +39,26 @@ public final class Forming {
         ? null
         : "%d of %d hosts are up in %s, and %d vote"
             .formatted(up, hosts, cluster, found.voters().size());
+  }
+
+  /** A cluster is formed from the hosts that are up so far, which may be too few to go by. */
+  static @Nullable Integer shardsFor(int hosts, @Nullable Integer chosen) {
+    int usual = ClusterController.usualShards(hosts);
+    return chosen == null && usual > ClusterController.usualShards(1)
+        ? Integer.valueOf(usual)
+        : chosen;
+  }
+
+  /** Refuses only if both numbers are known. */
+  public static void requireShards(
+      String cluster, @Nullable Integer wanted, @Nullable Integer formedWith) {
+    if (wanted != null && formedWith != null && !wanted.equals(formedWith)) {
+      throw CommandFailure.of(
+          ErrorCode.CONFLICT,
+          ("%s was formed with %d shards, which cannot be changed; write that, or leave 'shards' out."
+                  + " A cluster that has never joined can be wiped, and formed again")
+              .formatted(cluster, formedWith));
+    }
   }
 
   /**

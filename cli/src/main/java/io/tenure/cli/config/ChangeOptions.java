@@ -5,6 +5,7 @@ import io.tenure.cli.OldHost;
 import io.tenure.cli.Output;
 import io.tenure.host.api.config.ConfigDocument;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
@@ -29,8 +30,12 @@ final class ChangeOptions {
       description = "When --wait gives up; the change goes on. Default: ${DEFAULT-VALUE}.")
   Duration waitLimit;
 
-  /** A host's answer to a change, and that in words. */
-  record Made(long version, Object answer, String text) {}
+  /**
+   * A host's answer to a change, and that in words.
+   *
+   * @param holds whether what it did to classes is still so
+   */
+  record Made(ConfigDocument version, Object answer, String text, BooleanSupplier holds) {}
 
   /** Prints the answer at once, so that it is not lost if the wait is cut short. */
   void carryOut(HostClient client, Output out, boolean mayStrand, Supplier<Made> change) {
@@ -39,7 +44,7 @@ final class ChangeOptions {
     Made made = change.get();
     out.print(made.answer(), () -> made.text());
     if (watch != null) {
-      watch.until(made.version(), waitLimit, mayStrand);
+      watch.follow(made.version(), waitLimit, mayStrand, made.holds());
     }
   }
 

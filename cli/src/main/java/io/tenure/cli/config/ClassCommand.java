@@ -7,6 +7,7 @@ import io.tenure.cli.Output;
 import io.tenure.cli.Subcommand;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.host.api.config.ClassEntry;
+import io.tenure.host.api.config.ClassReview;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.json.Json;
 import java.nio.file.Path;
@@ -33,6 +34,10 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClassCommand implements Subcommand {
+  private static ClassRoutes.Listing present(HostOption host) {
+    return host.client().get("/v1/classes", ClassRoutes.Listing.class);
+  }
+
   @Command(
       name = "apply",
       description = "Adds or changes the classes in a file, and leaves the others.")
@@ -63,7 +68,7 @@ public final class ClassCommand implements Subcommand {
           () -> {
             var applied = host.client().post("/v1/classes", body, ClassRoutes.Applied.class);
             harms.addAll(applied.review().harms());
-            return made(applied);
+            return made(applied, body.classes());
           });
       // A host answers a dry run with its harms, where it would refuse the change.
       if (!Boolean.TRUE.equals(force) && !harms.isEmpty()) {
@@ -71,7 +76,7 @@ public final class ClassCommand implements Subcommand {
       }
     }
 
-    private ChangeOptions.Made made(ClassRoutes.Applied applied) {
+    private ChangeOptions.Made made(ClassRoutes.Applied applied, Map<String, ClassEntry> wanted) {
       long version = applied.configuration().version();
       String text =
           applied.unchanged()
@@ -80,7 +85,11 @@ public final class ClassCommand implements Subcommand {
                   + Output.lines("", applied.review().changes())
                   + ClassText.consequences(
                       applied.review(), applied.placement(), Boolean.TRUE.equals(force));
-      return new ChangeOptions.Made(version, applied, text);
+      return new ChangeOptions.Made(
+          applied.configuration(),
+          applied,
+          text,
+          () -> ClassReview.of(present(host).classes(), wanted).changes().isEmpty());
     }
   }
 
@@ -96,6 +105,12 @@ public final class ClassCommand implements Subcommand {
 
     String verb() {
       return "close";
+    }
+
+    @Override
+    boolean classesHold() {
+      List<String> closed = present(host).closed();
+      return (closed != null && closed.contains(name)) == verb().equals("close");
     }
 
     @Override

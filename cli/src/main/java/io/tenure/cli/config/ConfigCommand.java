@@ -80,6 +80,11 @@ public final class ConfigCommand implements Subcommand {
     @Mixin HostOption host;
     @Mixin Output out;
 
+    /** Whether the classes are still as this command has made them. */
+    boolean classesHold() {
+      return true;
+    }
+
     void send(String path, ChangeBodies.Body body) {
       send(path, body, false);
     }
@@ -91,7 +96,8 @@ public final class ConfigCommand implements Subcommand {
           mayStrand,
           () -> {
             var answer = host.client().post(path, body, ConfigDocument.class);
-            return new ChangeOptions.Made(answer.version(), answer, change.describe(answer));
+            return new ChangeOptions.Made(
+                answer, answer, change.describe(answer), this::classesHold);
           });
     }
   }

@@ -20,12 +20,14 @@ final class Ending {
   /** Time for an archiver that stands by to take over. */
   private static final Duration ARCHIVER_TIME = Duration.ofMinutes(1);
 
+  private final List<String> joinedBefore;
   private final List<String> unarchivedBefore;
   private final Map<String, Duration> unarchivedSince = new HashMap<>();
   private final Set<Object> strandedBefore = new HashSet<>();
   private final Map<Object, Duration> strandedSince = new HashMap<>();
 
   Ending(GroupStatus before) {
+    joinedBefore = named(before, "joined");
     unarchivedBefore = before.unarchived();
     before.stranded().forEach(list -> strandedBefore.add(identity(list)));
   }
@@ -50,6 +52,18 @@ final class Ending {
         && unarchivedSince.values().stream()
             .allMatch(since -> waited.minus(since).compareTo(ARCHIVER_TIME) >= 0)
         && retired(status).stream().allMatch(cluster -> isDecided(status, cluster));
+  }
+
+  /**
+   * Whether each cluster that a change has added is still joined, and none that it has removed.
+   *
+   * @param made the clusters that were joined right after it
+   */
+  boolean stillHolds(GroupStatus status, List<String> made) {
+    List<String> joined = named(status, "joined");
+    return Stream.concat(joinedBefore.stream(), made.stream())
+        .filter(cluster -> joinedBefore.contains(cluster) != made.contains(cluster))
+        .allMatch(cluster -> joined.contains(cluster) == made.contains(cluster));
   }
 
   /** A script that goes on to switch a retired cluster off must stop here. */
@@ -82,8 +96,12 @@ final class Ending {
   }
 
   private static List<String> retired(GroupStatus status) {
+    return named(status, "retired");
+  }
+
+  private static List<String> named(GroupStatus status, String state) {
     return status.clusters().stream()
-        .filter(cluster -> cluster.state().equals("retired"))
+        .filter(cluster -> cluster.state().equals(state))
         .map(GroupStatus.Cluster::name)
         .toList();
   }

@@ -5,9 +5,11 @@ import io.tenure.cli.HostClient;
 import io.tenure.cli.Output;
 import io.tenure.cli.Patience;
 import io.tenure.core.config.GroupStatus;
+import io.tenure.host.api.config.ConfigDocument;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Follows a change until it is settled and all that can be handed over has been. */
@@ -28,11 +30,26 @@ public final class Watch {
   }
 
   /**
-   * Shows progress until then.
+   * As {@link #until}, and then refuses if a later version has taken the change back.
+   *
+   * @param restHolds whether what it did besides adding or removing clusters is still so
+   */
+  void follow(ConfigDocument made, Duration limit, boolean mayStrand, BooleanSupplier restHolds) {
+    GroupStatus last = until(made.version(), limit, mayStrand);
+    if (last.version() > made.version()
+        && !(ending.stillHolds(last, made.clusters()) && restHolds.getAsBoolean())) {
+      throw CommandFailure.refused(
+          "somebody else has undone version %d meanwhile, so switch no cluster off; see `tenure config history`"
+              .formatted(made.version()));
+    }
+  }
+
+  /**
+   * Shows progress until that version or a later one has ended. Gives how the group then stands.
    *
    * @param mayStrand whether the operator has agreed to leave records at a dark cluster
    */
-  public void until(long version, Duration limit, boolean mayStrand) {
+  public GroupStatus until(long version, Duration limit, boolean mayStrand) {
     long start = System.nanoTime();
     HostClient limited = client.within(new Patience(limit), GOES_ON);
     String last = "";
@@ -49,7 +66,7 @@ public final class Watch {
         if (!mayStrand) {
           ending.requireNothingLeftBehind(status);
         }
-        return;
+        return status;
       }
       if (waited.compareTo(limit) > 0) {
         throw CommandFailure.refused(GOES_ON);

@@ -24,6 +24,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
@@ -63,6 +64,22 @@ public final class StrictFile {
       List<String> path = Json.path(bad);
       int line = bad.getLocation() == null ? 1 : Math.max(1, bad.getLocation().getLineNr());
       throw refusal(file, path.isEmpty() ? line : lineOf(file, path), Json.explain(bad));
+    }
+  }
+
+  /**
+   * Refuses the key at this path if it is there with no value. A template's unset variable leaves
+   * one, and {@link #read} takes it for a key that was left out on purpose.
+   */
+  public static void requireValue(Path file, String... path) {
+    JsonNode value = read(file, JsonNode.class);
+    for (String key : path) {
+      value = value.path(key);
+    }
+    if (value.isNull() || (value.isString() && value.asString().isBlank())) {
+      String cause =
+          "'%s' has no value; give it one, or take it out".formatted(path[path.length - 1]);
+      throw fault(file, cause, (Object[]) path);
     }
   }
 

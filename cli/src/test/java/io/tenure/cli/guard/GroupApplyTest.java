@@ -1,9 +1,11 @@
 package io.tenure.cli.guard;
 
+import static io.tenure.cli.Waiting.until;
 import static io.tenure.cli.guard.LocalGroup.tenure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cli.HostClient;
+import io.tenure.cli.Interrupted;
 import io.tenure.cli.guard.LocalGroup.Ran;
 import io.tenure.core.port.Address;
 import io.tenure.host.Host;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -75,11 +78,70 @@ class GroupApplyTest {
     refused(1, three + MAIL.replace("replicas: 1", "replicas: 2"), "needs --force");
     refused(1, three.replaceFirst("shards: 4", "shards: 8") + MAIL, "formed with 4 shards");
     refused(2, "group: another\n" + three + MAIL, "the file's 'group' is another");
+    refused(2, "group:\n" + three + MAIL, "group.yaml:1: 'group' has no value");
     refused(2, both + line("jp", us) + MAIL, "leads to host us/");
 
     assertThat(history(eu)).hasSize(2);
     assertThat(new HostClient(jp.httpUrl()).get("/v1/cluster", Map.class).get("formed"))
         .isEqualTo(false);
+  }
+
+  @Test
+  void aClusterThatWasFormedWithOtherShardsIsRefusedBeforeItJoins() throws IOException {
+    Host eu = start("eu");
+    String first = "clusters:\n" + line("eu", eu);
+    apply(0, first);
+    Host us = start("us", eu);
+    var blank = new HostClient(us.httpUrl());
+    until(
+        () ->
+            assertThat(tenure("cluster", "init", "--shards", 8, "--host", us.httpUrl()).status())
+                .isZero());
+    until(() -> assertThat(blank.get("/v1/cluster", Map.class).get("shards")).isEqualTo(8));
+
+    refused(1, first + line("us", us), "us was formed with 8 shards");
+
+    assertThat(history(eu)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "apply FILE, config add us, retire us",
+    "config retire us --wait, config add us, undone version",
+    "class apply CLASSES --wait, class apply OLD, undone version",
+    "class close mail --wait, class reopen mail, undone version"
+  })
+  void aWaitFailsIfAnotherOperatorUndoesItsChange(String command, String rival, String said)
+      throws IOException {
+    Host eu = start("eu");
+    Host us = start("us", eu);
+    String staying = "clusters:\n" + line("eu", eu);
+    apply(0, staying + line("us", us) + MAIL);
+    String mail = "mail: {survive: rack, replicas: 1%s}";
+    Map<String, Path> files =
+        Map.of(
+            "FILE", write("retiring.yaml", staying + "  us: {retired: true}\n" + MAIL),
+            "CLASSES", write("new.yaml", mail.formatted(", rules: [rack != r9]")),
+            "OLD", write("old.yaml", mail.formatted("")));
+    Function<String, String[]> words =
+        line ->
+            Stream.of(
+                    (line.startsWith("apply") ? line : line + " --host " + eu.httpUrl()).split(" "))
+                .map(word -> files.containsKey(word) ? files.get(word).toString() : word)
+                .toArray(String[]::new);
+
+    Interrupted first =
+        Interrupted.at(
+            "accepted as",
+            () -> until(() -> assertThat(tenure((Object[]) words.apply(rival)).status()).isZero()),
+            words.apply(command));
+
+    assertThat(first.output()).contains("somebody else", said);
+    assertThat(first.status()).isOne();
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
   }
 
   @Test
@@ -107,6 +169,8 @@ class GroupApplyTest {
         "eu: {http: a, shards: 0} | shards must be from 1",
         "eu: {http: a, heir: us} | only a cluster with 'retired: true' has an heir",
         "eu: {retired: true} | clusters that are not retired",
+        "eu: {http: a, shards: } | shards' has no value",
+        "eu: {http: a, retired: } | retired' has no value",
         "eu: {htp: a} | htp"
       })
   void aBadFileIsRefusedWithItsCause(String cluster, String cause) throws IOException {
