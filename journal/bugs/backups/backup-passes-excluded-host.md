@@ -18,6 +18,8 @@
 
 **Cost.** One small call a second for each host and class in use.
 
-**What remains.** The host that the operator names is used when no other can be, whatever the rules say. A host of 0.4.1 ignores the question, and so consents.
+**Later, in 0.5.1.** The host that the operator named was still used when no other could be, whatever the rules said. It is now asked too, and the command fails if it refuses. A restore finds that out before it closes the group.
 
-**Test.** `ExcludedEntranceTest` puts a tap before each host.
+**What remains.** An export, like a game server, talks only to the host that it is given. A host of 0.4.1 ignores the question, and so consents.
+
+**Test.** `ExcludedEntranceTest` puts a tap before each host. `EntrancesTest.theNamedHost…` has the later case.

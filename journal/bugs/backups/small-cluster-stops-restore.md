@@ -18,7 +18,7 @@
 **A limit.** A restore is still refused, with the group unchanged, if that cluster is another's heir or both of its standbys are such: the class could not be saved there. A rebuilt one is only its own heir, and no longer counts.
 It was also refused if the backup had losses, since a lost name's tombstone belongs at its first home. That was [fixed later](restore-needs-every-cluster.md).
 
-**Cost.** Three optional fields, and one in the command's private request. A refused `create` can make such a cluster a name's first home. If another group's backup has that name, the restore now
-closes the group before it waits for the class's rules (by reading).
+**Cost.** Three optional fields, and one in the command's private request. A refused `create` can make such a cluster a name's first home. If another group's backup had that name, the restore
+closed the group before it waited for the class's rules (by reading). [It now asks first](due-time-strands-mixed-restore.md).
 
 **Tests.** `UnopenedShardTest`: `itKeepsNoHostFromStopping`, `itHoldsNoRestoreUp`, `norFromBeingDrainedAfterABackup` and `norAfterARebuild` failed before. `norIfTheBackupHasLosses` passes since the later fix.

@@ -18,6 +18,10 @@ Reading for other places that keep an older state found a second one: `Salvage` 
 
 **Cost.** One look at each keeper for each kept state, beside the survey of every cluster that it needed already. Without a majority of its keepers the object is `UNAVAILABLE`.
 
-**What is left.** If the keepers that had the mark were put back too, nothing knows of the erasure. Until its first claim, `object show` and a backup still have a state that a sender carries. A restore of that backup asks for the mark, and leaves it out.
+**Later, in 0.5.1.** Until its first claim, `object show` and a backup still had a state that a sender carried. Both now ask the same question.
+And if the keepers of the mark were put back too, nothing knew of the erasure. `--keep-older --archive` now tells the directory of all that the archive lists, before anything is served. The list had only hashes, by which no keeper can be found, so each of its files now holds its name.
+Erasing such objects again afterwards was not taken: they would be served meanwhile.
 
-**Tests.** `KeptErasureTest`. Its first two failed before the fix, and the others hold the rule's two limits.
+**What is left.** A game's erasure is in no archive's list. If every keeper of its mark is put back, all that is left has the same bytes as in a run with no erasure, so no fix exists without a record outside the group. Nor does a list of 0.5.0 give names.
+
+**Tests.** `KeptErasureTest`. Its first two failed before the fix, and the others hold the rule's two limits. `ForgottenErasureTest` has the later cases, and the one that is left as an expected failure.

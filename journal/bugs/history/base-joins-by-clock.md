@@ -10,6 +10,8 @@
 
 **Tried first.** Naming only those whose feeds had not ended. A model tester brought back a dark cluster whose feed had been [ended for it](dark-cluster-leaves-open-gap.md), and moments got its old states.
 
-**What is left.** The clock still decides for a base of 0.4.0, and for a cluster that left and joins again before the next base. A row would need its seat, which is a new column.
+**Later, in 0.5.1.** The clock still decided for a cluster that left and joined again before the next base. Each row now has its `seat`, and a base the number of seats at its cut, so a later seat's changes are later.
 
-**Tests.** `SoundnessTest.aClusterThatJoinsAfterABase…` and `andOneThatHadLeft…`, and `OutageTest.itsLateChanges…`.
+**What is left.** The clock decides for a base of 0.4.0, and for such a return if an archiver before 0.5.1 wrote or merged the files. They never had those facts.
+
+**Tests.** `SoundnessTest.aClusterThatJoinsAfterABase…` and `andOneThatHadLeft…`, `theSeatAndNoClock…`, and `OutageTest.itsLateChanges…`.

@@ -10,8 +10,9 @@
 
 **Not taken.** A base at the upgrade would not help with a gap that spans the upgrade.
 
-**What is left.** If all of a name's changes have expired, its line is printed, but with an `order` below theirs. A name needs such a line only if its tombstone left the shard during the gap.
+**Later, in 0.5.1.** If all of a name's changes had expired, its line had an `order` below theirs, and a reader dropped it. The archiver now asks the group for the name's tombstone, which is never forgotten. If the name has an object again, that one's lines follow anyway.
+The era's last generation would not do for a name: readers would drop its next object.
 
 **Cost.** A look in each of the class's files for each such name, once.
 
-**Test.** `SoundnessTest.soItIsIfAnOlderArchiversBase…`.
+**Test.** `SoundnessTest.soItIsIfAnOlderArchiversBase…` and `aDeletionInAGapIsOrdered…`.

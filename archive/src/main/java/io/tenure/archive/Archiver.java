@@ -149,14 +149,12 @@ final class Archiver {
   }
 
   static List<HostClient> hostsOf(HostClient contact, String cluster) {
-    return contact
-        .get(
-            "/v1/http-addresses?all&cluster=" + HostClient.encode(cluster),
-            HttpAddresses.Listing.class)
-        .hosts()
-        .stream()
-        .map(entry -> contact.at(entry.url(), PULL_TIMEOUT))
-        .toList();
+    String path = "/v1/http-addresses?all&cluster=" + HostClient.encode(cluster);
+    return clientsOf(contact, contact.get(path, HttpAddresses.Listing.class).hosts());
+  }
+
+  static List<HostClient> clientsOf(HostClient contact, List<HttpAddresses.Entry> hosts) {
+    return hosts.stream().map(entry -> contact.at(entry.url(), PULL_TIMEOUT)).toList();
   }
 
   private void follow(String cluster, Set<String> classes) {

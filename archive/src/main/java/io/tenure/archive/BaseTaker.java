@@ -10,9 +10,13 @@ import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.LostDeletions;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Timeline;
+import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
 import io.tenure.cli.data.Backup;
 import io.tenure.cli.data.BackupFolder;
+import io.tenure.cli.data.Census;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.record.Epochs;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
 import io.tenure.host.api.config.ConfigDocument;
@@ -152,12 +156,20 @@ final class BaseTaker implements Chore.Step {
   private void addLostDeletions() throws IOException {
     try {
       if (System.nanoTime() - searchesFromNanos >= 0) {
-        LostDeletions.addOwed(archive);
+        LostDeletions.addOwed(archive, this::generationOfTombstone);
       }
-    } catch (IOException failure) {
+    } catch (IOException | CommandFailure failure) {
       searchesFromNanos = System.nanoTime() + SEARCH_AGAIN.toNanos();
       throw failure;
     }
+  }
+
+  private long generationOfTombstone(String className, String id) {
+    return Census.find(contact.get(), className, id, false)
+        .filter(ObjectInfo::deleted)
+        .map(ObjectInfo::epoch)
+        .map(epoch -> Epochs.generationOf(Long.parseLong(epoch)))
+        .orElse(0L);
   }
 
   private void expire(Set<String> classes) throws IOException {

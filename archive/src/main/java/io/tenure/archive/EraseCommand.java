@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tenure.archive.files.Archive;
 import io.tenure.archive.files.Erasures;
+import io.tenure.archive.files.UnsentLetters;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostClient;
@@ -15,10 +16,12 @@ import io.tenure.cli.data.ObjectName;
 import io.tenure.cli.data.Pending;
 import io.tenure.cli.data.Ticker;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.port.Release;
 import io.tenure.host.api.BackupRoutes;
 import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.api.config.ClassEntry;
 import io.tenure.host.api.config.ClassRoutes;
+import io.tenure.host.status.AllClusters;
 import io.tenure.host.status.Status;
 import io.tenure.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -99,7 +102,12 @@ final class EraseCommand implements Callable<Integer> {
     if (!classes.keySet().containsAll(ids.keySet())) {
       throw CommandFailure.badInput("the group's classes are " + classes.keySet());
     }
-    String group = named.get("/v1/status", Status.class).group();
+    Status status = named.get("/v1/status", Status.class);
+    if (status.release() == null || !Release.parse(status.release()).atLeast(Release.V0_5_1)) {
+      throw CommandFailure.refused(
+          "that host does not list every cluster that may have these states; name one that runs 0.5.1 or later");
+    }
+    String group = status.group();
     // Without history there may be no archive yet, but restores need its list all the same.
     Archive archive =
         Archiver.withHistory(classes).isEmpty()
@@ -117,6 +125,8 @@ final class EraseCommand implements Callable<Integer> {
       patience.restart();
       try (var visit = new Visit(named, object)) {
         Visit.Reach reach = visit.erase();
+        new UnsentLetters(archive)
+            .note(object.className(), object.id(), System.currentTimeMillis());
         // An id with no object may have yet to be minted, and must then keep its history.
         boolean found = reach.generation() != Erasures.EVERY_GENERATION;
         archive.noteErased(object.className(), object.id(), found ? reach : new Visit.Reach(0, 0));
@@ -245,40 +255,29 @@ final class EraseCommand implements Callable<Integer> {
   /** Gives the number of hosts, and adds to what is awaited. */
   private int askAll(HostClient named, PurgeRoutes.Wish wish, List<String> awaited) {
     int hosts = 0;
-    Status status = named.get("/v1/status", Status.class);
-    if (!group.equals(status.group())) {
+    AllClusters all = named.get("/v1/clusters", AllClusters.class);
+    if (!group.equals(all.group())) {
       throw CommandFailure.of(ErrorCode.UNAVAILABLE, "it is not in group " + group + " now");
     }
-    for (Status.Cluster cluster : status.clusters()) {
+    for (AllClusters.Entry cluster : all.clusters()) {
       if (cluster.state().equals("unjoined")) {
         continue;
       }
       String path =
           "/v1/archive/purge?group=" + group + "&cluster=" + HostClient.encode(cluster.name());
-      List<HostClient> up = Archiver.hostsOf(named, cluster.name());
-      if (!areAllOf(cluster, up.size())
-          && !(hasLeft(cluster) && switchedOff.contains(cluster.name()))) {
+      boolean hasLeft = cluster.leftIn() != 0;
+      if (!cluster.allAnswer() && !(hasLeft && switchedOff.contains(cluster.name()))) {
         awaited.add(
-            cluster.name()
+            cluster.describe()
                 + " has hosts that do not answer; start them, or wipe their disks and "
-                + (hasLeft(cluster) ? "give --switched-off " + cluster.name() : "remove them"));
+                + (hasLeft ? "give --switched-off " + cluster.name() : "remove them"));
       }
-      up.forEach(
-          each -> ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why)));
-      hosts += up.size();
+      for (HostClient each : Archiver.clientsOf(named, cluster.http())) {
+        ask(each, path, wish).ifPresent(why -> awaited.add(each.url() + ": " + why));
+        hosts++;
+      }
     }
     return hosts;
-  }
-
-  /**
-   * A dark cluster's hosts are not counted, and it may be back by the time that they are listed.
-   */
-  static boolean areAllOf(Status.Cluster cluster, int hosts) {
-    return !cluster.dark() && cluster.hostCount() > 0 && hosts >= cluster.hostCount();
-  }
-
-  private static boolean hasLeft(Status.Cluster cluster) {
-    return List.of("retired", "abandoned").contains(cluster.state());
   }
 
   private static Optional<String> ask(HostClient host, String path, PurgeRoutes.Wish wish) {

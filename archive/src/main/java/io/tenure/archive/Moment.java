@@ -14,6 +14,7 @@ import io.tenure.archive.files.Gap;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Skew;
 import io.tenure.archive.files.Timeline;
+import io.tenure.archive.files.UnsentLetters;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.ClassSize;
@@ -294,7 +295,12 @@ final class Moment {
               null,
               classCount > base.runs().size(),
               saved.origin(),
-              new BackupFolder.OfMoment(classCount, List.copyOf(outdated)));
+              new BackupFolder.OfMoment(
+                  classCount,
+                  List.copyOf(outdated),
+                  List.copyOf(new UnsentLetters(archive).receiversAt(at.toEpochMilli()))),
+              saved.closed(),
+              saved.seats());
       folder.seal(manifest);
       return manifest;
     }

@@ -99,6 +99,8 @@ class ArchiveTest {
             null,
             false,
             null,
+            null,
+            null,
             null);
     new Bases(archive).seal(new Base(5, manifest, Map.of(), 1, Map.of(CLASS, 0), null));
     store("a", 3000, ann(1, 1000, 0), ann(2, 2000, 1000));

@@ -18,6 +18,8 @@ import io.tenure.client.Owned;
 import io.tenure.client.Tenure;
 import io.tenure.host.api.PurgeRoutes;
 import io.tenure.host.json.Json;
+import io.tenure.host.status.AllClusters;
+import io.tenure.host.status.HttpAddresses;
 import io.tenure.host.status.Status;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -239,7 +241,7 @@ class ErasureTest {
               lab.host("use/h1").client(),
               path -> {
                 deleting.compareAndSet(false, path.endsWith("/erase"));
-                return path.contains("/stuck/") || (deleting.get() && path.equals("/v1/status"));
+                return path.contains("/stuck/") || (deleting.get() && path.equals("/v1/clusters"));
               });
       String options =
           " --archive %s --host 127.0.0.1:%d"
@@ -302,8 +304,9 @@ class ErasureTest {
 
   @Test
   void noNumberOfHostsIsAllOfAClusterThatWasDarkAMomentAgo() {
-    var dark = Json.TOLERANT.readValue("{\"dark\": true, \"hostCount\": 0}", Status.Cluster.class);
-    assertThat(EraseCommand.areAllOf(dark, 2)).isFalse();
+    var answering = List.of(new HttpAddresses.Entry("a", "1"), new HttpAddresses.Entry("b", "2"));
+    var dark = new AllClusters.Entry("1", "deu", "joined", 0, List.of(), answering);
+    assertThat(dark.allAnswer()).isFalse();
   }
 
   /** Passes on every call that it does not drop, and repeats it while the host is busy. */

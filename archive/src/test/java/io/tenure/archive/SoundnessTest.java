@@ -1,5 +1,6 @@
 package io.tenure.archive;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import io.tenure.archive.files.LastStates;
 import io.tenure.archive.files.LostDeletions;
 import io.tenure.archive.files.Series;
 import io.tenure.archive.files.Skew;
+import io.tenure.archive.files.UnsentLetters;
 import io.tenure.archive.files.Upkeep;
 import io.tenure.cli.Main;
 import io.tenure.cli.data.BackupFolder;
@@ -52,6 +54,7 @@ class SoundnessTest {
   private static final Series.Name A = new Series.Name(CLASS, "a", 1, 1);
   private static final Series.Name HALF_OF_A = new Series.Name(CLASS, "a", 1, 2);
   private static final Series.Name B = new Series.Name(CLASS, "b", 1, 1);
+  private static final LostDeletions.Tombstones NO_TOMBSTONES = (_, _) -> 0;
   private static final long HOUR_MS = 3_600_000;
   private static final long FAR_MS = 1L << 50;
   private static final List<String> SEATS = List.of("a", "b");
@@ -308,7 +311,7 @@ class SoundnessTest {
     store(A, FAR_MS, ann(1, 1000, 0), ann(1, 1000, 0).toBuilder().setId("~group-1-1").build());
     store(B, FAR_MS);
     afterAGap(Map.of()).seal(cutAt(0));
-    LostDeletions.addOwed(archive);
+    LostDeletions.addOwed(archive, NO_TOMBSTONES);
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
         .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
@@ -327,10 +330,70 @@ class SoundnessTest {
     store(A, FAR_MS, ann(2, 1000, 0), ann(2, 1000, 0).toBuilder().setId(minted.getId()).build());
     store(B, FAR_MS);
     afterAGap(Map.of(A.toString(), 1L)).seal(cutAt(0));
-    LostDeletions.addOwed(archive);
+    LostDeletions.addOwed(archive, NO_TOMBSTONES);
     assertThat(printed(""))
         .extracting(line -> line.get("id").asString() + " " + line.get("kind").asString())
         .containsExactly("ann write", "~group-1-1 write", "ann delete", "~group-1-1 delete");
+  }
+
+  @Test
+  void aDeletionInAGapIsOrderedAfterItsNamesExpiredChanges() throws IOException {
+    var bases = new Bases(archive);
+    bases.addRun(1, CLASS, 0, List.of(Change.inBase(atCut(ann(0, 0, 0)), "a", 1)));
+    bases.seal(new Base(1, cutAt(0), Map.of(A.toString(), 1L), 1, Map.of(CLASS, 1), null));
+    store(A, 1200, ann(2, 1000, 0));
+    store(A, FAR_MS);
+    store(B, FAR_MS);
+    String handled = printed("").getFirst().get("order").asString();
+    Files.delete(fileOf(archive.series(A).pieces().getFirst()));
+    afterAGap(Map.of(A.toString(), 2L)).seal(cutAt(0));
+
+    LostDeletions.addOwed(archive, (_, id) -> id.equals("ann") ? 3 : 0);
+
+    assertThat(printed(""))
+        .singleElement()
+        .extracting(line -> line.get("order").asString())
+        .matches(order -> order.compareTo(handled) > 0);
+  }
+
+  @Test
+  void theSeatAndNoClockTellsTheStaysOfAClusterThatJoinsAgainAfterABase() throws IOException {
+    seats = Map.of("b", new Coverage.Seat(3, 1));
+    base(HOUR_MS, Set.of("b"), ann(2, 2000, 0), bob(1, 1000, 0));
+    store(A, FAR_MS);
+    store(
+        B,
+        FAR_MS,
+        atSeat(2, outsideTheCut(ann(1, HOUR_MS + 1, 0))),
+        atSeat(3, outsideTheCut(bob(2, 2000, 1000))));
+
+    assertThat(moment(2 * HOUR_MS, 0)).containsExactlyInAnyOrder("ann 2", "bob 2");
+  }
+
+  @Test
+  void aMomentNamesTheReceiversOfLettersThatWereWaitingInAnErasedObject() throws IOException {
+    base(500, Set.of(), bob(1, 100, 0));
+    store(A, FAR_MS, sending(ann(1, 1000, 0)), ann(2, 2000, 1000));
+    store(B, FAR_MS);
+
+    new UnsentLetters(archive).note(CLASS, "ann", 9000);
+    archive.noteErased(CLASS, "ann", new Visit.Reach(2, 0));
+    new Upkeep(archive).scrub(CLASS, List.of("ann"));
+
+    assertThat(List.of(unreachedAt(900), unreachedAt(1500), unreachedAt(2100)))
+        .containsExactly(List.of(), List.of("inventory/bob"), List.of());
+  }
+
+  private List<String> unreachedAt(long atMs) throws IOException {
+    Path dir = Files.createDirectory(folder.resolve("at-" + atMs));
+    var built = new Moment(archive, Instant.ofEpochMilli(atMs)).build(dir);
+    return requireNonNull(requireNonNull(built.manifest().moment()).unreached());
+  }
+
+  private static FeedChange atSeat(int seat, FeedChange change) {
+    FeedChange.Builder moved = change.toBuilder();
+    moved.getStampBuilder().getEntryBuilder().setSeat(seat);
+    return moved.build();
   }
 
   @Test
@@ -345,11 +408,11 @@ class SoundnessTest {
 
     Path obstacle = Files.createFile(folder.resolve("archive/changes/inventory/,last"));
     afterAGap(batches).seal(cutAt(0));
-    assertThatThrownBy(() -> LostDeletions.addOwed(archive))
+    assertThatThrownBy(() -> LostDeletions.addOwed(archive, NO_TOMBSTONES))
         .isInstanceOf(FileAlreadyExistsException.class);
     Files.delete(obstacle);
-    LostDeletions.addOwed(Archive.open(folder.resolve("archive").toString()));
-    LostDeletions.addOwed(archive);
+    LostDeletions.addOwed(Archive.open(folder.resolve("archive").toString()), NO_TOMBSTONES);
+    LostDeletions.addOwed(archive, NO_TOMBSTONES);
 
     assertThat(new LastStates(archive, CLASS).files()).hasSize(1);
     assertThat(printed(""))
@@ -368,7 +431,8 @@ class SoundnessTest {
     store(B, FAR_MS);
     afterAGap(Map.of()).seal(cutAt(0));
 
-    assertThatThrownBy(() -> LostDeletions.addOwed(archive)).hasMessageContaining("is damaged");
+    assertThatThrownBy(() -> LostDeletions.addOwed(archive, NO_TOMBSTONES))
+        .hasMessageContaining("is damaged");
 
     assertThat(printed(""))
         .extracting(line -> line.get("kind").asString())
@@ -565,7 +629,7 @@ class SoundnessTest {
     String json =
         """
         {"taken": "%s", "clusters": ["a"], "classes": {"inventory": {"replicas": 1, "survive": "rack"}},
-         "parts": [], "losses": {"ids": []}, "feeds": {"0": -1}}
+         "parts": [], "losses": {"ids": []}, "feeds": {"0": -1}, "seats": 2}
         """
             .formatted(Instant.ofEpochMilli(cutMs));
     BackupFolder.Manifest cut = Json.TOLERANT.readValue(json, BackupFolder.Manifest.class);

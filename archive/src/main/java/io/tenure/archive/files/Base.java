@@ -39,14 +39,19 @@ public record Base(
   }
 
   /**
-   * Only a feed that ended before the cut or began after it has no position. A clock must tell
-   * which only if its cluster may have both kinds.
+   * Only a feed that ended before the cut or began after it has no position. If its cluster may
+   * have both kinds, the seat tells which, or in older files a clock.
    */
   public boolean precedes(Change change) {
     Map<Long, Long> feeds = manifest.feeds();
     Long atCut = feeds == null ? null : feeds.get(change.feed());
     if (atCut != null) {
       return change.serial() > atCut;
+    }
+    Integer seats = manifest.seats();
+    boolean hadLeft = owing != null && owing.contains(change.cluster()) && !has(change.cluster());
+    if (seats != null && change.seat() != 0 && (hadLeft || change.seat() > seats)) {
+      return change.seat() > seats;
     }
     return change.timeMs() > beganMs
         || (owing != null && !owing.contains(change.cluster()) && !has(change.cluster()));

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial its place in the feed; in a base, the object's generation, or zero from 0.4.0
  * @param previousCluster where the change before it was made; empty if that is in no feed
  * @param previousFeed and its place, if that is in another feed; otherwise, or before 0.5.0, zero
+ * @param seat that of the cluster where it was made; zero in a base, or before 0.5.1
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 public record Change(
@@ -44,6 +45,7 @@ public record Change(
     long previousMs,
     long previousFeed,
     long previousSerial,
+    long seat,
     byte[] envelope,
     byte[] state) {
   public static final String CREATE = "create";
@@ -84,6 +86,7 @@ public record Change(
         entry.getPreviousMs(),
         entry.getPrevious().getFeed(),
         entry.getPrevious().getSerial(),
+        entry.getSeat(),
         change.getEnvelope().toByteArray(),
         change.getState().toByteArray());
   }
@@ -105,6 +108,7 @@ public record Change(
         0,
         record.getGeneration(),
         "",
+        0,
         0,
         0,
         0,
@@ -130,6 +134,7 @@ public record Change(
         0,
         0,
         "",
+        0,
         0,
         0,
         0,

@@ -4,18 +4,24 @@ import io.tenure.archive.bucket.Bucket;
 import io.tenure.cli.data.BackupFolder;
 import io.tenure.cli.data.Erased;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.backup.Restores;
 import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The objects that have been erased, each an empty file that is named by a keyed hash. */
+/**
+ * The objects that have been erased, each a file that is named by a keyed hash, and holds its
+ * CLASS/ID.
+ */
 public final class Erasures implements Erased {
-  private static final String FOLDER = "erased/";
+  static final String FOLDER = "erased/";
   private static final Pattern FILE =
       Pattern.compile(FOLDER + "([0-9a-f]+)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
@@ -32,6 +38,13 @@ public final class Erasures implements Erased {
 
   /** All of one name's erasures. Its changes up to a generation are erased. */
   private record Erasure(long generation, long timeMs, long mark) {
+    static Erasure of(Matcher file) {
+      return new Erasure(
+          Long.parseLong(file.group(2)),
+          Long.parseLong(file.group(3)),
+          Long.parseLong(file.group(4)));
+    }
+
     boolean covers(Change change) {
       if (!change.isInBase()) {
         // A minted id that was gone already gets no row for its erasure, so its deletion stays.
@@ -50,23 +63,19 @@ public final class Erasures implements Erased {
     }
   }
 
+  private final Bucket bucket;
   private final long archive;
   private final String group;
   private final Map<String, Erasure> byHash = new HashMap<>();
 
   Erasures(Bucket bucket, long archive, String group) throws IOException {
+    this.bucket = bucket;
     this.group = group;
     this.archive = archive;
     for (Bucket.Item item : bucket.list(FOLDER)) {
       Matcher at = FILE.matcher(item.name());
       if (at.matches()) {
-        byHash.merge(
-            at.group(1),
-            new Erasure(
-                Long.parseLong(at.group(2)),
-                Long.parseLong(at.group(3)),
-                Long.parseLong(at.group(4))),
-            Erasure::and);
+        byHash.merge(at.group(1), Erasure.of(at), Erasure::and);
       }
     }
   }
@@ -82,7 +91,7 @@ public final class Erasures implements Erased {
             + System.currentTimeMillis()
             + "-"
             + reach.mark(),
-        new byte[0]);
+        (className + "/" + id).getBytes(StandardCharsets.UTF_8));
   }
 
   @Override
@@ -93,6 +102,26 @@ public final class Erasures implements Erased {
   @Override
   public String group() {
     return group;
+  }
+
+  @Override
+  public List<Restores.Erasure> named() throws IOException {
+    var all = new ArrayList<Restores.Erasure>();
+    for (Bucket.Item item : bucket.list(FOLDER)) {
+      Matcher at = FILE.matcher(item.name());
+      // With generation zero it found nothing to erase.
+      if (at.matches() && item.bytes() > 0 && Erasure.of(at).generation() > 0) {
+        String[] name = new String(bucket.read(item), StandardCharsets.UTF_8).split("/", 2);
+        if (name.length < 2 || !hash(archive, name[0], name[1]).equals(at.group(1))) {
+          throw new DamagedFile(item.name(), "it does not hold the name that it is of");
+        }
+        Erasure erasure = Erasure.of(at);
+        all.add(
+            new Restores.Erasure(
+                name[0], name[1], Epochs.eraOf(erasure.generation()), erasure.mark() + 1));
+      }
+    }
+    return all;
   }
 
   @Override

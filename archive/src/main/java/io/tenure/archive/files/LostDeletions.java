@@ -20,13 +20,19 @@ public record LostDeletions(Archive archive, Base base, String className) {
   private static final int MOST_IN_A_FILE = 100_000;
   private static final String OWED = ",deletions-from-";
 
+  /** Asks the group. */
+  public interface Tombstones {
+    /** The generation of a name's tombstone; zero if it has an object again, or no record. */
+    long generationOf(String className, String id);
+  }
+
   /** Before the base is sealed. The note stays until an archiver has stored them. */
   public void oweSince(long gapFromMs) throws IOException {
     archive.bucket.create(Base.folder(base.beganMs()) + className + OWED + gapFromMs, new byte[0]);
   }
 
   /** Adds those that any sealed base owes to the {@link LastStates}. */
-  public static void addOwed(Archive archive) throws IOException {
+  public static void addOwed(Archive archive, Tombstones tombstones) throws IOException {
     List<String> notes =
         archive.bucket.list(Base.FOLDER).stream()
             .map(Bucket.Item::name)
@@ -36,7 +42,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
     var failures = new ArrayList<IOException>();
     for (String note : notes) {
       try {
-        add(archive, note);
+        add(archive, note, tombstones);
       } catch (IOException failure) {
         failures.add(failure); // Another note may not need that file.
       }
@@ -46,7 +52,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
     }
   }
 
-  private static void add(Archive archive, String note) throws IOException {
+  private static void add(Archive archive, String note, Tombstones tombstones) throws IOException {
     var bases = new Bases(archive);
     // A later base stands in for one that lacks a file.
     Optional<Base> base =
@@ -56,14 +62,14 @@ public record LostDeletions(Archive archive, Base base, String className) {
       String[] classAndTime = note.substring(note.lastIndexOf('/') + 1).split(OWED, 2);
       if (base.get().runs().containsKey(classAndTime[0])) {
         new LostDeletions(archive, base.get(), classAndTime[0])
-            .addSince(Long.parseLong(classAndTime[1]));
+            .addSince(Long.parseLong(classAndTime[1]), tombstones);
       }
       archive.bucket.delete(note);
     }
   }
 
   /** A restore or a loss is not looked across. */
-  private void addSince(long gapFromMs) throws IOException {
+  private void addSince(long gapFromMs, Tombstones tombstones) throws IOException {
     var bases = new Bases(archive);
     List<Base> ofEra =
         bases.all().stream()
@@ -90,7 +96,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
         there = present.next();
       }
       if (!row.isOfSameObject(next) && !row.isOfSameObject(there) && !row.deleted()) {
-        found.add(deletionOf(row, all));
+        found.add(deletionOf(row, all, tombstones));
       }
       if (found.size() >= (next == null ? 1 : MOST_IN_A_FILE)) {
         lastStates.add(found, span);
@@ -134,7 +140,8 @@ public record LostDeletions(Archive archive, Base base, String className) {
   /**
    * It comes last in the last generation that is known. A name that is made again gets a later one.
    */
-  private Change deletionOf(Change last, List<Series> all) throws IOException {
+  private Change deletionOf(Change last, List<Series> all, Tombstones tombstones)
+      throws IOException {
     FeedChange.Builder change = FeedChange.newBuilder().setId(last.id());
     change
         .getStampBuilder()
@@ -142,7 +149,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
         .getEntryBuilder()
         .setDeleted(true)
         .setTimeMs(base.cutByMs())
-        .setGeneration(generationOf(last, all))
+        .setGeneration(generationOf(last, all, tombstones))
         .setSequence(Long.MAX_VALUE);
     return Change.of(change.build(), last.cluster(), List.of(), LastStates.BATCH);
   }
@@ -151,7 +158,8 @@ public record LostDeletions(Archive archive, Base base, String className) {
    * A base of 0.4.0 has none. Only a restore, which begins an era, brings back an id that was
    * minted here.
    */
-  private long generationOf(Change last, List<Series> all) throws IOException {
+  private long generationOf(Change last, List<Series> all, Tombstones tombstones)
+      throws IOException {
     long generation = last.isInBase() ? last.serial() : last.generation();
     if (generation != 0) {
       return generation;
@@ -169,6 +177,7 @@ public record LostDeletions(Archive archive, Base base, String className) {
         }
       }
     }
-    return generation;
+    // Its changes have expired, and a reader may still know their order.
+    return generation != 0 ? generation : tombstones.generationOf(className, last.id());
   }
 }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file of changes, a row group at a time. */
 final class ParquetIn implements Changes {
-  /** The columns that files from before 0.5.0 lack. */
-  private static final List<String> ADDED = List.of("previous_feed", "previous_serial");
+  /** The columns that files from before 0.5.0 or 0.5.1 lack. */
+  private static final List<String> ADDED = List.of("previous_feed", "previous_serial", "seat");
 
   private final String name;
   private final ParquetFileReader file;
@@ -136,8 +136,6 @@ final class ParquetIn implements Changes {
   }
 
   private Change row() {
-    boolean hasAdded = columns.containsField(ADDED.getFirst());
-    int body = hasAdded ? 17 : 15;
     return new Change(
         text(0),
         number(1),
@@ -154,10 +152,19 @@ final class ParquetIn implements Changes {
         number(12),
         text(13),
         number(14),
-        hasAdded ? number(15) : 0,
-        hasAdded ? number(16) : 0,
-        bytes(body),
-        bytes(body + 1));
+        added("previous_feed"),
+        added("previous_serial"),
+        added("seat"),
+        body("envelope"),
+        body("state"));
+  }
+
+  private long added(String column) {
+    return columns.containsField(column) ? number(columns.getFieldIndex(column)) : 0;
+  }
+
+  private byte[] body(String column) {
+    return columns.containsField(column) ? bytes(columns.getFieldIndex(column)) : new byte[0];
   }
 
   private long number(int column) {
@@ -169,7 +176,7 @@ final class ParquetIn implements Changes {
   }
 
   private byte[] bytes(int column) {
-    return column < readers.size() ? readers.get(column).getBinary().getBytes() : new byte[0];
+    return readers.get(column).getBinary().getBytes();
   }
 
   /** Parquet tells of bad bytes by unchecked exceptions of many kinds. */

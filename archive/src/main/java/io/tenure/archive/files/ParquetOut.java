@@ -43,6 +43,7 @@ final class ParquetOut extends WriteSupport<Change> {
             required int64 previous_time (TIMESTAMP(MILLIS, true));
             required int64 previous_feed;
             required int64 previous_serial;
+            required int64 seat;
             required binary envelope;
             required binary state;
           }
@@ -167,6 +168,7 @@ final class ParquetOut extends WriteSupport<Change> {
       row.previousMs(),
       row.previousFeed(),
       row.previousSerial(),
+      row.seat(),
       row.envelope(),
       row.state()
     };

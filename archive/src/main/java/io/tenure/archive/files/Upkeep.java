@@ -161,7 +161,7 @@ public record Upkeep(Archive archive) {
         });
   }
 
-  private List<Bucket.Item> filesOf(String className) throws IOException {
+  List<Bucket.Item> filesOf(String className) throws IOException {
     var items = new ArrayList<>(archive.bucket.list("changes/" + className + "/"));
     archive.bucket.list(Base.FOLDER).stream()
         .filter(item -> item.name().matches("bases/\\d+/" + Pattern.quote(className) + "/.*"))

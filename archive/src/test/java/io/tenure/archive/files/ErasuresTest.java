@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.archive.bucket.Bucket;
 import io.tenure.cli.data.Erased.Fate;
 import io.tenure.cli.data.Visit;
+import io.tenure.core.backup.Restores;
+import io.tenure.core.record.Epochs;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,17 @@ class ErasuresTest {
     assertThat(erasures.fateOf("inventory", "bob", 1, askedMs, takenMs)).isEqualTo(Fate.KEPT);
     assertThat(erasures.fateOf("inventory", "unminted", 0, askedMs, takenMs))
         .isEqualTo(Fate.UNSURE);
+  }
+
+  @Test
+  void theListGivesTheNamesErasAndMarksOfWhatWasErased(@TempDir Path folder) throws IOException {
+    Bucket bucket = Bucket.at(folder.toString());
+    Erasures.add(bucket, 1, "inventory", "a/b", new Visit.Reach(Epochs.generationOfEra(3), 5));
+    Erasures.add(bucket, 1, "inventory", "unminted", new Visit.Reach(0, 0));
+    bucket.create("erased/abc-1-2-3", new byte[0]);
+
+    assertThat(new Erasures(bucket, 1, "group").named())
+        .containsExactly(new Restores.Erasure("inventory", "a/b", 3, 6));
   }
 
   private static Fate fateOf(Erasures erasures, String id, long mark, long savedMs) {

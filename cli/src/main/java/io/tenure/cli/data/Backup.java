@@ -96,7 +96,9 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
               reader.feeds(),
               false,
               cut.origin(),
-              null);
+              null,
+              cut.closed(),
+              cut.seats());
       sink.seal(manifest);
       return manifest;
     }
@@ -115,6 +117,8 @@ public record Backup(HostClient named, Predicate<String> classes, Consumer<Strin
         cut.sources(),
         cut.holders(),
         cut.lostIds(),
-        cut.origin());
+        cut.origin(),
+        cut.closed(),
+        cut.seats());
   }
 }

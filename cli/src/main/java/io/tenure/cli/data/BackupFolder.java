@@ -87,6 +87,8 @@ public final class BackupFolder implements CutSink {
    * @param feeds for each feed of a class with history, the serial of its last change in the cut
    * @param partial whether the group had other classes, which a restore must leave alone
    * @param moment null unless it was built from an archive, by release 0.4.1 or later
+   * @param closed the classes that were closed; null if none was, or before release 0.5.1
+   * @param seats how many the group had had; null before release 0.5.1
    */
   public record Manifest(
       int format,
@@ -102,7 +104,9 @@ public final class BackupFolder implements CutSink {
       @Nullable Map<Long, Long> feeds,
       boolean partial,
       BackupRoutes.@Nullable Origin origin,
-      @Nullable OfMoment moment) {
+      @Nullable OfMoment moment,
+      @Nullable List<String> closed,
+      @Nullable Integer seats) {
     public long objects() {
       return parts.stream().mapToLong(ClassSize::objects).sum();
     }
@@ -120,8 +124,9 @@ public final class BackupFolder implements CutSink {
    *
    * @param classCount how many classes the group had then, with history or not
    * @param outdated the objects, as CLASS/ID, that lack changes from well before it
+   * @param unreached those that lack letters, whose senders are erased; null before release 0.5.1
    */
-  public record OfMoment(int classCount, List<String> outdated) {}
+  public record OfMoment(int classCount, List<String> outdated, @Nullable List<String> unreached) {}
 
   private record Format(int format) {}
 
@@ -374,11 +379,26 @@ public final class BackupFolder implements CutSink {
           if (!leftOut.test(part.className(), line)) {
             each.accept(settled.apply(line));
           } else {
-            bodyOf(line).envelope().getOutboxList().stream()
-                .filter(letter -> letter.getTicket() == 0)
-                .forEach(letter -> unreached.add(letter.getTo()));
+            unreached.addAll(SavedLines.unreachedBy(bodyOf(line).envelope()));
           }
         });
+  }
+
+  /** The same for the selected objects of several parts. */
+  void read(List<ClassSize> parts, Selection selection, Consumer<BackupRoutes.Line> each) {
+    for (ClassSize part : parts) {
+      read(
+          part,
+          line -> {
+            if (selection.has(part.className(), line.id())) {
+              each.accept(line);
+            }
+          });
+    }
+  }
+
+  GroupMarks.Ids ids(List<ClassSize> parts, Selection selection) {
+    return each -> read(parts, selection, line -> each.accept(line.id()));
   }
 
   /** The same for the ids that had no object. Some come more than once. */

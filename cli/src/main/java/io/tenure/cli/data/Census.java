@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
  * Meets every object of a class once, on a live group. It reads one range of hashes from all the
  * clusters, then looks up the names that it saw only pointers to.
  */
-final class Census {
+public final class Census {
   private static final int RANGES_AT_ONCE = 16;
   private static final int CALLS_PER_RANGE = 16;
   private static final int RANGE_CHARACTERS = 256 << 10;
@@ -36,6 +37,7 @@ final class Census {
   private final boolean states;
   private final Consumer<ObjectInfo> found;
   private Consumer<ObjectInfo> tombstones = _ -> {};
+  private Consumer<String> unsettled = id -> lookUp(id, this::handOut);
   private boolean onlyErasures;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
@@ -47,7 +49,7 @@ final class Census {
   /** {@code found} is called from several threads. */
   Census(HostClient host, String className, boolean states, Consumer<ObjectInfo> found) {
     this.host = host;
-    this.className = HostClient.encode(className);
+    this.className = className;
     this.states = states;
     this.found = found;
   }
@@ -73,6 +75,34 @@ final class Census {
       census.requireWhole();
     }
     return !found.get();
+  }
+
+  /** The ids that no seat lists as its own: they are in mid-move, or in the middle of a change. */
+  static Set<String> unsettled(HostClient host, String className) {
+    var census = new Census(host, className, false, _ -> {});
+    Set<String> ids = ConcurrentHashMap.newKeySet();
+    census.unsettled = ids::add;
+    census.run(_ -> {});
+    return ids;
+  }
+
+  /** One id's object or tombstone, as a listing has it. Empty if it has neither, or is lost. */
+  public static Optional<ObjectInfo> find(
+      HostClient host, String className, String id, boolean state) {
+    try {
+      return Optional.of(
+          Backoff.retrying(() -> host.get(pathOf(className, id, state), ObjectInfo.class)));
+    } catch (CommandFailure failure) {
+      if (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.LOST) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  private static String pathOf(String className, String id, boolean state) {
+    return "/v1/objects/%s/%s?envelopes&listed&state=%b"
+        .formatted(HostClient.encode(className), HostClient.encode(id), state);
   }
 
   /**
@@ -153,7 +183,8 @@ final class Census {
         () -> {
           var sources =
               host.get(
-                  "/v1/catalog/" + className + "?erasures=" + onlyErasures, Pages.Sources.class);
+                  "/v1/catalog/" + HostClient.encode(className) + "?erasures=" + onlyErasures,
+                  Pages.Sources.class);
           if (sources.needed() == null) {
             throw OldHost.refusal();
           }
@@ -189,7 +220,7 @@ final class Census {
       sources = sources();
     } while (!sources.stamp().equals(stamp));
     named.removeAll(seen);
-    sideBySide(named, id -> lookUp(id, this::handOut));
+    sideBySide(named, unsettled);
   }
 
   private void handOut(ObjectInfo object) {
@@ -208,7 +239,7 @@ final class Census {
       Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
     String path =
         "/v1/catalog/%s/page?seat=%d&rereads&envelopes&erasures=%b&end=%d%s"
-            .formatted(className, source.seat(), onlyErasures, to, options);
+            .formatted(HostClient.encode(className), source.seat(), onlyErasures, to, options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source); ) {
         String shard = path + "&hash=" + hash;
@@ -245,9 +276,7 @@ final class Census {
   }
 
   private void lookUp(String id, Consumer<ObjectInfo> each) {
-    String path =
-        "/v1/objects/%s/%s?envelopes&listed&state=%b"
-            .formatted(className, HostClient.encode(id), states);
+    String path = pathOf(className, id, states);
     try {
       // Once one is missing the census has failed, and waiting for each other would take hours.
       each.accept(

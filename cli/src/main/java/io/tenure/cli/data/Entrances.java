@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hosts through which an import, a backup or a restore enters one cluster. The host that takes
- * a call does much of its work, so every host that can be reached takes a share. Only the host that
- * the operator named sees states that the rules exclude it from.
+ * a call does much of its work, so every host that can be reached takes a share. None sees states
+ * that the rules exclude it from.
  */
 final class Entrances {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
@@ -84,8 +84,15 @@ final class Entrances {
     while (true) {
       Entrance entrance = enter(className, process);
       try {
-        if (className == null || entrance.equals(named) || consents(entrance, className)) {
+        if (className == null || consents(entrance, className)) {
           return repeatable.apply(entrance.host);
+        }
+        if (entrance.equals(named)) {
+          // Passing, since the others may only be resting.
+          throw CommandFailure.of(
+              ErrorCode.UNAVAILABLE,
+              "the rules of class %s exclude this host, and no other that they allow can be reached; name one with --host"
+                  .formatted(className));
         }
       } catch (CommandFailure failure) {
         if (failure.code() == ErrorCode.UNAVAILABLE) {
@@ -118,7 +125,7 @@ final class Entrances {
   }
 
   /** Asks in a call with no state. A host of 0.4.1 always consents. */
-  private static boolean consents(Entrance entrance, String className) {
+  private boolean consents(Entrance entrance, String className) {
     long now = System.nanoTime();
     Long last = entrance.consentNanos.get(className);
     if (last != null && now - last < CONSENT_LASTS.toNanos()) {
@@ -131,8 +138,11 @@ final class Entrances {
       if (failure.code() == null || failure.code() == ErrorCode.UNAVAILABLE) {
         throw failure;
       }
-      entrance.barredClasses.add(className);
-      return false;
+      // Any other refusal is the call's own too, and says more there.
+      if (failure.code() == ErrorCode.RULES_UNMET || !entrance.equals(named)) {
+        entrance.barredClasses.add(className);
+        return false;
+      }
     }
     entrance.consentNanos.put(className, now);
     return true;

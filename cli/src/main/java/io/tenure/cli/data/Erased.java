@@ -1,8 +1,10 @@
 package io.tenure.cli.data;
 
 import com.google.protobuf.ByteString;
+import io.tenure.core.backup.Restores;
 import io.tenure.core.record.Wrapped;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An archive's list of erased objects, as a restore needs it. */
@@ -24,6 +26,9 @@ public interface Erased {
   long archive();
 
   String group();
+
+  /** Those whose names it has. A release before 0.5.1 kept only hashes. */
+  List<Restores.Erasure> named() throws IOException;
 
   enum Fate {
     KEPT,

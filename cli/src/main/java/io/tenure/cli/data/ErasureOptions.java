@@ -45,6 +45,12 @@ final class ErasureOptions {
   private final Set<ObjectRef> erasedByStrangers = ConcurrentHashMap.newKeySet();
 
   private boolean lacksAList;
+  private boolean namesStrangers;
+
+  /** Whether an archive of neither the backup's group nor this one has been read. */
+  boolean nameStrangers() {
+    return namesStrangers;
+  }
 
   boolean nameAny() {
     return places != null;
@@ -80,6 +86,7 @@ final class ErasureOptions {
                 list ->
                     backup.origin() == null || isOf(backup.origin(), list) || isOf(target, list))
             .toList();
+    namesStrangers = own.size() < lists.size();
     return (className, line) -> {
       long mark = Erased.markIn(line.envelope());
       // Only its own group marks an object that is made anew while the cut is under way.
@@ -118,10 +125,13 @@ final class ErasureOptions {
 
   /**
    * Refuses if there are {@link Namesakes} from before the backup, or with the option, says that
-   * they are restored. Gives those that would be left out.
+   * they are restored. Adds those that would be left out to the harms.
    */
-  Harms judge(Supplier<Namesakes.Found> namesakes, boolean revived, Consumer<String> progress) {
-    var harms = new Harms();
+  void judge(
+      Supplier<Namesakes.Found> namesakes,
+      boolean revived,
+      Consumer<String> progress,
+      Harms harms) {
     Namesakes.Found found;
     try {
       found = namesakes.get();
@@ -130,13 +140,13 @@ final class ErasureOptions {
       harms.add(
           "Objects whose names this group has erased may be left out, as it "
               + unread.getMessage());
-      return harms;
+      return;
     }
     harms.add(
         "These objects would be left out, as this group has erased their names since the backup. If they only share those names, restore a later backup",
         found.since());
     if (found.before().isEmpty()) {
-      return harms;
+      return;
     }
     String doubt =
         "this group has erased these names, and nothing shows whether the backup has those objects or ones made afterwards: "
@@ -153,7 +163,6 @@ final class ErasureOptions {
               + doubt
               + ". Such objects would be left out. To have some, restore them afterwards with --ids");
     }
-    return harms;
   }
 
   /**
@@ -229,16 +238,20 @@ final class ErasureOptions {
             + ". Name it with --archive. If there is none, give --revive-erased, and erase again any that were erased");
   }
 
-  private static Erased read(String place) {
+  static Erased read(String place) {
     try {
       return ServiceLoader.load(Erased.Reader.class)
           .findFirst()
           .orElseThrow(() -> CommandFailure.refused("--archive needs archive.jar; use bin/tenure"))
           .at(place);
     } catch (IOException unread) {
-      throw CommandFailure.refused(
-          "cannot read what %s lists as erased; mend that, and run this again: %s"
-              .formatted(place, unread));
+      throw unread(place, unread);
     }
+  }
+
+  static CommandFailure unread(String place, IOException why) {
+    return CommandFailure.refused(
+        "cannot read what %s lists as erased; mend that, and run this again: %s"
+            .formatted(place, why));
   }
 }

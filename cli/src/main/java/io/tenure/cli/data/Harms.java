@@ -28,6 +28,13 @@ final class Harms {
     add(harm, objects.stream().map(each -> each.getClassName() + "/" + each.getId()).toList());
   }
 
+  /** Those that are not among some that have been told already. */
+  Harms without(Harms told) {
+    var rest = new Harms();
+    all.stream().filter(harm -> !told.all.contains(harm)).forEach(rest::add);
+    return rest;
+  }
+
   void requireAccepted(boolean accepted, Consumer<String> progress) {
     if (!all.isEmpty() && !accepted) {
       throw CommandFailure.refused(String.join(".\n", all) + ". --force does it all the same");

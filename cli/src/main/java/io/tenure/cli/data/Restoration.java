@@ -51,8 +51,10 @@ final class Restoration {
   private @Nullable Long revivesThroughMs;
   private @Nullable Boolean foreign;
 
-  /** By class, the clusters that save absent ids' tombstones; null if any may. */
-  private @Nullable Map<String, Set<String>> absentHomes;
+  /** By class, the clusters that the directory leads to, wherever the backup has its ids. */
+  private final Map<String, Set<String>> firstHomes = new ConcurrentHashMap<>();
+
+  private boolean knowsHomesOfLosses;
 
   /** The group's, when this run last looked or began one. */
   private int era;
@@ -81,12 +83,15 @@ final class Restoration {
     this.progress = progress;
   }
 
+  static BackupRoutes.Standing standing(HostClient named) {
+    return Backoff.retrying(() -> named.get("/v1/restore", BackupRoutes.Standing.class));
+  }
+
   /** After this, a cluster that has no lost id to save need not be able to save. */
   void findHomesOfLosses(Set<String> liveClasses) {
     if (!losses.anyLost()) {
       return;
     }
-    var found = new ConcurrentHashMap<String, Set<String>>();
     var workers = new Workers(CALLS_AT_ONCE);
     absentInBatches(
         batch ->
@@ -95,21 +100,44 @@ final class Restoration {
                 .collect(
                     groupingBy(
                         BackupRoutes.Absent::className, mapping(BackupRoutes.Absent::id, toList())))
-                .forEach(
-                    (className, ids) ->
-                        workers.run(
-                            () ->
-                                found
-                                    .computeIfAbsent(className, _ -> ConcurrentHashMap.newKeySet())
-                                    .addAll(homesOf(className, ids)))));
+                .forEach((className, ids) -> workers.run(() -> findHomes(className, ids))));
     workers.finish();
-    absentHomes = found;
+    knowsHomesOfLosses = true;
   }
 
-  private List<String> homesOf(String className, List<String> ids) {
+  /**
+   * For another group's backup. A claim that was refused may have made a cluster that cannot save
+   * the first home of one of its names. That costs a call for each, so only if there is one such.
+   */
+  void findHomesOfNames(String name, int savedEra, Set<String> liveClasses) {
+    var anywhere = new Restores.Begin(name, savedEra, null, era, touched(), null, null, null, null);
+    try {
+      named.post("/v1/restore/check", anywhere, Map.class);
+    } catch (CommandFailure unable) {
+      // The backup's own homes are checked first, which also waits out what is passing.
+      check(name, savedEra, null);
+      var workers = new Workers(CALLS_AT_ONCE);
+      for (ClassSize part : parts) {
+        if (liveClasses.contains(part.className())) {
+          inBatches(
+              part,
+              lines -> {
+                List<String> ids = lines.stream().map(BackupRoutes.Line::id).toList();
+                workers.run(() -> findHomes(part.className(), ids));
+              });
+        }
+      }
+      workers.finish();
+    }
+  }
+
+  private void findHomes(String className, List<String> ids) {
     var body = new BackupRoutes.AbsentIds(className, ids);
-    return Backoff.retrying(() -> named.post("/v1/restore/homes", body, BackupRoutes.Homes.class))
-        .clusters();
+    BackupRoutes.Homes found =
+        Backoff.retrying(() -> named.post("/v1/restore/homes", body, BackupRoutes.Homes.class));
+    firstHomes
+        .computeIfAbsent(className, _ -> ConcurrentHashMap.newKeySet())
+        .addAll(found.clusters());
   }
 
   /**
@@ -119,6 +147,19 @@ final class Restoration {
   void asForeign(long revivesThroughMs) {
     this.revivesThroughMs = revivesThroughMs;
     foreign = true;
+  }
+
+  /** Refuses unless the states can be sent through hosts that their classes' rules allow. */
+  void requireEntrances(Set<String> liveClasses) {
+    parts.stream()
+        .filter(part -> liveClasses.contains(part.className()))
+        .collect(groupingBy(part -> home(part.cluster()), mapping(ClassSize::className, toList())))
+        .forEach(
+            (cluster, classes) -> {
+              var entrances = new Entrances(named, cluster);
+              classes.forEach(
+                  each -> Pending.begin(progress, () -> entrances.carry(each, null, at -> at)));
+            });
   }
 
   /** How many objects the hosts have left out, as erased. */
@@ -146,21 +187,22 @@ final class Restoration {
 
   private Restores.Begin begin(
       String name, int savedEra, @Nullable String replacing, boolean onlyToLook) {
-    List<String> only =
-        selection.isAll()
-            ? null
-            : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream())
-                .toList();
-    Restores.Losses lost = onlyToLook ? null : losses.toRestore(absentHomes != null);
+    Restores.Losses lost = onlyToLook ? null : losses.toRestore(knowsHomesOfLosses);
     return new Restores.Begin(
-        name, savedEra, replacing, era, only, lost, homesByClass(), revivesThroughMs, foreign);
+        name, savedEra, replacing, era, touched(), lost, homesByClass(), revivesThroughMs, foreign);
   }
 
-  private Map<String, Set<String>> homesByClass() {
+  /** Null for all classes. */
+  private @Nullable List<String> touched() {
+    return selection.isAll()
+        ? null
+        : Stream.concat(selection.classes().stream(), selection.ids().keySet().stream()).toList();
+  }
+
+  /** The clusters that are known to be given objects or tombstones. */
+  Map<String, Set<String>> homesByClass() {
     var all = new HashMap<String, Set<String>>();
-    if (absentHomes != null) {
-      absentHomes.forEach((className, clusters) -> all.put(className, new HashSet<>(clusters)));
-    }
+    firstHomes.forEach((className, clusters) -> all.put(className, new HashSet<>(clusters)));
     parts.forEach(
         part ->
             all.computeIfAbsent(part.className(), _ -> new HashSet<>()).add(home(part.cluster())));
@@ -254,11 +296,9 @@ final class Restoration {
     var batch = new ArrayList<BackupRoutes.Line>();
     var bytes = new LongAdder();
     folder.read(
-        part,
+        List.of(part),
+        selection,
         line -> {
-          if (!selection.has(part.className(), line.id())) {
-            return;
-          }
           if (!batch.isEmpty()
               && (batch.size() == BATCH_OBJECTS || bytes.sum() + line.bytes() > BATCH_BYTES)) {
             each.accept(List.copyOf(batch));

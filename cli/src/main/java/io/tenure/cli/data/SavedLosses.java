@@ -2,6 +2,7 @@ package io.tenure.cli.data;
 
 import io.tenure.core.backup.LostIds;
 import io.tenure.core.backup.Restores;
+import io.tenure.core.record.Refusals;
 import io.tenure.host.api.BackupRoutes.Absent;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ final class SavedLosses {
     var unnamed = new TreeSet<>(unsaved);
     forEach(
         absent -> {
+          Refusals.checkId(absent.id());
           named = true;
           namesLosses |= absent.lost() || absent.postsAfterMs() == null;
           unnamed.remove(absent.className() + "/" + absent.id());

@@ -4,6 +4,7 @@ import io.tenure.cli.CommandFailure;
 import io.tenure.cli.file.StrictFile;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.protocol.wire.ObjectRef;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,18 @@ record Selection(SortedSet<String> classes, SortedMap<String, SortedSet<String>>
 
   boolean has(String className, String id) {
     return hasWhole(className) || idsOf(className).contains(id);
+  }
+
+  List<ObjectRef> among(Stream<ObjectRef> objects) {
+    return objects.filter(each -> has(each.getClassName(), each.getId())).toList();
+  }
+
+  /** Those of a class that may have a selected object. */
+  List<ClassSize> partsOf(BackupFolder.Manifest manifest, String className) {
+    return manifest.parts().stream()
+        .filter(part -> part.className().equals(className))
+        .filter(part -> part.objects() > 0 && touches(className))
+        .toList();
   }
 
   Set<String> idsOf(String className) {

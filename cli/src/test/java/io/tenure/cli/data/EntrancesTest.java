@@ -42,6 +42,18 @@ class EntrancesTest {
     assertThat(Backoff.retrying(step)).isEqualTo("named");
   }
 
+  @Test
+  void theNamedHostGetsNoStateThatTheRulesExcludeItFromThoughNoOtherAnswers() {
+    answer(named, "/v1/http-addresses", 200, new HttpAddresses.Listing(List.of()));
+    answer(named, "/v1/http-address", 409, Map.of("error", "RULES_UNMET", "message", "excluded"));
+    answer(named, "/step", 200, Map.of("by", "named"));
+    var entrances = new Entrances(new HostClient(url(named)), "use");
+
+    assertThatThrownBy(() -> entrances.carry("secrets", null, at -> at.get("/step", Map.class)))
+        .hasMessageContainingAll("secrets exclude this host", "--host");
+    assertThat(entrances.call(at -> at.get("/step", Map.class)).get("by")).isEqualTo("named");
+  }
+
   private static HttpServer server() throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.start();

@@ -56,7 +56,7 @@ class SavedClassesTest {
               Selection.of(null, null, Set.of("c")),
               Set.of(),
               said::add)
-          .apply(false, false);
+          .apply(false);
     } finally {
       host.stop(0);
     }

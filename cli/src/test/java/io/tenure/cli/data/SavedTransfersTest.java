@@ -313,6 +313,8 @@ class SavedTransfersTest {
             null,
             false,
             empty.origin(),
+            null,
+            null,
             null));
   }
 

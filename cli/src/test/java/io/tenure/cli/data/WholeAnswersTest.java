@@ -242,7 +242,18 @@ class WholeAnswersTest {
     byte[] entry = "{\"survive\": \"rack\"}".getBytes(StandardCharsets.UTF_8);
     var classes = Map.of("c", Json.bind(Json.TOLERANT, entry, ClassEntry.class));
     return new BackupRoutes.Taken(
-        1, 0, 1, 0, List.of("deu"), classes, List.of(sources), Map.of("c", List.of()), null, null);
+        1,
+        0,
+        1,
+        0,
+        List.of("deu"),
+        classes,
+        List.of(sources),
+        Map.of("c", List.of()),
+        null,
+        null,
+        null,
+        null);
   }
 
   private static byte[] pages(String id) {

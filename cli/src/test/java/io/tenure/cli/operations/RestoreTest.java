@@ -4,15 +4,12 @@ import static io.tenure.cli.Waiting.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
-import io.tenure.cli.Main;
+import io.tenure.cli.Interrupted;
 import io.tenure.cli.lab.Lab;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -249,20 +246,6 @@ class RestoreTest {
   private String stallAt(String words, String options, Runnable meanwhile) {
     String[] args =
         ("restore " + backup + options + " --host " + lab.host("use/h1").http()).split(" ", -1);
-    var text = new StringWriter();
-    var stalled = new AtomicBoolean();
-    var out =
-        new PrintWriter(text, true) {
-          @Override
-          public void println(String line) {
-            super.println(line);
-            if (line.contains(words) && !stalled.getAndSet(true)) {
-              meanwhile.run();
-            }
-          }
-        };
-    Main.commandLine(args).setOut(out).setErr(out).execute(args);
-    assertThat(stalled).as(text.toString()).isTrue();
-    return text.toString();
+    return Interrupted.at(words, meanwhile, args).output();
   }
 }

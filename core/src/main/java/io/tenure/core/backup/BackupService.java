@@ -46,8 +46,8 @@ public final class BackupService {
     var decisions = new Decisions(configView, rpc, parts.records(), applyPart);
     var rewriter = new Rewriter(configView, rpc, decisions, parts.directory(), survey);
     var clearer = new Clearer(ports.scheduler(), work, decisions, rewriter);
-    backups = new Backups(ports, configView, rpc, musters, shards);
-    restores = new Restores(work, configView, rpc, musters, rewriter, clearer);
+    backups = new Backups(ports, configView, rpc, musters, shards, parts.directory());
+    restores = new Restores(work, configView, rpc, musters, rewriter, clearer, parts.directory());
   }
 
   public Backups backups() {

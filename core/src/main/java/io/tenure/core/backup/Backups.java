@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.Places;
+import io.tenure.core.directory.Directory;
 import io.tenure.core.port.Ports;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
@@ -61,6 +62,7 @@ public final class Backups {
   private final ClusterRpc rpc;
   private final Musters musters;
   private final Shards shards;
+  private final Directory directory;
 
   /**
    * A cut that can be read for as long as it is {@linkplain #keep kept}.
@@ -86,7 +88,14 @@ public final class Backups {
    */
   public record Cursor(int shard, long token) {}
 
-  Backups(Ports ports, ConfigView configView, ClusterRpc rpc, Musters musters, Shards shards) {
+  Backups(
+      Ports ports,
+      ConfigView configView,
+      ClusterRpc rpc,
+      Musters musters,
+      Shards shards,
+      Directory directory) {
+    this.directory = directory;
     this.shards = shards;
     this.ports = ports;
     this.configView = configView;
@@ -188,7 +197,7 @@ public final class Backups {
       throw new Refusal(ErrorCode.TOO_LARGE, "at most " + MOST_SHARDS_AT_ONCE + " shards at once");
     }
     int table = configView.objectClass(reading.className()).getTable();
-    var sieve = new Sieve(configView, rpc, reading, table);
+    var sieve = new Sieve(configView, rpc, directory, reading, table);
     boolean hasLosses = configView.losses().mayHaveTakenAny(table);
     var pages = new ArrayList<Async<CutPage>>();
     var permits = new ArrayList<Permit>();

@@ -2,6 +2,7 @@ package io.tenure.core.backup;
 
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.directory.Directory;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * meanwhile.
  */
 public final class Restores {
+  /** Begins the reason of a refusal that only hosts or other rules can end. */
+  public static final String CANNOT_SAVE = "waiting to save";
+
   private final WorkScheduler work;
 
   private final ConfigView configView;
@@ -49,6 +53,7 @@ public final class Restores {
   private final Musters musters;
   private final Rewriter rewriter;
   private final Clearer clearer;
+  private final Directory directory;
 
   /**
    * Asks to close the group.
@@ -98,13 +103,18 @@ public final class Restores {
       List<String> classes,
       List<Source> sources) {}
 
+  /** An erasure that an archive lists, with the era in which it was made and the mark it left. */
+  public record Erasure(String className, String id, int era, long erasedMs) {}
+
   Restores(
       WorkScheduler work,
       ConfigView configView,
       ClusterRpc rpc,
       Musters musters,
       Rewriter rewriter,
-      Clearer clearer) {
+      Clearer clearer,
+      Directory directory) {
+    this.directory = directory;
     this.work = work;
     this.configView = configView;
     this.rpc = rpc;
@@ -163,6 +173,26 @@ public final class Restores {
               }
               return marks;
             });
+  }
+
+  /** Has the directory know of these again. A class that the group lacks has no older copies. */
+  public Async<Done> remember(List<Erasure> erasures) {
+    Configuration present = configView.group().configuration();
+    var told = new ArrayList<Async<Done>>();
+    for (Erasure each : erasures) {
+      Refusals.checkId(each.id());
+      if (each.era() < 0 || each.erasedMs() <= 0) {
+        throw new Refusal(ErrorCode.INVALID, "that is not as `tenure cluster recover` sends it");
+      }
+      int era = Math.min(each.era(), present.getEra());
+      present.getClassesList().stream()
+          .filter(type -> type.getName().equals(each.className()))
+          .forEach(
+              type ->
+                  told.add(
+                      directory.noteErasure(type.getTable(), each.id(), era, each.erasedMs())));
+    }
+    return Async.all(told).map(_ -> Done.DONE);
   }
 
   /** Refuses as {@code RULES_UNMET} unless every heap can take its share of so many new objects. */
@@ -483,7 +513,8 @@ public final class Restores {
     throw refusal.code() == ErrorCode.RULES_UNMET
         ? new Refusal(
             ErrorCode.CHANGE_PENDING,
-            "waiting to save: "
+            CANNOT_SAVE
+                + ": "
                 + refusal.reason()
                 + ". If that lasts, add hosts or `class apply` rules that can be met, and run this again")
         : refusal;

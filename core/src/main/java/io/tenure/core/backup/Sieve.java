@@ -2,10 +2,12 @@ package io.tenure.core.backup;
 
 import static io.tenure.core.move.Survey.LATEST;
 
+import io.tenure.core.directory.Directory;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Fate;
 import io.tenure.core.record.FinishedMark;
+import io.tenure.core.record.Heads;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.Absence;
 import io.tenure.core.wire.ClusterRequest;
@@ -27,11 +29,18 @@ import java.util.Optional;
 final class Sieve {
   private final ConfigView configView;
   private final ClusterRpc rpc;
+  private final Directory directory;
   private final Backups.Reading reading;
   private final int table;
   private final Map<Integer, List<Holder>> bySeat = new HashMap<>();
 
-  Sieve(ConfigView configView, ClusterRpc rpc, Backups.Reading reading, int table) {
+  Sieve(
+      ConfigView configView,
+      ClusterRpc rpc,
+      Directory directory,
+      Backups.Reading reading,
+      int table) {
+    this.directory = directory;
     this.configView = configView;
     this.rpc = rpc;
     this.reading = reading;
@@ -92,9 +101,11 @@ final class Sieve {
     // What a seat has lost may have been a later state.
     return configView.losses().mayHaveTaken(table, receiver, id)
         ? latestAnywhere(id)
-            .map(
+            .then(
                 last ->
-                    last.getGeneration() == record.getGeneration() && fate(id, last) == Fate.KEPT)
+                    last.getGeneration() == record.getGeneration()
+                        ? fate(id, last).map(Fate.KEPT::equals)
+                        : Async.of(false))
         : latest(holders(receiver), id)
             .map(there -> there.head.getGeneration() < record.getGeneration());
   }
@@ -104,9 +115,24 @@ final class Sieve {
         .map(found -> Collections.max(found.stream().map(Found::head).toList(), LATEST));
   }
 
-  private Fate fate(String id, Head latest) {
+  /** What the receiver of a carried state has lost may have been its erasure. */
+  private Async<Fate> fate(String id, Head latest) {
     requireSameEra();
-    return configView.losses().fate(table, id, latest);
+    Fate fate = configView.losses().fate(table, id, latest);
+    return fate != Fate.KEPT
+        ? Async.of(fate)
+        : wasErased(id, latest).map(erased -> erased ? Fate.LOST : Fate.KEPT);
+  }
+
+  /** An erasure in this era would have left a later head, so one such has come after the cut. */
+  private Async<Boolean> wasErased(String id, Head carried) {
+    return directory
+        .hasErased(table, id, carried)
+        .then(
+            erased ->
+                erased
+                    ? directory.erasedMs(table, id, reading.era()).map(sinceCut -> sinceCut == 0)
+                    : Async.of(false));
   }
 
   private void requireSameEra() {
@@ -119,25 +145,29 @@ final class Sieve {
   private Async<Optional<Absence>> judge(Absence supposed) {
     String id = supposed.getId();
     return latestAnywhere(id)
-        .map(
+        .then(
             latest -> {
               if (latest.getGeneration() != supposed.getGeneration()) {
-                return Optional.empty();
+                return Async.of(Optional.empty());
               }
-              boolean lost = latest.getKind() == Head.Kind.NONE || fate(id, latest) == Fate.LOST;
-              boolean exists =
-                  latest.getKind() == Head.Kind.HELD || latest.getCarrying() == Head.Kind.HELD;
-              return lost
-                      || ShardReading.barsPosts(latest)
-                      || (!exists && configView.losses().isLostUnlessRecorded(table, id))
-                  ? Optional.of(
-                      Absence.newBuilder()
-                          .setId(id)
-                          .setLost(lost)
-                          .setPostsAfterMs(latest.getPostsAfterMs())
-                          .build())
-                  : Optional.empty();
+              return latest.getKind() == Head.Kind.NONE
+                  ? Async.of(absence(id, latest, true))
+                  : fate(id, latest).map(fate -> absence(id, latest, fate == Fate.LOST));
             });
+  }
+
+  private Optional<Absence> absence(String id, Head latest, boolean lost) {
+    boolean exists = Heads.meant(latest).getKind() == Head.Kind.HELD;
+    return lost
+            || ShardReading.barsPosts(latest)
+            || (!exists && configView.losses().isLostUnlessRecorded(table, id))
+        ? Optional.of(
+            Absence.newBuilder()
+                .setId(id)
+                .setLost(lost)
+                .setPostsAfterMs(latest.getPostsAfterMs())
+                .build())
+        : Optional.empty();
   }
 
   /**

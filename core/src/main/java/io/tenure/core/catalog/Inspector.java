@@ -105,7 +105,7 @@ public final class Inspector {
             sightings ->
                 sightings
                     .latest()
-                    .map(latest -> Async.of(found(table, id, sightings, latest)))
+                    .map(latest -> found(table, id, sightings, latest))
                     .orElseGet(() -> ifNone.apply(sightings)));
   }
 
@@ -149,21 +149,29 @@ public final class Inspector {
     throw configView.losses().wasRestoredAsLost(table, id) ? Refusals.lost() : Refusals.notFound();
   }
 
-  private Found found(int table, String id, Survey.Sightings sightings, Survey.Sighting latest) {
+  private Async<Found> found(
+      int table, String id, Survey.Sightings sightings, Survey.Sighting latest) {
     Head head = latest.head();
-    if (head.getKind() == Head.Kind.MOVED) {
-      boolean isKept =
-          sightings.all().stream().allMatch(each -> each.refusal() == null)
-              && configView.losses().fate(table, id, head) == Fate.KEPT;
-      if (!isKept) {
-        checkAnswered(table, id, head.getMovedTo(), sightings);
-      }
-      if (head.getCarrying() == Head.Kind.NONE) {
-        throw Refusals.onItsWay();
-      }
-      // While the receiver has nothing newer, the state that is carried for it is the object.
-      head = head.toBuilder().setKind(head.getCarrying()).build();
+    if (head.getKind() != Head.Kind.MOVED) {
+      return Async.of(unlessLost(latest, head));
     }
+    boolean isKept =
+        sightings.all().stream().allMatch(each -> each.refusal() == null)
+            && configView.losses().fate(table, id, head) == Fate.KEPT;
+    if (!isKept) {
+      checkAnswered(table, id, head.getMovedTo(), sightings);
+    }
+    if (head.getCarrying() == Head.Kind.NONE) {
+      throw Refusals.onItsWay();
+    }
+    // While the receiver has nothing newer, the state that is carried for it is the object.
+    Found carried = unlessLost(latest, head.toBuilder().setKind(head.getCarrying()).build());
+    // But what the receiver has lost may have been its erasure.
+    return (isKept ? directory.hasErased(table, id, head) : Async.of(false))
+        .then(erased -> erased ? Async.refused(Refusals.lost()) : Async.of(carried));
+  }
+
+  private static Found unlessLost(Survey.Sighting latest, Head head) {
     if (head.getKind() == Head.Kind.DELETED && head.getLost()) {
       throw Refusals.lost();
     }

@@ -22,12 +22,23 @@ public final class DueTimes {
 
   /** For a time that a call or an imported line brings. A host of 0.4.1 would never offer it. */
   public static void require(ConfigView configView, long dueMs) {
-    if (Long.compareUnsigned(dueMs, Limits.LAST_DUE_MS) > 0) {
-      throw new Refusal(ErrorCode.INVALID, Limits.NO_DUE_TIME);
-    }
+    check(dueMs);
     if (dueMs != 0 && !configView.groupRuns(Release.V0_5)) {
       throw Refusals.unavailable("the object has a due time, and " + Requests.NOT_YET_0_5);
     }
+  }
+
+  private static void check(long dueMs) {
+    if (Long.compareUnsigned(dueMs, Limits.LAST_DUE_MS) > 0) {
+      throw new Refusal(ErrorCode.INVALID, Limits.NO_DUE_TIME);
+    }
+  }
+
+  /** Whether an envelope from a file has a due time. Refuses one that no group could take. */
+  public static boolean anyIn(Envelope imported) {
+    check(imported.getDueMs());
+    check(imported.getPrepared().getDueMs());
+    return imported.getDueMs() != 0 || imported.getPrepared().getDueMs() != 0;
   }
 
   /** Refuses an envelope from a file if the group cannot take it. */

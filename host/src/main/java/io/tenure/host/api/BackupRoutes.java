@@ -1,5 +1,6 @@
 package io.tenure.host.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.Node;
@@ -13,7 +14,9 @@ import io.tenure.core.config.GroupView;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -47,6 +50,25 @@ public final class BackupRoutes implements RouteSet {
     public int bytes() {
       return state.length + (envelope == null ? 0 : envelope.length);
     }
+
+    /** Refuses a line that no restore could put. Gives its body. */
+    public Wrapped check() {
+      Refusals.checkId(id);
+      if (version < 0 || version > 1L << 62) {
+        throw new Refusal(ErrorCode.INVALID, "a version is between 0 and 2^62");
+      }
+      SavedObject saved = saved();
+      return Wrapped.imported(saved.getEnvelope(), saved.getState());
+    }
+
+    private SavedObject saved() {
+      return SavedObject.newBuilder()
+          .setId(id)
+          .setVersion(version)
+          .setState(UnsafeByteOperations.unsafeWrap(state))
+          .setEnvelope(envelope == null ? ByteString.EMPTY : ByteString.copyFrom(envelope))
+          .build();
+    }
   }
 
   /**
@@ -74,6 +96,8 @@ public final class BackupRoutes implements RouteSet {
    * A cut, with the configuration that it was made under.
    *
    * @param lostIds null if some host's release is too old to say what was lost
+   * @param closed the classes that are closed; null if none is, or before release 0.5.1
+   * @param seats how many the group has had; null before release 0.5.1
    */
   public record Taken(
       long cut,
@@ -85,7 +109,9 @@ public final class BackupRoutes implements RouteSet {
       List<Source> sources,
       Map<String, List<Holder>> holders,
       @Nullable List<LostIds> lostIds,
-      @Nullable Origin origin) {}
+      @Nullable Origin origin,
+      @Nullable List<String> closed,
+      @Nullable Integer seats) {}
 
   /**
    * A group, and the archives that list what it has erased so far. From release 0.4.0.
@@ -123,6 +149,7 @@ public final class BackupRoutes implements RouteSet {
    * @param classes their names, oldest first; null before release 0.4.1
    * @param withLostMarks the classes whose erasures only the directory may know; null until every
    *     host runs 0.4.1
+   * @param release one that every host runs at least; null until that is 0.5.1
    */
   public record Standing(
       @Nullable String backup,
@@ -131,10 +158,27 @@ public final class BackupRoutes implements RouteSet {
       boolean envelopes,
       @Nullable Origin origin,
       @Nullable List<String> classes,
-      @Nullable List<String> withLostMarks) {}
+      @Nullable List<String> withLostMarks,
+      @Nullable String release) {
+    /** For 0.5.0 and later ones. */
+    public boolean runs(Release wanted) {
+      return release != null
+          ? Release.parse(release).atLeast(wanted)
+          : origin != null && origin.durableErasures() != null && Release.V0_5.atLeast(wanted);
+    }
+
+    /** Whether a restore may have changed objects, and has yet to end. */
+    @JsonIgnore
+    public boolean isRewriting() {
+      return backup != null && !backup.endsWith(ConfigView.ONLY_LOOKS);
+    }
+  }
 
   /** Ids of a backup's objects, and the first era whose erasures count against them. */
   public record SavedIds(String className, List<String> ids, int sinceEra) {}
+
+  /** Erasures that the directory may have forgotten. */
+  public record Reminder(List<Restores.Erasure> erasures) {}
 
   /** When the directory has any of them as erased. */
   public record Marks(Map<String, Long> erasedMs) {}
@@ -266,6 +310,11 @@ public final class BackupRoutes implements RouteSet {
                     batch(TransferRoutes.listed("ids", body.ids())),
                     body.sinceEra())
                 .map(Marks::new));
+    router.post(
+        "/v1/restore/erased",
+        Role.OPERATOR_STEP,
+        Reminder.class,
+        (_, body) -> restores.remember(batch(TransferRoutes.listed("erasures", body.erasures()))));
 
     router.get(
         "/v1/restore/plan/{backup}",
@@ -332,7 +381,9 @@ public final class BackupRoutes implements RouteSet {
         cut.sources(),
         cut.holders(),
         cut.lostIds(),
-        Origin.of(under, group));
+        Origin.of(under, group),
+        ClassRoutes.listing(under).closed(),
+        under.getSeatsCount());
   }
 
   private static Standing standing(Configuration held, Restores restores, GroupView group) {
@@ -345,7 +396,8 @@ public final class BackupRoutes implements RouteSet {
         group.runs(Release.V0_4),
         Origin.of(held, group),
         held.getClassesList().stream().map(each -> each.getName()).toList(),
-        group.runs(Release.V0_4_1) ? restores.classesWithLostMarks() : null);
+        group.runs(Release.V0_4_1) ? restores.classesWithLostMarks() : null,
+        group.runs(Release.V0_5_1) ? Release.V0_5_1.toString() : null);
   }
 
   private static @Nullable Integer era(@Nullable String text) {
@@ -377,18 +429,8 @@ public final class BackupRoutes implements RouteSet {
   private static Async<LeftOut> put(Restores restores, Put body) {
     var objects = new ArrayList<SavedObject>();
     for (Line line : batch(body.objects())) {
-      Refusals.checkId(line.id());
-      if (line.version() < 0 || line.version() > 1L << 62) {
-        throw new Refusal(ErrorCode.INVALID, "a version is between 0 and 2^62");
-      }
-      objects.add(
-          SavedObject.newBuilder()
-              .setId(line.id())
-              .setVersion(line.version())
-              .setState(UnsafeByteOperations.unsafeWrap(line.state()))
-              .setEnvelope(
-                  line.envelope() == null ? ByteString.EMPTY : ByteString.copyFrom(line.envelope()))
-              .build());
+      var _ = line.check();
+      objects.add(line.saved());
     }
     return restores.put(body.restore(), body.className(), body.home(), objects).map(LeftOut::new);
   }

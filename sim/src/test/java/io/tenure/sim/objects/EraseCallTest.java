@@ -122,6 +122,20 @@ final class EraseCallTest {
     assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
   }
 
+  /** A new request with no condition cannot be told from a wish to erase that object too. */
+  @Test
+  void anErasureUnderAnEpochSparesTheNextObjectHoweverItIsRepeated() {
+    stage.put("a", RACK, "ann", "me");
+    Hold hold = stage.holdPastTheLibrary("a", RACK, "ann");
+    var conditional = Request.newBuilder().setDelete(hold.toBuilder().setErase(true));
+    assertThat(stage.raw("a", conditional).hasDone()).isTrue();
+    stage.put("a", RACK, "ann", "another");
+
+    assertThat(stage.raw("a", conditional).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
+  }
+
   @Test
   void aLateCopyWithNoPositionSparesTheNextObjectUnderAnotherPrimary() {
     Request.Builder erasure = erasure("a", RACK, "ann");
