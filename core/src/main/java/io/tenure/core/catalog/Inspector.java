@@ -162,7 +162,16 @@ public final class Inspector {
       checkAnswered(table, id, head.getMovedTo(), sightings);
     }
     if (head.getCarrying() == Head.Kind.NONE) {
-      throw Refusals.onItsWay();
+      // The receiver had the id when such a pointer was made, so its blank means forgotten.
+      boolean isForgotten =
+          head.getInferredAt() == head.getGeneration()
+              && configView.minted(id).isPresent()
+              && sightings.all().stream()
+                  .anyMatch(
+                      each ->
+                          each.seat() == head.getMovedTo()
+                              && each.head().getKind() == Head.Kind.NONE);
+      throw isForgotten ? Refusals.notFound() : Refusals.onItsWay();
     }
     // While the receiver has nothing newer, the state that is carried for it is the object.
     Found carried = unlessLost(latest, head.toBuilder().setKind(head.getCarrying()).build());

@@ -40,7 +40,7 @@ public final class Fields {
     give(head, Role.PASSING, "list", "sequence", "unconfirmed", "missed", "reserved");
     give(head, Role.PASSING, "read_by", "lent_to", "borrowed_from");
     give(head, Role.PASSING, "moved_to", "carrying", "trail", "inferred_at");
-    give(head, Role.PASSING, "hinted", "erasure_noted");
+    give(head, Role.PASSING, "hinted", "erasure_noted", "set_aside");
 
     Descriptor stamp = Stamp.getDescriptor();
     give(stamp, Role.NAME, "erased_ms", "after_loss");
