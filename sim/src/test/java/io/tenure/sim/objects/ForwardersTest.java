@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.port.Release;
-import io.tenure.core.wire.ControlPush;
+import io.tenure.core.port.Side;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.protocol.wire.Contents;
@@ -70,7 +70,10 @@ class ForwardersTest {
         stage
             .world
             .network()
-            .hold(flight -> flight.body() instanceof ControlPush && flight.to().equals(primary));
+            .hold(
+                flight ->
+                    flight.to().equals(primary)
+                        && Side.handling(flight.body().getClass()) == Side.CONTROL);
     removeOldHost();
     stage.world.after(Stage.ROUND_TRIP, lag::heal);
 
