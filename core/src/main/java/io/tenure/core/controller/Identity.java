@@ -171,9 +171,10 @@ final class Identity {
   void weighDisk(boolean trustsPlace, LongSupplier lastLock) {
     BootMemory memory = ports.disk().bootMemory();
     if (!stored.hasPlace()) {
-      boolean sameBoot =
-          memory.finding(disk()) != BootMemory.Finding.PUT_BACK
-              && lastLock.getAsLong() == ports.disk().lock();
+      // Otherwise the ends are those of a deleted folder, whose lock had this one's inode.
+      boolean putBack =
+          memory.knows(disk()) && memory.finding(disk()) == BootMemory.Finding.PUT_BACK;
+      boolean sameBoot = !putBack && lastLock.getAsLong() == ports.disk().lock();
       if (sameBoot) {
         memory.confirm(disk());
       }

@@ -63,6 +63,11 @@ public final class BootMemory {
     return found == 0 ? Finding.NONE : Finding.PUT_BACK;
   }
 
+  /** Whether any folder with that id has been confirmed in this boot. */
+  public boolean knows(long id) {
+    return memory.apply(id).get(0) != 0;
+  }
+
   /** Of all folders with that id, this is the latest. */
   public void confirm(long id) {
     memory.apply(id).put(0, lock);

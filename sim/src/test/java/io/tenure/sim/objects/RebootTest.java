@@ -455,6 +455,19 @@ class RebootTest {
   }
 
   @Test
+  void theFolderOfAnEarlierReleaseIsNotJudgedByADeletedFoldersLogs() throws IOException {
+    start(1, "a", "");
+    Machine<Node> host = hosts.getFirst();
+    host.kill();
+    asAnEarlierReleaseLeftIt(host.disk());
+    host.disk().inheritBootMemory();
+
+    host.start();
+
+    assertOpensWith("old");
+  }
+
+  @Test
   void aCopyOfAnEarlierReleasesFolderWaitsHoweverOftenItRestarts() throws IOException {
     start(1, "ab", "");
     Machine<Node> copy = group.cloneOf(hosts.getFirst());
