@@ -51,6 +51,7 @@ Context& Holding::context() const { return slot_->session()->context(); }
 
 void Holding::listen(std::function<void(Demand)> on_wanted, std::function<void(Loss)> on_lost,
                      Task on_mail) {
+  const auto alive = shared_from_this();
   on_mail_ = std::move(on_mail);
   on_wanted_ = std::move(on_wanted);
   on_lost_ = std::move(on_lost);
@@ -102,11 +103,13 @@ Holding::Order Holding::release_order(Reply reply) const {
 }
 
 void Holding::wanted(Demand demand) {
+  const auto alive = shared_from_this();
   if (demand > ownership_.demand) announce_demand(ownership_.demand.exchange(demand));
   give_way_if_unattended();
 }
 
 void Holding::mail() {
+  const auto alive = shared_from_this();
   if (ownership_.is_owned() && !ownership_.mail.exchange(true) && on_mail_) on_mail_();
 }
 
@@ -131,6 +134,7 @@ void Holding::give_way_if_unattended() {
 
 void Holding::lose(Loss why) {
   if (std::exchange(ceased_, true)) return;
+  const auto alive = shared_from_this();
   ownership_.loss = why;
   if (on_lost_ && !ownership_.letting_go) on_lost_(why);
   advance();

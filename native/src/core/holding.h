@@ -16,6 +16,8 @@ Response no_longer_owned(const Ownership& ownership);
 
 /// One grant of one object. Its calls run one at a time, in the order made. Any thread may use its
 /// Ownership; the rest belongs to the client's thread.
+///
+/// A listener may let go of the last share of it, so each method that runs one holds its own.
 class Holding : public std::enable_shared_from_this<Holding> {
  public:
   Holding(std::shared_ptr<Slot> slot, Grant grant);
