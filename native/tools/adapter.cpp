@@ -41,6 +41,7 @@ class Adapter {
     const std::string& verb = words.at(0);
     if (verb == "activate") return activate(words);
     if (verb == "activate-together") return activate_together(words);
+    if (verb == "blamed") return "ok " + std::to_string(blamed_);
     if (verb == "mint") return mint(words);
     if (verb == "prefetch") return prefetch(words);
     if (verb == "post") return post(words);
@@ -106,7 +107,10 @@ class Adapter {
   template <typename Value = std::monostate, typename Start, typename Show>
   std::string call(Start start, Show show) {
     Result<Value> result = await<Value>(client_, start);
-    if (!result) return std::string("error ") + result.error().name();
+    if (!result) {
+      blamed_ = result.error().part;
+      return std::string("error ") + result.error().name();
+    }
     const std::string value = show(std::move(*result));
     return value.empty() ? "ok" : "ok " + value;
   }
@@ -216,6 +220,7 @@ class Adapter {
   std::map<std::string, Owned> held_;
   std::set<std::string> wanted_;
   std::set<std::string> mailed_;
+  size_t blamed_ = 0;
 };
 
 int give_up(const Error& why) {

@@ -7,6 +7,7 @@ namespace Tenure.Tools;
 internal sealed class Adapter(Client client)
 {
     private readonly Dictionary<string, Owned> held = [];
+    private int blamed;
 
     internal static async Task Serve(string timeout, string[] hosts)
     {
@@ -35,6 +36,7 @@ internal sealed class Adapter(Client client)
             }
             catch (TenureException failed)
             {
+                adapter.blamed = failed.Part;
                 Console.WriteLine("error " + Words.Name(failed.Code));
             }
         }
@@ -65,6 +67,7 @@ internal sealed class Adapter(Client client)
         ["activate-together", var mode, .. var names] => string.Join(' ',
             (await client.ActivateTogetherAsync(names.Chunk(2).Select(name => (name[0], name[1])), Words.Claim(mode, false)))
                 .All.Select(granted => Keep(granted).Snapshot().Version)),
+        ["blamed", _] => blamed,
         ["mint", var type] => Keep(await client.MintAsync(type)).Id,
         ["mint", var type, var state] => Keep(await client.MintAsync(type, Bytes(state))).Id,
         ["mint", var type, var state, var due] => Keep(await client.MintAsync(type, Bytes(state), DueTime(due))).Id,

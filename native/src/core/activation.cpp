@@ -22,6 +22,11 @@ bool would_get(const Claimant& other, const Failure& refusal) {
   }
 }
 
+// The caller acts on these: it goes to another cluster, or waits for the owner.
+bool withdrawal_settles(const Failure& refusal) {
+  return refusal.code() == NOT_JOINED || refusal.code() == OWNED;
+}
+
 }  // namespace
 
 Activation::Activation(std::shared_ptr<Slot> slot, std::shared_ptr<Claimant> claimant,
@@ -133,7 +138,7 @@ void Activation::finish_without_grant(const Failure& why) {
   const bool unknown = why.code() == UNKNOWN;
   const bool superseded = last_failure().needs_new_session();
   if (superseded) claimant_->keeper().supersede(session());
-  if (unknown && last_failure().code() == NOT_JOINED && revoked_epoch_ == 0 && session().valid()) {
+  if (unknown && withdrawal_settles(last_failure()) && revoked_epoch_ == 0 && session().valid()) {
     claimant_->fail_once_withdrawn(last_failure());
     withdraw();
     return;

@@ -11,20 +11,24 @@ namespace tenure::core {
 void AtomicWrite::start(std::vector<Entry> entries, Reply reply) {
   std::vector<std::shared_ptr<Holding>> holdings;
   holdings.reserve(entries.size());
-  for (const Entry& entry : entries) holdings.push_back(entry.holding);
+  for (Entry& entry : entries) {
+    entry.asked = static_cast<uint32_t>(holdings.size());
+    holdings.push_back(entry.holding);
+  }
   const auto write = std::make_shared<AtomicWrite>(
       std::move(entries), holdings.front()->context().saves.track(std::move(reply)));
-  for (const auto& holding : holdings) {
-    holding->await_turn(
-        [write, holding](Response turn) { write->turn_came(holding, std::move(turn)); });
+  for (uint32_t asked = 0; asked < holdings.size(); asked++) {
+    holdings[asked]->await_turn(
+        [write, asked](Response turn) { write->turn_came(asked, std::move(turn)); });
   }
 }
 
-void AtomicWrite::turn_came(const std::shared_ptr<Holding>& holding, Response turn) {
+void AtomicWrite::turn_came(uint32_t asked, Response turn) {
   if (turn.has_failure()) {
+    turn.mutable_failure()->set_part(asked);
     refusal_ = std::move(turn);
   } else {
-    ready_.push_back(holding);
+    ready_.push_back(entries_[asked].holding);
   }
   if (--awaited_ > 0) return;
   if (refusal_) {
@@ -68,8 +72,11 @@ void AtomicWrite::finish(const std::shared_ptr<Request>& request, Response verdi
     int index = 0;
     for (const Entry& entry : entries_)
       entry.holding->saved_together({request, &request->transact().parts(index++)});
-  } else if (ends_grant(last) && last.part() < entries_.size()) {
-    entries_[last.part()].holding->lose(Loss::kTaken);
+  } else {
+    const bool names_one = last.part() < entries_.size();
+    const Entry& blamed = entries_[names_one ? last.part() : 0];
+    verdict.mutable_failure()->set_part(blamed.asked);
+    if (names_one && ends_grant(last)) blamed.holding->lose(Loss::kTaken);
   }
   if (failed_with(verdict, UNKNOWN) || failed_with(verdict, WRONG_VERSION)) {
     for (const Entry& entry : entries_) entry.holding->lose(Loss::kWriteUnknown);

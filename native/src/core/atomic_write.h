@@ -16,6 +16,8 @@ class AtomicWrite : public std::enable_shared_from_this<AtomicWrite> {
   struct Entry {
     std::shared_ptr<Holding> holding;
     Part draft;
+    /// Its place in the caller's order, by which a failure names it. `start` sets it.
+    uint32_t asked = 0;
   };
 
   /// The objects must differ, and be of one client.
@@ -25,11 +27,12 @@ class AtomicWrite : public std::enable_shared_from_this<AtomicWrite> {
       : entries_(std::move(entries)), reply_(std::move(reply)), awaited_(entries_.size()) {}
 
  private:
-  void turn_came(const std::shared_ptr<Holding>& holding, Response turn);
+  void turn_came(uint32_t asked, Response turn);
   void send();
   void finish(const std::shared_ptr<Request>& request, Response verdict, const Failure& last);
   void end(Response verdict);
 
+  /// In the caller's order until they are sent.
   std::vector<Entry> entries_;
   const Reply reply_;
   size_t awaited_;

@@ -153,10 +153,7 @@ final class Activation extends Call {
     if (lastFailure().getNeedsNewSession()) {
       session.keeper().supersede(session);
     }
-    if (unknown
-        && lastFailure().getCode() == ErrorCode.NOT_JOINED
-        && revokedEpoch == 0
-        && session.valid()) {
+    if (unknown && withdrawalSettles(lastFailure()) && revokedEpoch == 0 && session.valid()) {
       claimant.failOnceWithdrawn(lastFailure());
       withdraw();
       return;
@@ -181,6 +178,11 @@ final class Activation extends Call {
     } else {
       claimant.failed(verdict.getFailure());
     }
+  }
+
+  /** The caller acts on these: it goes to another cluster, or waits for the owner. */
+  private static boolean withdrawalSettles(Failure refusal) {
+    return refusal.getCode() == ErrorCode.NOT_JOINED || refusal.getCode() == ErrorCode.OWNED;
   }
 
   /**

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * is first at all of them. If its outcome stays unknown, every one of them is given up.
  */
 public final class AtomicWrite {
+  /** In the caller's order, by which a failure names its part. */
+  private final List<Entry> asked;
+
+  /** In the order in which they are sent. */
   private final List<Entry> entries;
+
   private final Callback<Written> callback;
   private final List<Holding> ready = new ArrayList<>();
   private int awaited;
@@ -32,6 +37,7 @@ public final class AtomicWrite {
   }
 
   private AtomicWrite(List<Entry> entries, Callback<Written> callback) {
+    asked = List.copyOf(entries);
     this.entries = new ArrayList<>(entries);
     this.callback = callback;
     awaited = entries.size();
@@ -47,13 +53,17 @@ public final class AtomicWrite {
     }
     var write = new AtomicWrite(entries, callback);
     for (Entry entry : entries) {
-      entry.holding().join(write::refused, () -> write.arrived(entry.holding()));
+      entry.holding().join(why -> write.refused(entry, why), () -> write.arrived(entry.holding()));
     }
   }
 
-  private void refused(Failure failure) {
-    refusal = failure;
+  private void refused(Entry entry, Failure why) {
+    refusal = blaming(entry, why);
     countDown();
+  }
+
+  private Failure blaming(Entry entry, Failure why) {
+    return why.toBuilder().setPart(asked.indexOf(entry)).build();
   }
 
   private void arrived(Holding holding) {
@@ -115,14 +125,16 @@ public final class AtomicWrite {
         return;
       }
       Failure last = lastFailure();
-      if (Failures.endsGrant(last) && last.getPart() < entries.size()) {
-        entries.get(last.getPart()).holding().lose(Loss.TAKEN);
+      boolean namesOne = Integer.compareUnsigned(last.getPart(), entries.size()) < 0;
+      Entry blamed = entries.get(namesOne ? last.getPart() : 0);
+      if (namesOne && Failures.endsGrant(last)) {
+        blamed.holding().lose(Loss.TAKEN);
       }
       if (Failures.is(verdict, ErrorCode.UNKNOWN)
           || Failures.is(verdict, ErrorCode.WRONG_VERSION)) {
         ready.forEach(holding -> holding.lose(Loss.WRITE_UNKNOWN));
       }
-      end(() -> callback.failed(verdict.getFailure()));
+      end(() -> callback.failed(blaming(blamed, verdict.getFailure())));
     }
   }
 }

@@ -36,6 +36,7 @@ public final class JavaAdapter {
   private final Map<String, Owned> held = new HashMap<>();
   private final Set<Owned> wanted = ConcurrentHashMap.newKeySet();
   private final Set<Owned> mailed = ConcurrentHashMap.newKeySet();
+  private int blamed;
 
   private JavaAdapter(Tenure tenure) {
     this.tenure = tenure;
@@ -65,6 +66,7 @@ public final class JavaAdapter {
     try {
       return ("ok " + obey(words)).strip();
     } catch (TenureException failed) {
+      blamed = failed.failure().getPart();
       return "error " + failed.code();
     }
   }
@@ -87,6 +89,7 @@ public final class JavaAdapter {
             .map(granted -> Long.toString(keep(granted).version()))
             .collect(Collectors.joining(" "));
       }
+      case "blamed" -> Integer.toString(blamed);
       case "prefetch" -> Boolean.toString(tenure.prefetch(words.get(1), words.get(2), true));
       case "mint" ->
           keep(switch (words.size()) {

@@ -16,6 +16,8 @@ import io.tenure.protocol.wire.Due;
 import io.tenure.protocol.wire.DueList;
 import io.tenure.protocol.wire.Empty;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
+import io.tenure.protocol.wire.Part;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Update;
@@ -179,6 +181,28 @@ abstract class TransferConformance extends Conformance {
   }
 
   @Case
+  void blamesARefusedAtomicWriteOnTheObjectAtItsPlaceInTheCall() {
+    createBoth();
+    tap.filter(
+        call -> {
+          List<Part> parts = call.request().getTransact().getPartsList();
+          List<String> ids = parts.stream().map(part -> part.getWrite().getHold().getId()).toList();
+          var refusal = Failure.newBuilder().setCode(ErrorCode.CONFLICT).setPart(ids.indexOf(id));
+          return ids.isEmpty()
+              ? call.response()
+              : call.response().toBuilder().setFailure(refusal).build();
+        });
+    assertThat(client.ask("write-all", id, "small", other(), "the-larger"))
+        .isEqualTo("error CONFLICT");
+    assertThat(client.ask("blamed last")).isEqualTo("ok 0");
+
+    assertThat(client.ask("release", other())).isEqualTo("ok");
+    assertThat(client.ask("write-all", id, "sword", other(), "shield"))
+        .isEqualTo("error STALE_EPOCH");
+    assertThat(client.ask("blamed last")).isEqualTo("ok 1");
+  }
+
+  @Case
   void postsOnceAndLooksWithoutOwning() {
     try (Owned other = rival.activate("inventory", id, Claim.FAIL.orCreate())) {
       other.write("sword".getBytes(UTF_8));
@@ -207,6 +231,52 @@ abstract class TransferConformance extends Conformance {
     assertThat(client.ask(together("fail", other(), id))).isEqualTo("ok 1 0");
     assertThat(status()).isEqualTo("ok owned");
     assertThat(client.ask("write", other(), "shield")).isEqualTo("ok 2");
+  }
+
+  @Case
+  void goesOnWithAJointClaimWhoseRepeatMeetsAnOwner() {
+    own(id).release();
+    Owned owner = own(other());
+    owner.onWanted(() -> owner.writeAndReleaseAsync("last".getBytes(UTF_8)));
+    var lost = new AtomicBoolean();
+    tap.filter(call -> unknownIfFirstOwned(call, lost));
+    assertThat(client.ask(together("take", id, other()))).isEqualTo("ok 0 1");
+  }
+
+  @Case
+  void passesOverADueObjectWhoseRepeatedClaimMeetsAnOwner() {
+    try (Owned _ = own(id)) {
+      var offered = new AtomicBoolean();
+      var lost = new AtomicBoolean();
+      tap.filter(
+          call -> {
+            if (call.response().hasDue() && !offered.getAndSet(true)) {
+              var offer = DueList.newBuilder().addDue(Due.newBuilder().setId(id).setDueAtMs(1));
+              return call.response().toBuilder().setDue(offer).build();
+            }
+            return unknownIfFirstOwned(call, lost);
+          });
+      assertThat(client.ask("claim-due inventory 0")).isEqualTo("ok");
+      assertThat(lost).isTrue();
+    }
+  }
+
+  @Case
+  void failsAJointClaimThatLosesAMemberWhileItWaits() {
+    own(id).release();
+    var waits = new AtomicBoolean();
+    var ended = new AtomicBoolean();
+    tap.filter(
+        call ->
+            call.request().hasRenew() && waits.get() && !ended.getAndSet(true)
+                ? refuse(call, ErrorCode.SESSION_EXPIRED)
+                : call.response());
+    try (Owned owner = own(other())) {
+      owner.onWanted(() -> waits.set(true));
+      assertThat(client.ask(together("wait", other(), id))).isEqualTo("error SESSION_EXPIRED");
+      assertThat(client.ask("blamed last")).isEqualTo("ok 1");
+    }
+    assertThat(client.ask("activate inventory", id, "wait")).isEqualTo("ok 0");
   }
 
   @Case
@@ -423,6 +493,13 @@ abstract class TransferConformance extends Conformance {
     create();
     assertThat(client.ask("write-due", id, "x 5")).isEqualTo("error UNAVAILABLE");
     assertThat(sent).noneMatch(Requests::needsLevelOf05);
+  }
+
+  /** As when a primary fails with the claim, and its successor refuses the repeat. */
+  private static Response unknownIfFirstOwned(Tap.Exchange call, AtomicBoolean lost) {
+    return call.response().getFailure().getCode() == ErrorCode.OWNED && !lost.getAndSet(true)
+        ? refuse(call, ErrorCode.UNKNOWN)
+        : call.response();
   }
 
   private void reconnectAtLevel3(List<Request> sent) throws IOException {
