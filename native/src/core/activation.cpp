@@ -22,9 +22,9 @@ bool would_get(const Claimant& other, const Failure& refusal) {
   }
 }
 
-// The caller acts on these: it goes to another cluster, or waits for the owner.
+// The caller acts on these: it goes to another cluster, waits, or passes the object over.
 bool withdrawal_settles(const Failure& refusal) {
-  return refusal.code() == NOT_JOINED || refusal.code() == OWNED;
+  return refusal.code() == NOT_JOINED || refusal.code() == OWNED || refusal.code() == STRANDED;
 }
 
 }  // namespace

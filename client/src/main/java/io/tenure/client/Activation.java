@@ -180,9 +180,10 @@ final class Activation extends Call {
     }
   }
 
-  /** The caller acts on these: it goes to another cluster, or waits for the owner. */
+  /** The caller acts on these: it goes to another cluster, waits, or passes the object over. */
   private static boolean withdrawalSettles(Failure refusal) {
-    return refusal.getCode() == ErrorCode.NOT_JOINED || refusal.getCode() == ErrorCode.OWNED;
+    ErrorCode code = refusal.getCode();
+    return code == ErrorCode.NOT_JOINED || code == ErrorCode.OWNED || code == ErrorCode.STRANDED;
   }
 
   /**

@@ -239,25 +239,27 @@ abstract class TransferConformance extends Conformance {
     Owned owner = own(other());
     owner.onWanted(() -> owner.writeAndReleaseAsync("last".getBytes(UTF_8)));
     var lost = new AtomicBoolean();
-    tap.filter(call -> unknownIfFirstOwned(call, lost));
+    tap.filter(call -> unknownAndThen(ErrorCode.OWNED, call, lost));
     assertThat(client.ask(together("take", id, other()))).isEqualTo("ok 0 1");
   }
 
   @Case
-  void passesOverADueObjectWhoseRepeatedClaimMeetsAnOwner() {
+  void passesOverADueObjectWhoseRepeatedClaimMeetsAnOwnerOrFindsItStranded() {
     try (Owned _ = own(id)) {
-      var offered = new AtomicBoolean();
-      var lost = new AtomicBoolean();
-      tap.filter(
-          call -> {
-            if (call.response().hasDue() && !offered.getAndSet(true)) {
-              var offer = DueList.newBuilder().addDue(Due.newBuilder().setId(id).setDueAtMs(1));
-              return call.response().toBuilder().setDue(offer).build();
-            }
-            return unknownIfFirstOwned(call, lost);
-          });
-      assertThat(client.ask("claim-due inventory 0")).isEqualTo("ok");
-      assertThat(lost).isTrue();
+      for (ErrorCode code : List.of(ErrorCode.OWNED, ErrorCode.STRANDED)) {
+        var offered = new AtomicBoolean();
+        var lost = new AtomicBoolean();
+        tap.filter(
+            call -> {
+              if (call.response().hasDue() && !offered.getAndSet(true)) {
+                var offer = DueList.newBuilder().addDue(Due.newBuilder().setId(id).setDueAtMs(1));
+                return call.response().toBuilder().setDue(offer).build();
+              }
+              return unknownAndThen(code, call, lost);
+            });
+        assertThat(client.ask("claim-due inventory 0")).as("after %s", code).isEqualTo("ok");
+        assertThat(lost).isTrue();
+      }
     }
   }
 
@@ -496,9 +498,9 @@ abstract class TransferConformance extends Conformance {
   }
 
   /** As when a primary fails with the claim, and its successor refuses the repeat. */
-  private static Response unknownIfFirstOwned(Tap.Exchange call, AtomicBoolean lost) {
-    return call.response().getFailure().getCode() == ErrorCode.OWNED && !lost.getAndSet(true)
-        ? refuse(call, ErrorCode.UNKNOWN)
+  private static Response unknownAndThen(ErrorCode code, Tap.Exchange call, AtomicBoolean lost) {
+    return call.response().getFailure().getCode() == ErrorCode.OWNED
+        ? refuse(call, lost.getAndSet(true) ? code : ErrorCode.UNKNOWN)
         : call.response();
   }
 
