@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,26 @@ class OpenApiTest {
         .forEach(id -> call(id, null));
     List.of("repair", "load", "httpAddress", "httpAddresses").forEach(id -> call(id, null));
     call("safeToStop", null, "h1");
+  }
+
+  @Test
+  void aCallWithNoSessionIsServedOnlyInTheGroupThatItNames() {
+    HostClient host = group.client(0);
+    String path = "/v1/objects/inventory/nobody/";
+    var post = Map.of("key", "order", "issuedAt", System.currentTimeMillis(), "body", "");
+    var update = Map.of("tag", "old", "key", "k", "state", "");
+
+    assertThat(List.of("look", "postLetter", "update"))
+        .allMatch(id -> operations.get(id).entry().findValuesAsString("name").contains("group"));
+    assertThatThrownBy(() -> host.get(path + "look?group=" + host.group(), JsonNode.class))
+        .hasMessageContaining("no such object");
+    assertThat(
+            List.<ThrowingCallable>of(
+                () -> host.get(path + "look?group=other", JsonNode.class),
+                () -> host.post(path + "letters?group=other", post, JsonNode.class),
+                () -> host.post(path + "update?group=other", update, JsonNode.class),
+                () -> host.get("/v1/config?group=other", JsonNode.class)))
+        .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("for group other"));
   }
 
   @Test

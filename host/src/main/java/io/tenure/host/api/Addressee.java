@@ -3,7 +3,6 @@ package io.tenure.host.api;
 import io.tenure.core.Node;
 import io.tenure.core.record.Refusals;
 import io.tenure.host.http.Call;
-import io.tenure.protocol.Ids;
 import java.util.Objects;
 
 /** A host's address may lead to another group or cluster from where the caller is. */
@@ -12,7 +11,7 @@ final class Addressee {
 
   static void require(Node node, Call call) {
     String own = node.ports().self().cluster();
-    if (!Ids.groupTag(node.objects().feeds().group()).equals(call.query("group"))
+    if (call.group() == null
         || !own.equals(Objects.requireNonNullElse(call.query("cluster"), own))) {
       throw Refusals.unavailable("this host is of another group or cluster");
     }

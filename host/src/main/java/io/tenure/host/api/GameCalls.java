@@ -6,6 +6,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
 import io.tenure.protocol.Repeats;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
@@ -22,6 +23,9 @@ record GameCalls(Gateway gateway) {
   }
 
   Async<Response> send(Call call, Request.Builder request) {
+    if (Requests.isSessionless(request)) {
+      requireNamedGroup(call);
+    }
     boolean posts = request.hasPost();
     return gateway
         .handle(new HttpCaller(call.principal()), request.setId(1).build())
@@ -33,6 +37,16 @@ record GameCalls(Gateway gateway) {
               }
               return response;
             });
+  }
+
+  /** For a call that no session ties to its group. */
+  static void requireNamedGroup(Call call) {
+    if (call.exposed() && call.group() == null) {
+      throw new Refusal(
+          ErrorCode.INVALID,
+          "a caller without TLS must name its group, as an address may pass to another's host."
+              + " Add ?group=ID to the path, with the id that `tenure status` shows");
+    }
   }
 
   /** JSON numbers are exact only to 53 bits in many languages, so these travel as text. */

@@ -5,12 +5,10 @@ import io.tenure.core.gateway.Gateway;
 import io.tenure.core.gateway.HttpLease;
 import io.tenure.core.gateway.Origins;
 import io.tenure.core.rpc.Done;
-import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.protocol.Ids;
-import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.OpenSession;
 import io.tenure.protocol.wire.Request;
@@ -64,11 +62,8 @@ public final class SessionRoutes {
             (call, body) -> {
               if (body.group() != null) {
                 origins.requireGroup(body.group());
-              } else if (call.exposed()) {
-                throw new Refusal(
-                    ErrorCode.INVALID,
-                    "a caller without TLS must name its group, as an address may pass to another's"
-                        + " host. Give the id that `tenure status` shows as `group`");
+              } else {
+                GameCalls.requireNamedGroup(call);
               }
               var open =
                   OpenSession.newBuilder().setLabel(Objects.requireNonNullElse(body.label(), ""));

@@ -151,7 +151,10 @@ public final class TransferRoutes {
                     .send(call, Request.newBuilder().setPost(post(call, body)))
                     .map(response -> new Delivered(response.getPosted().getRepeat())))
         .describe(
-            "postLetter", Delivered.class, "Delivers a letter from no object, once for its key");
+            "postLetter",
+            Delivered.class,
+            "Delivers a letter from no object, once for its key",
+            Call.GROUP);
     router
         .get(
             ObjectRoutes.OBJECT + "look",
@@ -169,7 +172,8 @@ public final class TransferRoutes {
                                 seen.getWriter(),
                                 seen.getTag().isEmpty() ? null : seen.getTag(),
                                 seen.getDueAtMs() == 0 ? null : seen.getDueAtMs())))
-        .describe("look", Seen.class, "Gives the last saved state without owning the object");
+        .describe(
+            "look", Seen.class, "Gives the last saved state without owning the object", Call.GROUP);
     router
         .post(
             ObjectRoutes.OBJECT + "update",
@@ -180,7 +184,11 @@ public final class TransferRoutes {
                     .send(call, Request.newBuilder().setUpdate(update(call, body)))
                     .map(Response::getUpdated)
                     .map(made -> new Changed(made.getVersion(), made.getTag())))
-        .describe("update", Changed.class, "Saves an object with no owner, if it is as a look saw");
+        .describe(
+            "update",
+            Changed.class,
+            "Saves an object with no owner, if it is as a look saw",
+            Call.GROUP);
     router
         .post(
             "/v1/due/{class}",

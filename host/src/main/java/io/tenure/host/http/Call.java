@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Call(
     Map<String, String> parts, Map<String, String> parameters, String principal, boolean exposed) {
+  public static final String GROUP = "group";
+
   /** The part of the path that matched {@code {name}}. */
   public String path(String name) {
     return Objects.requireNonNull(parts.get(name), name);
@@ -21,6 +23,11 @@ public record Call(
 
   public @Nullable String query(String name) {
     return parameters.get(name);
+  }
+
+  /** The group that it names. No handler runs at a host of another. */
+  public @Nullable String group() {
+    return query(GROUP);
   }
 
   /** True for {@code ?name} and {@code ?name=true}. */

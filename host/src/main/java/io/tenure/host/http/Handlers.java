@@ -38,6 +38,7 @@ public final class Handlers {
   private final Loop connections;
   private final Memory memory;
   private final BiConsumer<Refusal, Consumer<Refusal>> confirm;
+  private final Consumer<String> requireGroup;
   private final Relay requests;
   private final Relay answers;
 
@@ -79,14 +80,28 @@ public final class Handlers {
 
   /**
    * @param confirm gives the refusal that may be sent in place of a handler's
+   * @param requireGroup throws a refusal, on the core's thread, unless that is the host's group
    */
   public Handlers(
-      Loop core, Loop connections, Memory memory, BiConsumer<Refusal, Consumer<Refusal>> confirm) {
+      Loop core,
+      Loop connections,
+      Memory memory,
+      BiConsumer<Refusal, Consumer<Refusal>> confirm,
+      Consumer<String> requireGroup) {
+    this.requireGroup = requireGroup;
     this.connections = connections;
     this.confirm = confirm;
     this.memory = memory;
     requests = new Relay(connections, core);
     answers = new Relay(core, connections);
+  }
+
+  /** The handler of a call that names the group which it means. */
+  Supplier<Async<?>> onlyIn(String group, Supplier<Async<?>> handler) {
+    return () -> {
+      requireGroup.accept(group);
+      return handler.get();
+    };
   }
 
   /**

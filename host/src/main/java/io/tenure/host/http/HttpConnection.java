@@ -30,6 +30,7 @@ import io.tenure.host.net.Unread;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One HTTP/1.1 connection. Its requests are carried out and answered one at a time, in order. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -177,12 +178,15 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         String principal = access.admit(request, route.role());
         var call = new Call(match.parts(), target.parameters(), principal, access.isExposed());
         byte[] body = ByteBufUtil.getBytes(request.content());
-        handlers
-            .of(route.side(), route.byObject() ? match.parts().get("id") : null)
-            .run(
-                body.length,
-                route.reader().read(call, body),
-                response -> send(response, keepAlive));
+        Handlers thread =
+            handlers.of(route.side(), route.byObject() ? match.parts().get("id") : null);
+        Supplier<Async<?>> handler = route.reader().read(call, body);
+        // A refusal tells the host's own group, which is not for a caller with no certificate.
+        String group = route.role() == Role.PUBLIC ? null : call.group();
+        thread.run(
+            body.length,
+            group == null ? handler : thread.onlyIn(group, handler),
+            response -> send(response, keepAlive));
         return;
       }
     }

@@ -82,7 +82,8 @@ class HttpConnectionTest {
         Parsed.class,
         (_, body) -> Async.of(new Large(body.thread() + " " + thread(), new byte[1 << 20])));
     router.get("/live", Role.PUBLIC, _ -> Async.of("alive"));
-    var handlers = new Handlers(loop, http, memory, (refusal, send) -> send.accept(refusal));
+    var handlers =
+        new Handlers(loop, http, memory, (refusal, send) -> send.accept(refusal), _ -> {});
     listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {}, MAX_CALLERS);
     loop.execute(
         () ->

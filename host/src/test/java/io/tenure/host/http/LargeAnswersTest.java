@@ -87,7 +87,8 @@ class LargeAnswersTest {
         });
     router.get("/renew", Role.ANYONE, _ -> Async.DONE);
     var handlers =
-        new Handlers(core, http, new Memory(_ -> {}, 4L << 30), (no, send) -> send.accept(no));
+        new Handlers(
+            core, http, new Memory(_ -> {}, 4L << 30), (no, send) -> send.accept(no), _ -> {});
     var listener = new Listener(http, new Address("127.0.0.1:0"), _ -> {});
     listener.accept(
         channel ->
