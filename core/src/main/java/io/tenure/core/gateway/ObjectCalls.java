@@ -1,5 +1,6 @@
 package io.tenure.core.gateway;
 
+import io.tenure.core.config.change.Closing;
 import io.tenure.core.move.Activations;
 import io.tenure.core.move.Prefetches;
 import io.tenure.core.ownership.Claimant;
@@ -70,6 +71,9 @@ record ObjectCalls(
     if (Target.isClaim(request) && olderSessions.includes(target.session())) {
       return olderSessions.refuseClaim(target.session());
     }
+    if (meetsClosedClass(request, served)) {
+      return onlyRepeat(request, target, served);
+    }
     if (request.hasSuccessor() && Requests.letsGo(request)) {
       activations
           .waiters()
@@ -82,6 +86,27 @@ record ObjectCalls(
     }
     Async<?> quick = quickly(request, served, session);
     return quick != null ? quick : inFull(request, target, served);
+  }
+
+  private boolean meetsClosedClass(Request request, ServedShard served) {
+    return Target.isClaim(request)
+        && !request.getActivate().getWithdraw()
+        && !request.getActivate().getErase()
+        && configView.objectClass(served.table()).getClosed();
+  }
+
+  /** It neither searches nor waits, so it troubles no owner. */
+  private Async<?> onlyRepeat(Request request, Target target, ServedShard served) {
+    Refusal closed =
+        Closing.refusal(configView.objectClass(served.table())).restingOn(configView.version());
+    return switch (request.getCallCase()) {
+      case ACTIVATE -> grants.repeatOr(closed, served, request.getActivate());
+      case MINT ->
+          mints
+              .repeatOr(closed, served, target.id(), request.getMint())
+              .map(grant -> grant.setId(target.id()));
+      default -> Async.refused(closed);
+    };
   }
 
   private @Nullable Async<?> quickly(

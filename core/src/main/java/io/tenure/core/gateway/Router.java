@@ -1,6 +1,5 @@
 package io.tenure.core.gateway;
 
-import io.tenure.core.config.change.Closing;
 import io.tenure.core.port.Peer;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.ServedShards;
@@ -34,14 +33,10 @@ record Router(
 
   ShardId shardOf(Request request, Target target) {
     origins.requireOwn(target.session());
-    boolean claims = Target.isClaim(request) && !request.getActivate().getWithdraw();
-    if (claims) {
+    if (Target.isClaim(request) && !request.getActivate().getWithdraw()) {
       configView.requireJoined();
     }
     ObjectClass type = configView.objectClass(target.className());
-    if (type.getClosed() && claims && !request.getActivate().getErase()) {
-      throw Closing.refusal(type).restingOn(configView.version());
-    }
     return servedShards.shardOf(type.getTable(), Ids.hash(target.id()));
   }
 

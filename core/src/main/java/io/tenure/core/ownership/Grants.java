@@ -146,14 +146,35 @@ public record Grants(
   /** Grants a held object, unless it has an owner. */
   public Async<Grant.Builder> grant(SeatRecord record, Activate claim, IfOwned ifOwned) {
     if (isRepeat(record.head(), claim)) {
-      record.countersignAtStandby();
-      return repeat(record, claim).then(grant -> secured(record, grant));
+      return grantAgain(record, claim);
     }
     requireOpen(record, record.head(), claim);
     if (mayReplace(record.head(), claim)) {
       return follows(record.head(), claim) ? replace(record, claim) : Async.refused(ended());
     }
     return owners.ifFree(record, claim, ifOwned, () -> grantFree(record, claim));
+  }
+
+  /** Gives the grant that this very claim already has, and makes no other. */
+  public Async<Grant.Builder> repeatOr(Refusal otherwise, ServedShard served, Activate claim) {
+    requireOpen(served, claim);
+    return records.enter(
+        served,
+        admit(claim.getSession()),
+        claim.getId(),
+        Access.CURRENT,
+        record -> {
+          admit(claim.getSession());
+          records.countersign(record, ErrorCode.UNKNOWN);
+          return isRepeat(record.head(), claim)
+              ? grantAgain(record, claim)
+              : served.refuse(otherwise);
+        });
+  }
+
+  private Async<Grant.Builder> grantAgain(SeatRecord record, Activate claim) {
+    record.countersignAtStandby();
+    return repeat(record, claim).then(grant -> secured(record, grant));
   }
 
   /** Whether the object's grant is one that the claim's own session says it does not use. */

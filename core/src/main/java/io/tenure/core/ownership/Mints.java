@@ -27,19 +27,14 @@ import java.util.function.Function;
  */
 public record Mints(SeatRecords records, Grants grants) {
   public Async<Grant.Builder> mint(ServedShard served, String id, Mint call) {
-    Activate claim =
-        Activate.newBuilder()
-            .setId(id)
-            .setSession(call.getSession())
-            .setRequest(call.getRequest())
-            .build();
+    Activate claim = claimOf(id, call);
     return atHome(
         served,
         id,
         call,
         record -> {
           Head head = record.head();
-          if (head.getKind() != Head.Kind.NONE && !head.getReserved()) {
+          if (wasMinted(head)) {
             return repeat(record, call, claim);
           }
 
@@ -49,6 +44,19 @@ public record Mints(SeatRecords records, Grants grants) {
           return grants.install(
               record, fresh.setWrapping(first.wrapping()).build(), first.body(), claim);
         });
+  }
+
+  /** Gives the grant that this very mint already has, and creates nothing. */
+  public Async<Grant.Builder> repeatOr(
+      Refusal otherwise, ServedShard served, String id, Mint call) {
+    return atHome(
+        served,
+        id,
+        call,
+        record ->
+            wasMinted(record.head())
+                ? repeat(record, call, claimOf(id, call))
+                : served.refuse(otherwise));
   }
 
   /** Does nothing if the id has a record. */
@@ -96,6 +104,18 @@ public record Mints(SeatRecords records, Grants grants) {
                 call.hasState() && grant.getVersion() == 1
                     ? record.saveAgain(grant.getState()).map(saved -> grant)
                     : Grants.secured(record, grant));
+  }
+
+  private static boolean wasMinted(Head head) {
+    return head.getKind() != Head.Kind.NONE && !head.getReserved();
+  }
+
+  private static Activate claimOf(String id, Mint call) {
+    return Activate.newBuilder()
+        .setId(id)
+        .setSession(call.getSession())
+        .setRequest(call.getRequest())
+        .build();
   }
 
   private static void requireNotForgotten(SeatRecord record, Mint call) {

@@ -17,6 +17,9 @@ import io.tenure.core.wire.TransferStep;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Grant;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Mint;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Update;
 import io.tenure.protocol.wire.Written;
@@ -138,6 +141,32 @@ class ClosedClassTest {
     assertThat(story.post("b", RACK, "p", "order", ordered)).isEqualTo("repeat");
     assertThat(stage.raw("b", Request.newBuilder().setUpdate(update)).getUpdated().getVersion())
         .isEqualTo(2);
+  }
+
+  @Test
+  void theRepeatOfAClaimOrAMintGetsItsGrantWhileThatLasts() {
+    long session = stage.await(stage.client("a").session());
+    var claim = Activate.newBuilder().setClassName(RACK).setId("p").setSession(session);
+    var mint = Mint.newBuilder().setClassName(RACK).setSession(session).setRequest(7).setState(GEM);
+    List<Request.Builder> calls =
+        List.of(
+            Request.newBuilder().setActivate(claim.setRequest(6).setCreate(true)),
+            Request.newBuilder().setMint(mint));
+    List<Grant> grants = calls.stream().map(call -> stage.raw("a", call).getGrant()).toList();
+    close(true);
+
+    assertThat(calls).map(call -> stage.raw("a", call).getGrant()).isEqualTo(grants);
+    var hold = Hold.newBuilder().setClassName(RACK).setId("p").setSession(session);
+    stage.raw("a", Request.newBuilder().setRelease(hold.setEpoch(grants.getFirst().getEpoch())));
+    assertThat(
+            Stream.of(
+                calls.getFirst(),
+                Request.newBuilder().setActivate(claim.setRequest(8)),
+                Request.newBuilder().setMint(mint.setRequest(9)),
+                Request.newBuilder().setReserve(mint.clearState())))
+        .map(call -> stage.raw("a", call).getFailure().getCode())
+        .containsExactly(
+            ErrorCode.STALE_EPOCH, ErrorCode.INVALID, ErrorCode.INVALID, ErrorCode.INVALID);
   }
 
   @Test
