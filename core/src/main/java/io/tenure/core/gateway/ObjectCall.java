@@ -56,6 +56,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   private long admittedNanos;
   private long queuedNanos = Long.MAX_VALUE;
   private long untilServedNanos = Long.MAX_VALUE;
+  private boolean beganRelaxed;
 
   ObjectCall(Router router, ObjectCalls calls, Caller caller, Request request, Reply reply) {
     super(Requests.expandedBytes(request), Intake.patienceNanos(request));
@@ -153,6 +154,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     served = here;
     servedShard = new ShardId(here.table(), here.index()).packed();
     untilServedNanos = ageNanos();
+    beganRelaxed = here.primary().relaxed();
     session = calls.authorize(caller, to);
     return Patches.isIn(request)
         ? calls.transfers().expand(here, request).then(whole -> performInstead(whole, here, to))
@@ -205,12 +207,22 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     long id = request.getId();
     switch (value) {
       case Done _ -> reply.done(id);
-      case Written.Builder written -> reply.written(id, written.getVersion(), written.getRelaxed());
+      case Written.Builder written -> reply.written(id, written.getVersion(), isRelaxed());
       case Contents contents ->
           reply.respond(Response.newBuilder().setId(id).setContents(contents).build());
-      case Response.Builder response -> reply.respond(response.setId(id).build());
+      case Response.Builder response -> {
+        if (response.hasWritten() && served != null) {
+          response.getWrittenBuilder().setRelaxed(isRelaxed());
+        }
+        reply.respond(response.setId(id).build());
+      }
       default -> throw new IllegalStateException("no answer to a call: " + value.getClass());
     }
+  }
+
+  /** The members may change while a write is under way, and it commits on either set. */
+  private boolean isRelaxed() {
+    return beganRelaxed || requireNonNull(served).primary().relaxed();
   }
 
   private void close() {

@@ -65,7 +65,7 @@ public record OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters
   /** Commits a write to which there is no objection. */
   public Async<Written.Builder> save(
       SeatRecord record, Write write, boolean repeat, Head.Builder next, ByteString body) {
-    Written.Builder written = written(record.served(), write);
+    Written.Builder written = written(write);
     Ownership.of(next).written(write.getVersion(), write.getRelease()).applyTo(next);
     Async<Done> commit =
         repeat && record.head().getOwned() != write.getRelease()
@@ -74,10 +74,8 @@ public record OwnerCalls(ClosableSessions sessions, SeatRecords records, Waiters
     return (write.getRelease() ? letGo(record, commit) : commit).map(_ -> written);
   }
 
-  static Written.Builder written(ServedShard served, Write write) {
-    return Written.newBuilder()
-        .setVersion(write.getVersion())
-        .setRelaxed(served.primary().relaxed());
+  static Written.Builder written(Write write) {
+    return Written.newBuilder().setVersion(write.getVersion());
   }
 
   public Async<Contents> read(ServedShard served, Hold hold) {

@@ -85,7 +85,7 @@ public record QuickCalls(
         last.written(write.getVersion(), write.getRelease()),
         Stamps.written(turn.stamp(), ports.scheduler().wallMillis(), writer),
         write.getState(),
-        OwnerCalls.written(served, write));
+        OwnerCalls.written(write));
     return write.getRelease() ? letGo(served, write.getHold(), turn) : turn;
   }
 
