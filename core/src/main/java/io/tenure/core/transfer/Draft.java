@@ -30,6 +30,7 @@ final class Draft {
   private final Head.Builder head;
   private ByteString state;
   private boolean hasNewMail;
+  private boolean acknowledges;
 
   /** The ticket of the part that has been applied, or zero. */
   private long appliedTicket;
@@ -140,6 +141,11 @@ final class Draft {
     }
   }
 
+  /** A step will be told that it is saved, though it may have found its work done. */
+  void noteAcknowledged() {
+    acknowledges = true;
+  }
+
   void noteMail() {
     hasNewMail = true;
   }
@@ -156,11 +162,18 @@ final class Draft {
     return head.setWrapping(body.wrapping());
   }
 
-  /** With no change it still makes sure that what the steps saw is the latest. */
+  /**
+   * With no change it still makes sure that what the steps saw is the latest, and that what a
+   * repeat found is saved within the rules: its first try may have committed on replicas that break
+   * them.
+   */
   Async<Done> commit() {
     Wrapped after = wrapped();
     if (!after.envelope().equals(before.envelope())) {
       return record.change(stamped(head(after)), after.body());
+    }
+    if (acknowledges) {
+      return record.saveAgain(after.body());
     }
     return isHeld() ? record.confirm() : Async.DONE;
   }

@@ -13,12 +13,14 @@ import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Repeats;
 import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.ObjectRef;
 import java.util.LinkedHashMap;
 
@@ -104,7 +106,13 @@ final class Finder {
       if (step.hasUpdate() && unanswered && last.code() != ErrorCode.CONFLICT) {
         return new Refusal(Repeats.afterUnknown(last.failure()));
       }
-      return step.hasPost() ? toPoster(last) : last;
+      // An heir's recall has met the last owner, who stands in the way of nothing but an update.
+      Refusal told =
+          last.code() == ErrorCode.OWNED && !step.hasUpdate()
+              ? Refusals.unavailable(
+                  "the object is still in use in a retired cluster, which gave no answer")
+              : last;
+      return step.hasPost() ? toPoster(told) : told;
     }
 
     private Refusal toPoster(Refusal last) {
@@ -186,16 +194,43 @@ final class Finder {
       return Async.attempt(
           () ->
               Steps.mayStillOwn(configView, table, seat) && !rpc.seemsDark(seat)
-                  ? noted(rpc.ask(seat, request)).recover(_ -> noted(rpc.askHolder(request)))
-                  : noted(rpc.askHolder(request)));
+                  ? send(seat, request).recover(first -> askHeir(request, first))
+                  : sendToHolder(request));
     }
 
-    private Async<ClusterAnswer> noted(Async<ClusterAnswer> attempt) {
-      return attempt.recover(
-          refusal -> {
-            unanswered |= refusal.code() == ErrorCode.UNAVAILABLE;
-            return Async.refused(refusal);
-          });
+    /** If the heir meets an owner, the retired cluster had the true record and its word stands. */
+    private Async<ClusterAnswer> askHeir(ClusterRequest.Builder request, Refusal ofRetired) {
+      return sendToHolder(request)
+          .recover(
+              ofHeir ->
+                  Async.refused(
+                      ofHeir.code() == ErrorCode.OWNED && ofRetired.code() != ErrorCode.UNAVAILABLE
+                          ? ofRetired
+                          : ofHeir));
+    }
+
+    private Async<ClusterAnswer> sendToHolder(ClusterRequest.Builder request) {
+      ListChain chain = configView.chain(table, request.getSubject());
+      return send(ConfigView.holder(ConfigView.current(chain)), request);
+    }
+
+    /** Only a try that was not sent, or whose refusal says so, is known not to have been made. */
+    private Async<ClusterAnswer> send(int seat, ClusterRequest.Builder request) {
+      if (rpc.seemsDark(seat)) {
+        return Async.refused(
+            Refusals.unavailable(
+                "cluster " + configView.seat(seat).getCluster() + " cannot be reached"));
+      }
+      return rpc.ask(seat, request)
+          .recover(
+              refusal -> {
+                Failure why = refusal.failure();
+                unanswered |= why.getCode() == ErrorCode.UNAVAILABLE && !why.getStepNotMade();
+                return Async.refused(
+                    why.getStepNotMade()
+                        ? new Refusal(why.toBuilder().clearStepNotMade().build())
+                        : refusal);
+              });
     }
 
     private void remember(int seat) {

@@ -10,6 +10,7 @@ import io.tenure.core.record.ServedShard;
 import io.tenure.core.record.Stamps;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Stamp;
@@ -17,6 +18,8 @@ import io.tenure.core.wire.StepAnswer;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.wire.Empty;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** Makes the steps that other objects and callers send to the objects of this host. */
 record Reception(
@@ -42,12 +45,34 @@ record Reception(
     if (step.hasLook()) {
       return courier.patiently(place, () -> look(place, fence));
     }
-    if (step.hasUpdate()) {
-      return courier.patiently(place, () -> steps.make(place, fence, draft -> answer(draft, step)));
+    if (step.hasUpdate() || step.hasPost()) {
+      return makeOrDeny(place, fence, step);
     }
     // A part that says it is not sure must not hear otherwise, later, from a decider that was lost.
     return (step.hasIsSure() ? served.pin(configView.version()) : Async.DONE)
         .then(_ -> steps.make(place, fence, draft -> answer(draft, step)));
+  }
+
+  /**
+   * These have no ticket that would make a second try harmless, so their sender must know whether a
+   * refusal came before the step or after it.
+   */
+  private Async<ClusterAnswer> makeOrDeny(Place place, EraFence fence, TransferStep step) {
+    var made = new AtomicBoolean();
+    Function<Draft, ClusterAnswer> noting =
+        draft -> {
+          ClusterAnswer answer = answer(draft, step);
+          made.compareAndSet(false, answer.hasStep());
+          return answer;
+        };
+    return courier
+        .patiently(place, () -> steps.make(place, fence, noting))
+        .recover(
+            refusal ->
+                Async.refused(
+                    made.get() || !configView.groupRuns(Release.V0_5_1)
+                        ? refusal
+                        : new Refusal(refusal.failure().toBuilder().setStepNotMade(true).build())));
   }
 
   /**
@@ -110,6 +135,13 @@ record Reception(
       }
       case PREPARE, KIND_NOT_SET -> throw Refusals.unavailable("this host does not know the step");
     }
+    if (!onlyAsks(step)) {
+      draft.noteAcknowledged();
+    }
     return ClusterAnswer.newBuilder().setStep(answer).build();
+  }
+
+  private static boolean onlyAsks(TransferStep step) {
+    return step.hasLook() || step.hasVerdict() || step.hasIsSure() || step.hasCheck();
   }
 }
