@@ -237,7 +237,7 @@ abstract class TransferConformance extends Conformance {
   void goesOnWithAJointClaimWhoseRepeatMeetsAnOwner() {
     own(id).release();
     Owned owner = own(other());
-    owner.onWanted(() -> owner.writeAndReleaseAsync("last".getBytes(UTF_8)));
+    owner.onWanted(() -> owner.writeAndRelease("last".getBytes(UTF_8)));
     var lost = new AtomicBoolean();
     tap.filter(call -> unknownAndThen(ErrorCode.OWNED, call, lost));
     assertThat(client.ask(together("take", id, other()))).isEqualTo("ok 0 1");
