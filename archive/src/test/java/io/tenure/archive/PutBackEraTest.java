@@ -69,6 +69,26 @@ class PutBackEraTest {
     }
   }
 
+  @Test
+  void noObjectThatOnlyTheArchiveKnowsToBeErasedIsKept() throws IOException, InterruptedException {
+    Path topology =
+        Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace(", history: true", ""));
+    String archive = " --archive " + folder.resolve("archive");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = " --host " + lab.host(HOST).http();
+      saveInEra(lab);
+      copy(Path.of(lab.host(HOST).data()), folder.resolve("snapshot"));
+      run(0, "history erase inventory/ann" + archive + host);
+      lab.kill(HOST);
+
+      startFromSnapshot(lab, "erased");
+      Await.until(() -> run(0, "cluster recover --put-back --above-era 0" + host));
+      Await.until(() -> run(0, "cluster recover --keep-older" + archive + host));
+
+      Await.until(() -> assertThat(run(1, "object show inventory/ann" + host)).contains("LOST"));
+    }
+  }
+
   private static int highestIn(Path archive) throws IOException {
     return new HighestEra().highest(archive.toString(), Archive.open(archive.toString()).group());
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tenure.cli.CommandFailure;
 import io.tenure.cli.HostOption;
 import io.tenure.cli.Output;
+import io.tenure.cli.data.ErasureReminder;
 import io.tenure.core.controller.ClusterController.RecoveryPlan;
 import io.tenure.core.controller.RebuildFacts;
 import io.tenure.host.api.ClusterRoutes;
@@ -98,7 +99,8 @@ final class RecoverCommand implements Runnable {
   @Option(
       names = "--archive",
       paramLabel = "PLACE",
-      description = "With --put-back: take that era from this archive, which was not put back.")
+      description =
+          "An archive that was not put back. With --put-back, take that era from it. With --keep-older, keep no object that it lists as erased.")
   @Nullable String archive;
 
   @Option(
@@ -119,9 +121,11 @@ final class RecoverCommand implements Runnable {
       throw CommandFailure.refused(
           "nothing was changed; give --keep-older, --ignore-silent, --current or --resume-without by itself, when `tenure status` or this command names it");
     }
-    if ((allClusters && !current) || ((aboveEra != null || archive != null) && !putBack)) {
+    if ((allClusters && !current)
+        || (aboveEra != null && !putBack)
+        || (archive != null && !putBack && !keepOlder)) {
       throw CommandFailure.badInput(
-          "--all-clusters goes with --current, and --above-era and --archive with --put-back");
+          "--all-clusters goes with --current, --above-era with --put-back, and --archive with that or --keep-older");
     }
     if (!resumeWithout.isEmpty()) {
       ClusterRoutes.Resume done =
@@ -240,6 +244,9 @@ final class RecoverCommand implements Runnable {
   }
 
   private void keepOlder() {
+    if (archive != null) {
+      ErasureReminder.send(host.client(), archive, out::progress);
+    }
     ClusterRoutes.Kept kept =
         host.client()
             .post("/v1/cluster/keep-older", new ClusterRoutes.Consent(), ClusterRoutes.Kept.class);
