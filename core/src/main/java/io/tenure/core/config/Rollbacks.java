@@ -2,9 +2,11 @@ package io.tenure.core.config;
 
 import com.google.protobuf.Empty;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Milestone;
 import io.tenure.core.wire.MilestoneCommand;
 import io.tenure.core.wire.MilestoneState;
@@ -138,7 +140,7 @@ final class Rollbacks {
       Stream.concat(Stream.of(reported), request.getHeardList().stream())
           .filter(each -> !each.getCluster().equals(parts.ports().self().cluster()))
           .forEach(heard::add);
-      if (!hasTwin(request)) {
+      if (!hasTwin(request) && !isFromNamesake(request)) {
         reports.put(
             request.getCluster(),
             new Report(request.getEra(), request.getSoleLock(), parts.nowNanos()));
@@ -149,6 +151,22 @@ final class Rollbacks {
         .addAllRemembered(its)
         .setFurthest(its.isEmpty() ? 0 : its.getLast().getPosition())
         .build();
+  }
+
+  /**
+   * Reports go by name, and a retired cluster or a spare may have that of a joined one. Only a
+   * joined cluster asks another for standing, so theirs can be told, and must not pass for its.
+   */
+  private boolean isFromNamesake(StandingRequest request) {
+    Configuration held = parts.held().get();
+    if (request.getVersion() != Standing.NO_STANDING || Seats.of(held, parts.clusterId()) == null) {
+      return false;
+    }
+    List<KnownCluster> named =
+        KnownCluster.all(held, parts.knowledge().cards()).stream()
+            .filter(cluster -> cluster.name().equals(request.getCluster()))
+            .toList();
+    return named.size() > 1 && named.stream().anyMatch(cluster -> cluster.state().equals("joined"));
   }
 
   /**

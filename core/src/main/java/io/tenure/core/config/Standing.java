@@ -21,7 +21,7 @@ final class Standing {
   private static final int QUICK_RETRIES = 3;
 
   /** In place of a version, in a request that only reports a milestone. */
-  private static final long NO_STANDING = 0;
+  static final long NO_STANDING = 0;
 
   private static final StandingReply HAS_TWIN = StandingReply.newBuilder().setHasTwin(true).build();
 
