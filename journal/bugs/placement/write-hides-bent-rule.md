@@ -9,3 +9,5 @@
 The flag speaks of the object's own shard, and for an atomic write of the first object's. Updates, posts and standbys' copies have none.
 
 **Test.** `BentUnderWayTest`.
+
+**The first fix stopped hosts.** It asked the shard for its handle at the answer, which throws once the primary has moved, as it may while a write waits for a standby. The rehearsal for the start-up cache met that within minutes. The call now keeps the handle (`AnswerOfAFormerPrimaryTest`).

@@ -9,6 +9,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.session.Sessions;
+import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Hints;
@@ -49,6 +50,10 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
   // Each is set by its stage.
   private @Nullable Target target;
   private @Nullable ServedShard served;
+
+  /** The answer may come after the handle has ended, when the shard would refuse to give it. */
+  private @Nullable PrimaryHandle primary;
+
   private Sessions.@Nullable Session session;
   private @Nullable Async<?> outcome;
   private String passedTo = "";
@@ -133,8 +138,8 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     }
     Async<?> answer = router.forward(shard, caller, request);
     ShardState state = calls.configView().view().shard(shard.packed());
-    ShardMember primary = state == null ? null : Terms.primary(state);
-    passedTo = primary == null ? "" : primary.getHost();
+    ShardMember next = state == null ? null : Terms.primary(state);
+    passedTo = next == null ? "" : next.getHost();
     return answer;
   }
 
@@ -154,7 +159,8 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
     served = here;
     servedShard = new ShardId(here.table(), here.index()).packed();
     untilServedNanos = ageNanos();
-    beganRelaxed = here.primary().relaxed();
+    primary = here.primary();
+    beganRelaxed = primary.relaxed();
     session = calls.authorize(caller, to);
     return Patches.isIn(request)
         ? calls.transfers().expand(here, request).then(whole -> performInstead(whole, here, to))
@@ -211,7 +217,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
       case Contents contents ->
           reply.respond(Response.newBuilder().setId(id).setContents(contents).build());
       case Response.Builder response -> {
-        if (response.hasWritten() && served != null) {
+        if (response.hasWritten() && primary != null) {
           response.getWrittenBuilder().setRelaxed(isRelaxed());
         }
         reply.respond(response.setId(id).build());
@@ -222,7 +228,7 @@ final class ObjectCall extends Job implements Runnable, Probe.Call {
 
   /** The members may change while a write is under way, and it commits on either set. */
   private boolean isRelaxed() {
-    return beganRelaxed || requireNonNull(served).primary().relaxed();
+    return beganRelaxed || requireNonNull(primary).relaxed();
   }
 
   private void close() {
