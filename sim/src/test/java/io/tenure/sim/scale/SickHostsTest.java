@@ -279,20 +279,13 @@ class SickHostsTest {
   }
 
   @Test
-  void aHostThatIsLeavingGraduallyGoesWithItsSilentRack() {
+  void withTheBudgetSpentAndRepairPausedASlowHostLeavesItsShardsAtItsVerdict() {
     start(20, 5);
     spendTheBudget();
     world.await(witness().layout().pause(true));
     Machine<Node> leaving = outsideTheLeadersRack();
     Sickness.LATE.afflict(leaving);
     playUntil(() -> verdicts().containsKey(leaving.name()));
-    play(1);
-    assertThat(shardsOn(leaving)).isPositive();
-    String rack = group.tags(leaving).get("rack");
-
-    group.hosts().stream()
-        .filter(host -> group.tags(host).get("rack").equals(rack))
-        .forEach(Machine::powerOff);
 
     assertThat(playUntil(() -> shardsOn(leaving) == 0)).isLessThan(Duration.ofMillis(700));
   }

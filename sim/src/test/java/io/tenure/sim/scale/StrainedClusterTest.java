@@ -102,19 +102,39 @@ class StrainedClusterTest {
 
   @ParameterizedTest
   @EnumSource(names = {"LATE", "DISK", "STALLS", "STARVED"})
-  void butASickHostIsSetAsideInTenSecondsAndLeavesNoShardShort(Sickness sickness) {
+  void duringAnImportASickHostLeavesEveryWriteInTenSecondsAndItsShardsAreMended(
+      Sickness sickness) {
     keepImporting();
     Machine<Node> sick = group.hosts().get(7);
+    long held = shards().stream().filter(shard -> members(shard).contains(sick.name())).count();
 
     sickness.afflict(sick);
     play(ofSeconds(10));
 
     assertThat(group.node("use").shards().health().verdict(sick.name())).isNotNull();
-    assertThat(shards()).noneMatch(shard -> members(shard).getFirst().equals(sick.name()));
+    assertThat(shards()).noneMatch(shard -> members(shard).contains(sick.name()));
+    assertThat(shards()).allMatch(shard -> members(shard).size() == 3);
     world.await(group.node("use").layout().throttle(100 * BYTES_PER_SECOND));
     play(ofSeconds(8));
+    assertThat(withFewerCopiesThan(3)).isZero();
+    assertThat(shortShare.getMax()).isLessThanOrEqualTo((double) held / shards().size());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATE", "DISK", "STALLS", "STARVED"})
+  void justAfterALongRepairASickHostStillLeavesEveryWriteInTenSeconds(Sickness sickness) {
+    group.hosts().get(10).kill();
+    play(ofSeconds(12));
+    world.await(group.node("use").layout().throttle(100 * BYTES_PER_SECOND));
+    play(ofSeconds(5));
+    assertThat(withFewerCopiesThan(3)).isZero();
+    world.await(group.node("use").layout().pause(true));
+    Machine<Node> sick = group.hosts().get(7);
+
+    sickness.afflict(sick);
+    play(ofSeconds(10));
+
     assertThat(shards()).noneMatch(shard -> members(shard).contains(sick.name()));
-    assertThat(shortShare.getMax()).isZero();
   }
 
   @Test

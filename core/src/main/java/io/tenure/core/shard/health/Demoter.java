@@ -28,17 +28,19 @@ final class Demoter {
   private final PeerTable peers;
   private final VerdictMachine verdicts;
   private final Scores scores;
+  private final VerdictBudget budget;
   private final ShardMap map;
   private final Coalesced reviews;
   private long restsUntilNanos;
 
   Demoter(
-      Ports ports, Controller controller, VerdictMachine verdicts, Scores scores, ShardMap map) {
+      Ports ports, Controller controller, VerdictMachine verdicts, Scores scores, VerdictBudget budget, ShardMap map) {
     this.ports = ports;
     this.controller = controller;
     peers = controller.peers();
     this.verdicts = verdicts;
     this.scores = scores;
+    this.budget = budget;
     this.map = map;
     reviews = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     restsUntilNanos = ports.scheduler().nowNanos();
@@ -74,9 +76,10 @@ final class Demoter {
     return scores.steps(host, steps(host)) - steps(host);
   }
 
-  /** Others must be able to take the work on. */
+  /** The trouble must be more than a spell, and others able to take the work on. */
   private boolean mayDemote(String host) {
     return verdicts.of(host) == null
+        && scores.nanos(host) >= budget.passingNanos()
         && !peers.areOverloaded()
         && (steps(host) > 0 || verdicts.demotions().size() < Math.max(1, peers.up().size() / 4));
   }

@@ -24,7 +24,7 @@ final class Scores {
 
   private static final long FORGOTTEN_NANOS = MILLISECONDS.toNanos(50);
 
-  private record Score(double nanos, long foundNanos, long lapsesNanos) {
+  private record Score(double nanos, long beganNanos, long foundNanos, long lapsesNanos) {
     double at(long now) {
       return nanos * Math.pow(0.5, (now - foundNanos) / HALF_LIFE_NANOS);
     }
@@ -44,16 +44,23 @@ final class Scores {
    */
   double note(String host, long lapseNanos) {
     long now = scheduler.nowNanos();
-    Score last = byHost.getOrDefault(host, new Score(0, now, now));
+    Score last = byHost.getOrDefault(host, new Score(0, now, now, now));
     long left = last.lapsesNanos - now;
     double nanos = last.at(now) + (left > 0 ? now - last.foundNanos : 0);
-    byHost.put(host, new Score(nanos, now, now + Math.max(left, lapseNanos)));
+    long began = left > 0 ? last.beganNanos : now;
+    byHost.put(host, new Score(nanos, began, now, now + Math.max(left, lapseNanos)));
     return nanos;
   }
 
   double nanos(String host) {
     Score score = byHost.get(host);
     return score == null ? 0 : score.at(scheduler.nowNanos());
+  }
+
+  /** From the first finding of the host's latest spell to the last. */
+  long spellNanos(String host) {
+    Score score = byHost.get(host);
+    return score == null ? 0 : score.foundNanos - score.beganNanos;
   }
 
   /** How far the host should be demoted. One on a border stays where it is. */
@@ -79,6 +86,6 @@ final class Scores {
   void inherit(Map<String, Integer> demotions) {
     long now = scheduler.nowNanos();
     byHost.clear();
-    demotions.forEach((host, steps) -> byHost.put(host, new Score(steps * STEP_NANOS, now, now)));
+    demotions.forEach((host, steps) -> byHost.put(host, new Score(steps * STEP_NANOS, now, now, now)));
   }
 }

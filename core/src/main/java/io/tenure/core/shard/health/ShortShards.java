@@ -24,6 +24,7 @@ final class ShortShards {
   private final Map<ShardId, ShardState> lacking = new HashMap<>();
   private long fewAtNanos;
   private long dearUntilNanos;
+  private long repairNanos;
 
   ShortShards(Scheduler scheduler, ShardMap map) {
     this.scheduler = scheduler;
@@ -47,6 +48,11 @@ final class ShortShards {
     return Math.max(0, dearUntilNanos - now);
   }
 
+  /** The longest repair that has ended since copies were last cheap; zero while they are. */
+  long repairNanos() {
+    return dearForNanos() == 0 ? 0 : repairNanos;
+  }
+
   /** Whether one of them would have a single complete copy without the host. */
   boolean isSecondCopy(String host) {
     return lacking.values().stream()
@@ -58,7 +64,8 @@ final class ShortShards {
   }
 
   private void note(List<ShardId> changed) {
-    dearForNanos();
+    repairNanos = repairNanos();
+    boolean lasted = haveLasted();
     if (!areMany()) {
       fewAtNanos = scheduler.nowNanos();
     }
@@ -69,6 +76,9 @@ final class ShortShards {
       } else {
         lacking.remove(shard);
       }
+    }
+    if (lasted && !areMany()) {
+      repairNanos = Math.max(repairNanos, scheduler.nowNanos() - fewAtNanos);
     }
   }
 }

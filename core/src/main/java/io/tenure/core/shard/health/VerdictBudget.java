@@ -27,11 +27,11 @@ final class VerdictBudget {
    */
   private static final double HOSTS_AT_FULL_PRICE = 400;
 
-  /** Most spells pass sooner than this, and than the copies that a verdict begins. */
+  /** Most spells pass sooner than this. */
   private static final double LASTING_NANOS = MILLISECONDS.toNanos(1_500);
 
   /** Half of the time in which a sick host must be set aside. */
-  private static final double LASTING_IN_OVERLOAD_NANOS = SECONDS.toNanos(5);
+  private static final double LONGEST_WAIT_NANOS = SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final ShortShards shortShards;
@@ -50,7 +50,7 @@ final class VerdictBudget {
     asOfNanos = scheduler.nowNanos();
   }
 
-  /** Whether a slow host may leave its shards at the first finding, before they are copied. */
+  /** Whether a slow host may leave its shards at the first finding. */
   boolean affordsHaste() {
     return debt() <= SAVED - 1 && shortShards.dearForNanos() == 0 && !peers.areOverloaded();
   }
@@ -69,14 +69,24 @@ final class VerdictBudget {
   }
 
   /**
-   * For how long a host must have been slow, if haste cannot be afforded.
+   * Whether a host has been slow for long enough, if haste cannot be afforded. A verdict leaves its
+   * shards a copy short, which is not worth it for a spell that ends before their repair would.
    *
-   * @param pressing whether it is too sick to wait for the debt to be paid
+   * @param spellNanos how much of the score is of its present spell
+   * @param pressing whether it is too sick to wait for that, or for the debt to be paid
    */
-  double scoreNeededNanos(boolean pressing) {
-    return Math.max(
-        peers.areOverloaded() ? LASTING_IN_OVERLOAD_NANOS : 0,
-        LASTING_NANOS * Math.pow(2, pressing ? 0 : Math.max(0, debt() - SAVED)));
+  boolean isEarnedBy(double scoreNanos, long spellNanos, boolean pressing) {
+    if (scoreNanos < (peers.areOverloaded() ? LONGEST_WAIT_NANOS : LASTING_NANOS)) {
+      return false;
+    }
+    return pressing
+        || (scoreNanos >= LASTING_NANOS * Math.pow(2, debt() - SAVED)
+            && (spellNanos >= passingNanos() || scoreNanos >= 2 * passingNanos()));
+  }
+
+  /** A spell that is shorter than the last repair is waited out. Zero while copies are cheap. */
+  double passingNanos() {
+    return Math.min((double) shortShards.repairNanos(), LONGEST_WAIT_NANOS);
   }
 
   /** For a verdict on a host that has been slow for long enough. */
