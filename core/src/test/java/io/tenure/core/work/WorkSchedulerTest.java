@@ -62,7 +62,7 @@ class WorkSchedulerTest {
     keepBusy(Work.REFILL);
     keepBusy(Work.URGENT);
     thread.every(SECOND, work::noteClaim);
-    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
+    thread.every(SECOND / 10, this::turnAClaimAway);
     thread.every(2 * MILLI, () -> work.tax(MILLI));
 
     assertThat(shareAfter(5, Work.URGENT)).isCloseTo(0.2, within(0.05));
@@ -189,6 +189,47 @@ class WorkSchedulerTest {
     thread.run(10 * SECOND, 30 * MILLI);
 
     assertThat(share(Work.REFILL) / 10).isGreaterThan(0.18);
+  }
+
+  @Test
+  void aRepairKeepsItsQuarterWhileCallsWaitForASlowFollowerAndAreRefusedForIt() {
+    thread.every(SECOND, work::noteClaim);
+    thread.every(SECOND / 10, () -> work.shed(Work.CLAIM));
+    work.watch(() -> 1_800);
+    keepBusy(Work.REFILL);
+
+    thread.run(10 * SECOND, MILLI);
+
+    assertThat(share(Work.REFILL) / 10).isGreaterThan(0.18);
+    assertThat(work.isShedding()).isFalse();
+  }
+
+  /** Each stall comes while the calls of the one before are still being started. */
+  @Test
+  void aRepairKeepsItsQuarterOnAHostWhoseQueuesComeOnlyOfStalls() {
+    thread.every(SECOND, work::noteClaim);
+    thread.every(
+        SECOND / 2,
+        () -> {
+          IntStream.range(0, 600).forEach(_ -> work.run(Work.CLAIM, 0, SECOND, () -> Async.DONE));
+          thread.now += 120 * MILLI;
+        });
+    keepBusy(Work.REFILL);
+
+    thread.run(20 * SECOND, 2 * MILLI);
+
+    assertThat(share(Work.REFILL) / 20).isGreaterThan(0.18 * 0.8);
+  }
+
+  @Test
+  void aRepairGivesWayWhileCallsWaitForThisHostsOwnDisk() {
+    thread.every(SECOND, work::noteClaim);
+    work.watchDisk(() -> SECOND);
+    keepBusy(Work.REFILL);
+
+    thread.run(5 * SECOND, 20 * MILLI);
+
+    assertThat(work.isHeldBack(Work.REFILL)).isTrue();
   }
 
   @Test
@@ -532,6 +573,12 @@ class WorkSchedulerTest {
             })
         .whenDone(
             _ -> {}, _ -> thread.after(Timings.RETRY_AFTER_MS * MILLI, () -> write(askedNanos)));
+  }
+
+  private void turnAClaimAway() {
+    work.watch(() -> 20_000);
+    assertThat(claim().succeeded()).isFalse();
+    work.watch(() -> 0);
   }
 
   private void keepBusy(Work kind) {

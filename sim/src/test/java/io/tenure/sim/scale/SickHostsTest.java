@@ -12,9 +12,9 @@ import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.wire.Verdict;
 import io.tenure.core.wire.Verdict.Kind;
-import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.shard.Overload;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimDisk;
 import io.tenure.sim.world.World;
@@ -358,7 +358,7 @@ class SickHostsTest {
       busiest.sendLate(Duration.ofMillis(away ? 0 : 20));
       for (Machine<Node> host : group.hosts()) {
         if (away && !host.equals(busiest)) {
-          var _ = host.get().work().shed(Work.CLAIM);
+          Overload.turnAClaimAway(host.get().work());
         }
       }
       long end = world.nowNanos() + Duration.ofMillis(100).toNanos();

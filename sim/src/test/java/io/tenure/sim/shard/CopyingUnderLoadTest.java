@@ -11,7 +11,6 @@ import io.tenure.core.wire.CopyPage;
 import io.tenure.core.wire.CopyRequest;
 import io.tenure.core.wire.ShardBatch;
 import io.tenure.core.wire.ShardEntry;
-import io.tenure.core.work.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +118,7 @@ class CopyingUnderLoadTest extends OnSpareHosts {
   private void pressUntilComplete(List<String> pressed, String target) {
     cluster.until(
         () -> {
-          pressed.forEach(name -> cluster.host(name).work.shed(Work.CLAIM));
+          pressed.forEach(name -> Overload.turnAClaimAway(cluster.host(name).work));
           return cluster.state(SHARD).getCompleteList().contains(target);
         });
   }

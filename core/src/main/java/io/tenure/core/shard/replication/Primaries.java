@@ -201,6 +201,11 @@ public final class Primaries {
     return budget.entries();
   }
 
+  /** How long a further change would wait behind others for this host's disk. */
+  public long diskWaitNanos() {
+    return outbox.syncs.waitNanos();
+  }
+
   Reports reports() {
     return reports;
   }

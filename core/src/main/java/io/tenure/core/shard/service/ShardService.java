@@ -101,6 +101,7 @@ public final class ShardService implements Shards {
     rosterChangedNanos = ports.scheduler().nowNanos() - FAILOVER_NANOS;
     views.onHostsChange(() -> rosterChangedNanos = ports.scheduler().nowNanos());
     work.watch(primaries::uncommitted);
+    work.watchDisk(primaries::diskWaitNanos);
     var steps = new CopySteps(ports.self(), work, views);
     copier = new Copier(ports, messenger, views, replicas, placementCheck, steps, this::copied);
     new Backup(
