@@ -14,9 +14,11 @@ import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.scale.SickHostsTest.Sickness;
+import io.tenure.sim.shard.Overload;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -44,6 +46,7 @@ class StrainedClusterTest {
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private final Random dice = new Random(SEED);
   private final DoubleSummaryStatistics shortShare = new DoubleSummaryStatistics();
+  private final List<Machine<Node>> overloaded = new ArrayList<>();
   private SimClient game;
   private long mostAtOneCopy;
 
@@ -83,11 +86,11 @@ class StrainedClusterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void duringAnImportOrOnFullThreadsTheyMoveNothing(boolean imports) {
+  void duringAnImportOrAnOverloadStallsAndSlowSpellsMoveNothing(boolean imports) {
     if (imports) {
       keepImporting();
     } else {
-      group.hosts().forEach(host -> host.spaceWork(ofMillis(1)));
+      overloaded.addAll(group.hosts());
       play(ofSeconds(2));
     }
 
@@ -102,8 +105,7 @@ class StrainedClusterTest {
 
   @ParameterizedTest
   @EnumSource(names = {"LATE", "DISK", "STALLS", "STARVED"})
-  void duringAnImportASickHostLeavesEveryWriteInTenSecondsAndItsShardsAreMended(
-      Sickness sickness) {
+  void duringAnImportASickHostLeavesEveryWriteInTenSecondsAndItsShardsAreMended(Sickness sickness) {
     keepImporting();
     Machine<Node> sick = group.hosts().get(7);
     long held = shards().stream().filter(shard -> members(shard).contains(sick.name())).count();
@@ -172,21 +174,45 @@ class StrainedClusterTest {
   }
 
   @Test
-  void aHostWhoseThreadAloneIsFullLeadsFewerShardsUntilItKeepsUp() {
+  void aHostThatAloneTurnsClaimsAwayLeadsFewerShardsUntilItKeepsUp() {
     Machine<Node> full = group.hosts().get(7);
     long before = led(full);
 
-    full.spaceWork(ofMillis(1));
+    overloaded.add(full);
     play(ofSeconds(10));
 
     assertThat(led(full)).isLessThan(before);
     assertThat(world.probe("shard_host_set_aside")).isZero();
     assertThat(shortShare.getMax()).isZero();
 
-    full.spaceWork(Duration.ZERO);
+    overloaded.clear();
     play(ofSeconds(8));
     world.runFor(ofSeconds(150));
     assertThat(led(full)).isGreaterThan(before * 3 / 4);
+  }
+
+  @Test
+  void aHostThatTurnsClaimsAwayIsDemotedThoughEveryThreadIsBusy() {
+    group.hosts().forEach(host -> host.spaceWork(ofMillis(1)));
+    Machine<Node> full = group.hosts().get(7);
+    long before = led(full);
+
+    overloaded.add(full);
+    play(ofSeconds(10));
+
+    assertThat(led(full)).isLessThan(before);
+    assertThat(group.node("use").shards().health().leadShares()).containsOnlyKeys(full.name());
+  }
+
+  @Test
+  void neitherOneRefusalNorAnImportAtOneHostDemotesIt() {
+    Overload.turnAClaimAway(group.hosts().get(7).get().work());
+    for (int second = 0; second < 8; second++) {
+      var _ = group.hosts().get(8).get().work().run(Work.BULK, () -> Async.DONE);
+      play(ofSeconds(1));
+    }
+
+    assertThat(world.probe("shard_host_demoted")).isZero();
   }
 
   /** Those that turn slow first cannot be told from sick ones. */
@@ -238,6 +264,7 @@ class StrainedClusterTest {
       game.mint("inventory").then(game::delete);
       world.runFor(ofMillis(4));
       if (call % 25 == 0) {
+        overloaded.forEach(host -> Overload.turnAClaimAway(host.get().work()));
         shortShare.accept((double) withFewerCopiesThan(3) / shards().size());
         mostAtOneCopy = Math.max(mostAtOneCopy, withFewerCopiesThan(2));
       }

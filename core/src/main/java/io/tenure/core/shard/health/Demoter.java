@@ -34,7 +34,12 @@ final class Demoter {
   private long restsUntilNanos;
 
   Demoter(
-      Ports ports, Controller controller, VerdictMachine verdicts, Scores scores, VerdictBudget budget, ShardMap map) {
+      Ports ports,
+      Controller controller,
+      VerdictMachine verdicts,
+      Scores scores,
+      VerdictBudget budget,
+      ShardMap map) {
     this.ports = ports;
     this.controller = controller;
     peers = controller.peers();
@@ -91,7 +96,7 @@ final class Demoter {
         ports.scheduler().nowNanos()
             + REST_NANOS * Math.abs(change) * map.states().size() / Scores.STEPS / hosts / hosts;
     if (change > 0) {
-      LOG.info("Moving primaries off {}: it is often slow, or its thread is full", host);
+      LOG.info("Moving primaries off {}: it is often slow, or turns claims away", host);
       ports.probe().count("shard_host_demoted");
     }
     verdicts.demote(host, steps(host) + change);

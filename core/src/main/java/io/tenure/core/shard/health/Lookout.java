@@ -8,12 +8,12 @@ import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
+import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -33,27 +33,16 @@ public final class Lookout {
   private static final int TICKS_BETWEEN_REPEATS = 3;
   private static final int FEWEST_COMPARED = 4;
 
-  /** The share of the time for which the thread is full is of about so long. */
-  private static final double FULLNESS_NANOS = SECONDS.toNanos(3);
-
-  /** A thread that is full so often would be late itself, if it took on another host's shards. */
-  private static final double BUSY_SHARE = 0.1;
-
-  /** And one that is full so often had better lead fewer. */
-  private static final double FULL_SHARE = 0.5;
-
   private final Ports ports;
   private final Views views;
   private final LongSupplier ownGraceNanos;
-  private final BooleanSupplier overloaded;
+  private final WorkScheduler work;
   private final Consumer<PeerComplaint> complain;
   private final List<PeerTimer> timers = new ArrayList<>();
   private final SlowPeers slowPeers;
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
 
   private final OwnDisk ownDisk;
-  private double fullShare;
-  private long tickedNanos;
   private long nextOwnWordNanos;
   private long ticks;
   private long tickDueNanos;
@@ -63,15 +52,14 @@ public final class Lookout {
       Ports ports,
       Views views,
       LongSupplier ownGraceNanos,
-      BooleanSupplier overloaded,
+      WorkScheduler work,
       Consumer<PeerComplaint> complain) {
     this.ports = ports;
     this.views = views;
     this.ownGraceNanos = ownGraceNanos;
-    this.overloaded = overloaded;
+    this.work = work;
     this.complain = complain;
-    tickedNanos = ports.scheduler().nowNanos();
-    nextOwnWordNanos = tickedNanos;
+    nextOwnWordNanos = ports.scheduler().nowNanos();
     ownDisk = new OwnDisk(ports.scheduler());
     slowPeers = new SlowPeers(ports, ownGraceNanos, timers, ownDisk);
   }
@@ -141,20 +129,18 @@ public final class Lookout {
     }
   }
 
+  /**
+   * Only refusals show it, since a loop with time to spare fills that with smaller batches. A host
+   * that imports or backs up can take on no more either, but need give nothing up.
+   */
   private void tellOfOverload() {
     long now = ports.scheduler().nowNanos();
-    fullShare *= Math.exp((tickedNanos - now) / FULLNESS_NANOS);
-    if (ports.scheduler().spacingNanos() > 0) {
-      // Ticks rest while no batch is under way, and this one says little of a long rest.
-      fullShare += Math.min(now - tickedNanos, Lateness.QUIET_NANOS) / FULLNESS_NANOS;
-    }
-    tickedNanos = now;
-    if (now - nextOwnWordNanos >= 0 && (fullShare > BUSY_SHARE || overloaded.getAsBoolean())) {
+    if (now - nextOwnWordNanos >= 0 && (work.isOverloaded() || work.isDoingBulkWork())) {
       nextOwnWordNanos = now + OWN_WORD_NANOS;
       complain.accept(
           PeerComplaint.newBuilder()
               .setOverloaded(true)
-              .setFull(fullShare > FULL_SHARE && views.current().clusterRuns(Release.V0_5))
+              .setFull(work.isOverloaded() && views.current().clusterRuns(Release.V0_5))
               .build());
     }
   }

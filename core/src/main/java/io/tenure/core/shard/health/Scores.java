@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * On the leader, one number for each host: for how long it has lately been slow, stalling or full.
- * It sets the host's share of primaries, and with the {@link VerdictBudget} whether it is set
- * aside. See journal/one-score.md.
+ * On the leader, one number for each host: for how long it has lately been slow, stalling or
+ * overloaded. It sets the host's share of primaries, and with the {@link VerdictBudget} whether it
+ * is set aside. See journal/one-score.md.
  */
 final class Scores {
   /** A host that is demoted by so many steps leads nothing. */
@@ -86,6 +86,7 @@ final class Scores {
   void inherit(Map<String, Integer> demotions) {
     long now = scheduler.nowNanos();
     byHost.clear();
-    demotions.forEach((host, steps) -> byHost.put(host, new Score(steps * STEP_NANOS, now, now, now)));
+    demotions.forEach(
+        (host, steps) -> byHost.put(host, new Score(steps * STEP_NANOS, now, now, now)));
   }
 }

@@ -132,11 +132,7 @@ public final class ShardControl {
             seen,
             store,
             new Lookout(
-                loop,
-                seen,
-                ownGraceNanos,
-                work::isOverloaded,
-                said -> back.tell(() -> complainant.send(said))),
+                loop, seen, ownGraceNanos, work, said -> back.tell(() -> complainant.send(said))),
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
