@@ -32,10 +32,10 @@ final class Arrears {
   record Lot(long work, long sinceNanos, long cleared, long clearedAtNanos, boolean alone) {}
 
   private final Scheduler scheduler;
+  private final Clearings clearings = new Clearings();
   private long owed;
   private long cleared;
   private long clearedAtNanos;
-  private double nanosPerWork;
 
   /** The best pace since {@link #periodNanos}, and in the period before. */
   private double best = Double.MAX_VALUE;
@@ -90,11 +90,12 @@ final class Arrears {
       return;
     }
     long now = scheduler.nowNanos();
+    // Less than a trifle takes as long as a trifle does: its time is all latency.
+    clearings.add(Math.max(TRIFLE, lot.work()), now - clearedAtNanos);
     cleared += lot.work();
     clearedAtNanos = now;
     sampleWork = cleared - lot.cleared();
-    // Less than a trifle takes as long as a trifle does: its time is all latency.
-    nanosPerWork = (double) (now - lot.clearedAtNanos()) / Math.max(TRIFLE, sampleWork);
+    double nanosPerWork = (double) (now - lot.clearedAtNanos()) / Math.max(TRIFLE, sampleWork);
     if (now - periodNanos >= MEMORY_NANOS) {
       bestBefore = best;
       best = Double.MAX_VALUE;
@@ -128,9 +129,12 @@ final class Arrears {
       return 0;
     }
     // A host that only stands still now and then has quick answers too. Refusing spares it nothing.
-    double pace = queued <= ONE_SYNC ? Math.min(best, bestBefore) : nanosPerWork;
+    long nanos =
+        queued <= ONE_SYNC
+            ? (long) (queued * Math.min(best, bestBefore))
+            : clearings.nanosFor(queued);
     // With no queue at all, a change may wait for one batch to land and then for its own.
-    return Math.max(0, (long) (queued * pace) - 2 * latencyNanos);
+    return Math.max(0, nanos - 2 * latencyNanos);
   }
 
   private boolean staysLate(long now) {

@@ -33,13 +33,51 @@ class ArrearsTest {
     assertThat(arrears.waitNanos()).isGreaterThan(Timings.CLAIM_PATIENCE_NANOS);
   }
 
+  @Test
+  void theFirstAnswerAfterAStallDoesNotMultiplyThatStall() {
+    syncSlowly(LARGE);
+    for (int i = 0; i < 50; i++) {
+      sync(100 << 10, 5);
+    }
+    arrears.owe(SMALL);
+    Arrears.Lot stalled = arrears.begin(SMALL);
+    for (int i = 0; i < 1_000; i++) {
+      arrears.owe(SMALL);
+    }
+    clock.nanos += MILLISECONDS.toNanos(100);
+    arrears.clear(stalled);
+
+    assertThat(arrears.slow()).isTrue();
+    assertThat(arrears.waitNanos()).isLessThan(Timings.CLAIM_PATIENCE_NANOS);
+  }
+
+  @Test
+  void aBurstAtASlowDiskIsForeseenBeforeItsNextAnswer() {
+    for (int i = 0; i < 100; i++) {
+      sync(LARGE, 2);
+    }
+    for (int i = 0; i < 10; i++) {
+      sync(LARGE, 150);
+    }
+    for (int i = 0; i < 10; i++) {
+      arrears.owe(LARGE);
+    }
+
+    assertThat(arrears.waitNanos())
+        .isBetween(MILLISECONDS.toNanos(1_400), MILLISECONDS.toNanos(1_600));
+  }
+
   private void syncSlowly(long work) {
     for (int i = 0; i < 3; i++) {
-      arrears.owe(work);
-      Arrears.Lot lot = arrears.begin(work);
-      clock.nanos += MILLISECONDS.toNanos(150);
-      arrears.clear(lot);
+      sync(work, 150);
     }
+  }
+
+  private void sync(long work, int millis) {
+    arrears.owe(work);
+    Arrears.Lot lot = arrears.begin(work);
+    clock.nanos += MILLISECONDS.toNanos(millis);
+    arrears.clear(lot);
   }
 
   private static final class Clock implements Scheduler {
