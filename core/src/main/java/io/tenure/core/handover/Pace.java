@@ -31,6 +31,10 @@ public final class Pace {
   private Work kind;
   private double width = AT_FIRST;
   private long open;
+
+  /** Of the steps since none was open. The next is likely to be as heavy. */
+  private long heaviest;
+
   private long stepBytes;
   private long advances;
   private boolean starting;
@@ -81,6 +85,7 @@ public final class Pace {
     // A step that waits for nobody shows nothing about the queues.
     if (!outcome.isDone()) {
       long weight = Math.max(1, stepBytes / STEP_BYTES);
+      heaviest = open == 0 ? weight : Math.max(heaviest, weight);
       open += weight;
       outcome.always(() -> leave(weight, scheduler.nowNanos() - beganNanos));
     }
@@ -97,7 +102,7 @@ public final class Pace {
 
   /** One at a time, since a step's weight is known only once it has started. */
   private void startNext() {
-    if (!starting && open + 1 <= width && !waiting.isEmpty()) {
+    if (!starting && (open == 0 || open + heaviest <= width) && !waiting.isEmpty()) {
       starting = true;
       waiting.remove().run();
     }

@@ -47,6 +47,11 @@ final class Background {
   /** A class that has only the gaps rests at most so many times as long as it has worked. */
   private static final double MOST_REST = 25;
 
+  /**
+   * Work that has to end takes up to so much even if clients feel it (journal/handover-race.md).
+   */
+  private static final double MOST_FELT = 1.0 / 8;
+
   /** A host stays gentle for so long after the last sign of clients. */
   private static final long AFTER_CLAIMS_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -90,6 +95,10 @@ final class Background {
   private long clientsAfarNanos;
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
+
+  /** How late the present slices began. Work that has to end makes up for it. */
+  private long stalledNanos;
+
   private long stepBeganNanos;
   private long stepBytes;
   private boolean stepping;
@@ -98,7 +107,7 @@ final class Background {
     this.scheduler = scheduler;
     this.lag = lag;
     this.clients = clients;
-    headroom = new Headroom(scheduler, this::isBehind);
+    headroom = new Headroom(scheduler);
     restedAtNanos = scheduler.nowNanos();
     lastClaimNanos = restedAtNanos - AFTER_CLAIMS_NANOS;
     clientsAfarNanos = lastClaimNanos;
@@ -157,14 +166,9 @@ final class Background {
         switch (kind.manner) {
           case CALL, PRESSING -> headroom.spare();
           case GENTLE -> headroom.unfelt();
-          case DUE -> Math.max(headroom.unfelt(), headroom.overdue());
+          case DUE -> Math.max(headroom.unfelt(), Math.min(headroom.spare(), MOST_FELT));
         };
     return Math.clamp(room, kind.floor, kind.share);
-  }
-
-  private boolean isBehind() {
-    return lanes.values().stream()
-        .anyMatch(lane -> lane.kind.manner == Work.Manner.DUE && !lane.jobs.isEmpty());
   }
 
   /** Whether the class has work, and clients leave it little more than its floor. */
@@ -179,7 +183,8 @@ final class Background {
     Lane lane = laneOf(kind);
     boolean gentle = isGentle(kind);
     headroom.noteWork(gentle ? nanos : 0, clients.isStrained(now));
-    long notBefore = now + (gentle ? headroom.pauseLeftNanos() : 0) - CREDIT_NANOS - lag.nanos();
+    long lateNanos = Math.max(lag.nanos(), kind.manner == Work.Manner.DUE ? stalledNanos : 0);
+    long notBefore = now + (gentle ? headroom.pauseLeftNanos() : 0) - CREDIT_NANOS - lateNanos;
     lane.owedAtNanos = later(lane.owedAtNanos, notBefore, now, nanos / share(kind));
     rest(kind, nanos, now);
   }
@@ -215,10 +220,12 @@ final class Background {
   private void slice() {
     timer = null;
     stepping = true;
+    stalledNanos = Math.min(scheduler.nowNanos() - timerDueNanos, Lag.MOST_NANOS);
     for (Lane lane = due(); lane != null; lane = due()) {
       runSlice(lane);
     }
     stepping = false;
+    stalledNanos = 0;
     setTimer();
   }
 

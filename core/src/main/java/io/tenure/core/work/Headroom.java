@@ -3,7 +3,6 @@ package io.tenure.core.work;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.core.port.Scheduler;
-import java.util.function.BooleanSupplier;
 
 /**
  * The shares of the thread that background work may have beside clients, found by trial. Each rises
@@ -12,9 +11,6 @@ import java.util.function.BooleanSupplier;
  * <p>The <b>spare</b> share is what gets no call refused. The <b>unfelt</b> one does not even
  * lengthen the claims' waits. Those vary too much for any target, so all hosts pause gentle work at
  * the same moments of the wall clock, and each compares its waits with those of the pause.
- *
- * <p>On a noisy machine that test fails whatever the work does. So work that has to end also gets
- * the <b>overdue</b> share, which grows for as long as it is behind, up to what is spare.
  */
 final class Headroom {
   /** Work always advances. */
@@ -35,11 +31,6 @@ final class Headroom {
   private static final double SPARE_RISE = 1.25;
   private static final double STRAINED_FALL = 0.5;
 
-  /** It passes the least share after ten seconds, and is a quarter after 33. */
-  private static final double FIRST_OVERDUE = LEAST / 4;
-
-  private static final double DOUBLING_NANOS = MILLISECONDS.toNanos(5_000);
-
   private static final long CYCLE_MS = 4_000;
   private static final long PAUSE_MS = 400;
 
@@ -58,8 +49,6 @@ final class Headroom {
   private static final int FEWEST_WAITS = 50;
 
   private final Scheduler scheduler;
-  private final BooleanSupplier behind;
-  private double overdue = FIRST_OVERDUE;
   private double spare = MOST_SPARE;
   private double unfelt = LEAST;
   private double markNanos;
@@ -71,12 +60,8 @@ final class Headroom {
   private boolean strained;
   private boolean feltAfar;
 
-  /**
-   * @param behind whether work that has to end is waiting for the thread
-   */
-  Headroom(Scheduler scheduler, BooleanSupplier behind) {
+  Headroom(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.behind = behind;
     windowBeganNanos = scheduler.nowNanos();
   }
 
@@ -86,10 +71,6 @@ final class Headroom {
 
   double unfelt() {
     return unfelt;
-  }
-
-  double overdue() {
-    return Math.min(overdue, spare);
   }
 
   /** The least share needs no pause. */
@@ -136,14 +117,10 @@ final class Headroom {
     if (lastedNanos < WINDOW_NANOS) {
       return;
     }
-    boolean forgotten = lastedNanos > FORGOTTEN_NANOS;
-    if (forgotten) {
+    if (lastedNanos > FORGOTTEN_NANOS) {
       spare = MOST_SPARE;
       unfelt = LEAST;
     }
-    double doublings =
-        lastedNanos / DOUBLING_NANOS * (!forgotten && behind.getAsBoolean() ? 1 : -1);
-    overdue = Math.clamp(overdue * StrictMath.pow(2, doublings), FIRST_OVERDUE, MOST_SPARE);
     spare = Math.clamp(spare * (strained ? STRAINED_FALL : SPARE_RISE), LEAST, MOST_SPARE);
     if (pauseLeftNanos() == 0) {
       double used = (double) gentleNanos / lastedNanos;

@@ -13,7 +13,7 @@ public final class Lag {
   private static final double WEIGHT = 1.0 / 8;
 
   /** A longer wait is a pause, and says nothing of the next one. */
-  private static final long MOST_NANOS = Duration.ofMillis(64).toNanos();
+  static final long MOST_NANOS = Duration.ofMillis(64).toNanos();
 
   /** With nothing waiting there are no readings, and the host is taken to be at ease again. */
   private static final double HALF_LIFE_NANOS = Duration.ofMillis(250).toNanos();

@@ -38,7 +38,7 @@ public enum Work {
     PRESSING,
     /** Only as much of its share as is {@linkplain Headroom unfelt}. */
     GENTLE,
-    /** Gentle at first. It has to end, so while it is behind it gets more of what is spare. */
+    /** Gentle, but it has to end. So it also gets what is spare, up to an eighth. */
     DUE
   }
 

@@ -103,14 +103,27 @@ class WorkSchedulerTest {
 
   @Test
   void gentleWorkTakesAnIdleThreadOnlyWhileNobodyClaimsAtEitherEnd() {
+    keepBusy(Work.TIDY);
+    assertThat(shareAfter(0, Work.TIDY)).isGreaterThan(0.3);
+    work.noteClaim();
+    assertThat(shareAfter(0, Work.TIDY)).isBetween(0.006, 0.015);
+    assertThat(shareAfter(5, Work.TIDY)).isGreaterThan(0.3);
+
+    thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
+    assertThat(shareAfter(5, Work.TIDY)).isBetween(0.006, 0.015);
+  }
+
+  @Test
+  void aHandoverThatClientsFeelAtEitherEndHasItsEighthAtOnceAndNeverMore() {
     keepBusy(Work.HANDOVER);
     assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
     work.noteClaim();
-    assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.006, 0.015);
-    assertThat(shareAfter(5, Work.HANDOVER)).isGreaterThan(0.3);
+    assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.08, 0.125);
 
     thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
-    assertThat(shareAfter(5, Work.HANDOVER)).isBetween(0.006, 0.015);
+    for (int second = 0; second < 60; second++) {
+      assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.06, 0.125);
+    }
   }
 
   @Test
@@ -152,9 +165,6 @@ class WorkSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "retirement-is-felt: a handover's share doubles for as long as it is behind",
-      withExceptions = AssertionError.class)
   void aHandoverThatIsFeltKeepsTheWaitsWithinAFifthAndStillAdvances() {
     List<Long> waits = claimsWaitLongerBy(2);
     thread.run(10 * SECOND, 20 * MICRO);
@@ -233,14 +243,14 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void aShareThatTidyingLeftUnusedIsNotHandedToAHandoverAtOnce() {
+  void aShareThatTidyingLeftUnusedIsNotHandedToADrainAtOnce() {
     claimsWaitLongerBy(0);
     keepBusy(Work.TIDY);
     assertThat(shareAfter(30, Work.TIDY)).isBetween(0.015, 0.03);
 
-    keepBusy(Work.HANDOVER);
+    keepBusy(Work.REPAIR);
 
-    assertThat(shareAfter(0, Work.HANDOVER)).isLessThan(0.07);
+    assertThat(shareAfter(0, Work.REPAIR)).isLessThan(0.07);
   }
 
   @Test
@@ -267,7 +277,7 @@ class WorkSchedulerTest {
     var turns = new ArrayList<Long>();
     work.noteClaim();
     for (int i = 0; i < 5_000; i++) {
-      work.run(Work.HANDOVER, () -> Async.of(turns.add(thread.now)));
+      work.run(Work.TIDY, () -> Async.of(turns.add(thread.now)));
     }
     thread.run(SECOND, 10 * MICRO);
     assertThat(turns.stream().distinct().count()).isBetween(20L, 35L);
