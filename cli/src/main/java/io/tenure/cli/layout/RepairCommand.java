@@ -30,7 +30,9 @@ public final class RepairCommand implements Subcommand {
     order(host, out, "resume", Map.of());
   }
 
-  @Command(description = "Sets how much each host may copy in a second. The default is 32MiB.")
+  @Command(
+      description =
+          "Sets how much each host may copy in a second. The default is 32MiB, or 64MiB in cells.")
   void throttle(
       @Parameters(paramLabel = "SIZE", description = "Such as 8MiB.") Size rate,
       @Mixin HostOption host,

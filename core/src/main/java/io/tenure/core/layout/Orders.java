@@ -18,6 +18,9 @@ import java.util.function.Function;
 final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOrders> {
   private static final long DEFAULT_BYTES_PER_SECOND = 32 << 20;
 
+  /** In a cell, four hosts make all of a lost one's copies. It is about half of a gigabit link. */
+  private static final long DEFAULT_IN_CELLS = 64 << 20;
+
   private final Function<LayoutCommand, Async<LayoutOrders>> commit;
   private final List<Runnable> listeners = new ArrayList<>();
   private LayoutOrders state = LayoutOrders.getDefaultInstance();
@@ -48,7 +51,10 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
   }
 
   static long bytesPerSecond(LayoutOrders given) {
-    return given.getBytesPerSecond() == 0 ? DEFAULT_BYTES_PER_SECOND : given.getBytesPerSecond();
+    if (given.getBytesPerSecond() != 0) {
+      return given.getBytesPerSecond();
+    }
+    return given.getCells().getCellsCount() > 0 ? DEFAULT_IN_CELLS : DEFAULT_BYTES_PER_SECOND;
   }
 
   boolean paused() {

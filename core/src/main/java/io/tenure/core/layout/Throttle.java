@@ -1,7 +1,6 @@
 package io.tenure.core.layout;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
@@ -11,29 +10,20 @@ import io.tenure.core.wire.LayoutOrders;
 /**
  * Holds a host's incoming copies to the operator's rate. A <i>refill</i>, for a shard that lacks a
  * copy, waits only for other refills.
- *
- * <p>In a cell, four hosts make the copies that a hundred would otherwise share. So there the
- * default rate holds refills only for their first seconds, and leaves the rest to the work
- * scheduler. See journal/repair-in-cells.md.
  */
 final class Throttle {
   private static final long BURST_NANOS = MILLISECONDS.toNanos(500);
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
-  private static final long DEFAULT_HOLDS_NANOS = SECONDS.toNanos(10);
-  private static final long LULL_NANOS = SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private LayoutOrders orders = LayoutOrders.getDefaultInstance();
   private volatile long allPaidNanos;
   private volatile long refillsPaidNanos;
-  private long firstRefillNanos;
-  private long lastRefillNanos;
 
   Throttle(Scheduler scheduler) {
     this.scheduler = scheduler;
     allPaidNanos = scheduler.nowNanos();
     refillsPaidNanos = allPaidNanos;
-    lastRefillNanos = allPaidNanos - LULL_NANOS;
   }
 
   /** What is still owed is paid at the new rate. */
@@ -50,13 +40,6 @@ final class Throttle {
     long now = scheduler.nowNanos();
     long nanos = (long) (bytes * 1e9 / Orders.bytesPerSecond(orders));
     if (refill) {
-      firstRefillNanos = now - lastRefillNanos >= LULL_NANOS ? now : firstRefillNanos;
-      lastRefillNanos = now;
-      if (now - firstRefillNanos > DEFAULT_HOLDS_NANOS
-          && orders.getBytesPerSecond() == 0
-          && orders.getCells().getCellsCount() > 0) {
-        return Async.DONE;
-      }
       refillsPaidNanos = now + owedNanos(true, now) + nanos;
     }
     allPaidNanos = now + owedNanos(false, now) + nanos;

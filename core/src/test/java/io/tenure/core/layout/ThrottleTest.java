@@ -17,13 +17,13 @@ class ThrottleTest implements Scheduler {
 
   @ParameterizedTest
   @CsvSource({
-    "true, true, 0, 1000",
+    "true, true, 0, 64",
     "true, true, 32, 32",
-    "true, false, 0, 32",
+    "true, false, 0, 64",
     "false, true, 0, 32"
   })
-  void onlyTheDefaultRateLapsesAndOnlyForLongRefillsInCells(
-      boolean inCells, boolean refill, long orderedMib, int mibLater) {
+  void theRateThatIsShownHoldsHoweverLongCopyingLasts(
+      boolean inCells, boolean refill, long orderedMib, int mib) {
     LayoutOrders.Builder orders = LayoutOrders.newBuilder().setBytesPerSecond(orderedMib << 20);
     if (inCells) {
       orders.getCellsBuilder().addCellsBuilder();
@@ -31,11 +31,10 @@ class ThrottleTest implements Scheduler {
     var throttle = new Throttle(this);
     throttle.follow(orders.build());
 
-    assertThat(mibPerSecond(throttle, refill, 9)).isBetween(30, 32);
-    mibPerSecond(throttle, refill, 2);
-    assertThat(mibPerSecond(throttle, refill, 9)).isBetween(mibLater - 2, mibLater);
-    millis += 10_000;
-    assertThat(mibPerSecond(throttle, refill, 9)).isBetween(30, 32);
+    assertThat(Orders.bytesPerSecond(orders.build())).isEqualTo((long) mib << 20);
+    for (int period = 0; period < 4; period++) {
+      assertThat(mibPerSecond(throttle, refill, 9)).isBetween(mib - 2, mib);
+    }
   }
 
   private int mibPerSecond(Throttle throttle, boolean refill, int seconds) {
