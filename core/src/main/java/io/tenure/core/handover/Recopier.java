@@ -18,8 +18,10 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.KeeperList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -30,8 +32,11 @@ import java.util.Set;
 public final class Recopier {
   private static final long DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Few, as their states may be large and nobody waits for them. */
-  private static final int MOST_AT_ONCE = 4;
+  /** Each takes a round trip to the farthest standby, and an outage leaves thousands. */
+  private static final int MOST_AT_ONCE = 64;
+
+  /** No further one starts while states of so many bytes are on their way. */
+  private static final int MOST_BYTES = 1 << 20;
 
   /** The notes of so long are cleared in one commit for each shard. */
   private static final long CLEARING_NANOS = Duration.ofMillis(100).toNanos();
@@ -53,6 +58,9 @@ public final class Recopier {
   /** Each change that every standby has. */
   private final SequencedMap<Missed, Copied> copied = new LinkedHashMap<>();
 
+  private final Queue<Runnable> waiting = new ArrayDeque<>(0);
+  private long bytesUnderWay;
+
   public Recopier(
       Ports ports, ConfigView configView, ClusterRpc rpc, SeatRecords records, OwedWork owed) {
     this.ports = ports;
@@ -64,7 +72,7 @@ public final class Recopier {
             Debt.Stake.AWAITED,
             MOST_AT_ONCE,
             (_, head) -> mayBeMissed(head) ? DELAY_NANOS : Debt.NEVER,
-            (served, key) -> send(new Missed(served, key)));
+            (served, key) -> sendInTurn(new Missed(served, key)));
     nextClearing = new Coalesced(ports.scheduler(), CLEARING_NANOS, this::clearAll);
   }
 
@@ -93,6 +101,29 @@ public final class Recopier {
 
   private KeeperList currentList(Missed record) {
     return ConfigView.current(configView.chain(record.served().table(), record.key().subject()));
+  }
+
+  private Async<Done> sendInTurn(Missed record) {
+    int bytes = record.served().primary().bodyBytes(record.key().bytes());
+    var sent = new Async<Done>();
+    waiting.add(
+        () -> {
+          bytesUnderWay += bytes;
+          Async.attempt(() -> send(record)).forwardTo(sent);
+        });
+    sent.always(
+        () -> {
+          bytesUnderWay -= bytes;
+          startWaiting();
+        });
+    startWaiting();
+    return sent;
+  }
+
+  private void startWaiting() {
+    while (bytesUnderWay < MOST_BYTES && !waiting.isEmpty()) {
+      waiting.remove().run();
+    }
   }
 
   /** The turn ends once the copies are on their way, so that no owner waits for them. */
