@@ -87,6 +87,11 @@ final class Compaction {
     return bytes + bytes / HURRIED_RATIO;
   }
 
+  /** From now on it writes what is left before clients have added so much, if any pace can. */
+  void endWithin(long leftBytes, long clientsBytes) {
+    pace = Math.max(pace, Math.min((double) leftBytes / Math.max(1, clientsBytes), HURRIED_RATIO));
+  }
+
   /** From now on it outruns the clients, and waits for no idle moment. */
   void hurry() {
     hurried = true;

@@ -25,6 +25,19 @@ final class Compactor {
   /** Short of a hurry, a compaction writes at most this many bytes for each of the clients'. */
   private static final int MOST_PACE = 3;
 
+  /**
+   * With less garbage than half of the records, each byte that is freed has several moved. So up to
+   * there it may take so much for each byte that it leaves, if a bound's margin is there for
+   * bursts.
+   */
+  private static final int GARBAGE_PER_FREE_BYTE = 2;
+
+  /**
+   * What is kept free is a tenth more than the bound. Before a compaction takes the whole thread,
+   * it counts on half of that margin for what clients add.
+   */
+  private static final int MARGIN_PARTS = 22;
+
   private static final int SPARE_SECONDS = 30;
 
   /** As much as two other hosts' primaries may have appended and not yet committed. */
@@ -191,7 +204,9 @@ final class Compactor {
     long spareRoom = usable / SPARE_ROOM_PARTS;
     long generous = Math.min(2 * live, spareRoom);
     long unreserved = Math.min(usable, room - reserveBytes());
-    long allowed = Math.max(Math.max(slack, generous), Math.min(ample, unreserved / 2));
+    long thrifty = kept == 0 ? 0 : Math.min(live / 2, GARBAGE_PER_FREE_BYTE * unreserved);
+    long allowed =
+        Math.max(Math.max(slack, generous), Math.max(thrifty, Math.min(ample, unreserved / 2)));
     usefulSpareBytes = allowed + slack;
     if (parts.ports().disk().freeBytes() < reserveBytes() + kept) {
       segments.spares.drop();
@@ -232,8 +247,11 @@ final class Compactor {
     long left = Math.max(0, sweepBytes - running.writtenBytes());
     long borrowed = Math.clamp(condemnedBytes - nextBytes, 0, segments.futureHeadBytes());
     long held = hold(left - borrowed, kept);
-    // At its usual pace clients add as much as it has left to write, or more.
-    if (!hasRoom || room < kept + Math.max(held + borrowed, left) + 2 * left) {
+    // The next look comes a segment later, and clients get only half of what is left after that.
+    long forClients = room - kept - Math.max(held + borrowed, left) - segments.targetBytes();
+    running.endWithin(left, forClients / 2);
+    boolean inMargin = parts.ports().disk().freeBytes() < kept;
+    if (!hasRoom || inMargin || forClients + kept / MARGIN_PARTS < left / 4) {
       running.hurry();
     }
   }
