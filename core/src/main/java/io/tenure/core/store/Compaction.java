@@ -48,6 +48,7 @@ final class Compaction {
   private final Deque<LogReplica> replicas;
   private final List<Segment> condemned;
   private final Runnable done;
+  private final Work kind;
   private final long firstSegment;
   private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
   private double pace;
@@ -78,6 +79,7 @@ final class Compaction {
     this.condemned = condemned;
     this.pace = pace;
     this.done = done;
+    kind = condemned.stream().anyMatch(segment -> segment.doomed) ? Work.PURGE : Work.REPAIR;
     firstSegment = Segment.numberOf(log.end());
     appendedAtRest = log.appendedBytes();
   }
@@ -154,9 +156,11 @@ final class Compaction {
       parts
           .work()
           .run(
-              Work.REPAIR,
+              kind,
               () -> {
+                long before = ownBytes;
                 step();
+                parts.work().moved(ownBytes - before);
                 return Async.DONE;
               });
     }
@@ -164,12 +168,14 @@ final class Compaction {
 
   /**
    * Short steps fit in the gaps between requests. One grows only when the thread has no gaps, to
-   * half as long as the others have just held it.
+   * half as long as the others have just held it. A purge has the whole log to move, and short
+   * steps could not use its share.
    */
   private long stepBytes() {
     long othersNanos = owedAtRest > 0 ? scheduler.nowNanos() - restingSince : 0;
     long share = Math.min(owedBytes(), othersNanos / 2 / Budget.NANOS_PER_BYTE);
-    return hurried ? Budget.MOST_BYTES : Math.clamp(share, LEAST_STEP_BYTES, Budget.MOST_BYTES);
+    int least = kind == Work.PURGE ? parts.work().stepBytes(kind) : LEAST_STEP_BYTES;
+    return hurried ? Budget.MOST_BYTES : Math.clamp(share, least, Budget.MOST_BYTES);
   }
 
   /**

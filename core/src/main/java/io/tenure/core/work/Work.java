@@ -23,6 +23,8 @@ public enum Work {
   REPAIR(Manner.GENTLE, 0.04, 0.5),
   /** Moving records and directory entries between clusters. */
   HANDOVER(Manner.DUE, 0.5),
+  /** Rewriting the log for an erasure, which an operator awaits. */
+  PURGE(Manner.DUE, 0.5),
   /** Moving objects into or out of the group. */
   BULK(Manner.PRESSING, 0.04),
   /** Shipping an added cluster its share of the directory, for which nobody waits. */
