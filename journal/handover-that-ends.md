@@ -1,5 +1,7 @@
 # A handover that ends, and what changes cost beside 0.4.1
 
+[A constant eighth](handover-race.md) has replaced the doubling share.
+
 ## The problem
 
 On 448 hosts that shared noisy machines, no retirement ended while there was any load. 0.9 million objects were not through in 265 s, and all ended once the load stopped.

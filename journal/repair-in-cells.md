@@ -1,5 +1,7 @@
 # Repair in cells
 
+The default rate [no longer lapses](bugs/placement/default-throttle-lapses.md).
+
 ## The problem
 
 [Cells](cells.md) leave all of a lost host's copies to four hosts, where a hundred shared them. Each copied in 32 MiB a second at most. The rate of losses from failures that follow

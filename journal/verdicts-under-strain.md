@@ -1,5 +1,7 @@
 # Verdicts that outran repair
 
+[A later entry](signals-of-load.md) has replaced gradual leaving, and the rule on full threads.
+
 **Problem.** On [sixty overloaded machines](dense-runs.md) the judge set hosts aside 44 times before the run began, and 62 times in it. Each verdict left shards to copy, and copying had 4% of a thread.
 Repair never ended, and 6,675 of 24,576 shards fell to one complete copy.
 
