@@ -219,7 +219,9 @@ public final class LooseEnds {
           var tombstone =
               Head.newBuilder().setKind(Head.Kind.DELETED).setGeneration(remote.getForget());
           boolean pointer =
-              head.getKind() == Head.Kind.MOVED && head.getGeneration() <= remote.getForget();
+              head.getKind() == Head.Kind.MOVED
+                  && head.getGeneration() <= remote.getForget()
+                  && !head.hasSetAside();
           boolean lostPointer = head.getKind() == Head.Kind.NONE && record.afterLoss();
           return (pointer || lostPointer
                   ? record.change(tombstone, ByteString.EMPTY)

@@ -32,8 +32,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every seat what it has on a name, for when the trail of pointers is broken. */
@@ -97,6 +99,23 @@ public final class Survey {
       all.forEach(each -> bySeat.put(each.seat(), each));
       later.all.forEach(each -> bySeat.put(each.seat(), each));
       return new Sightings(List.copyOf(bySeat.values()));
+    }
+
+    /** Whether the object has neither come nor gone at any seat between the two surveys. */
+    boolean agreesWith(Sightings earlier) {
+      return places().equals(earlier.places());
+    }
+
+    private Set<List<?>> places() {
+      return all.stream()
+          .map(
+              each ->
+                  List.of(
+                      each.seat(),
+                      each.refusal() != null,
+                      each.head().getKind(),
+                      each.head().getGeneration()))
+          .collect(Collectors.toSet());
     }
 
     Lead lead() {

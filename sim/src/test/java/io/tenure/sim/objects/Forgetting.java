@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.directory.Directory;
 import io.tenure.core.record.Key;
@@ -7,6 +9,8 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.PrimaryHandle;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
+import io.tenure.core.wire.Head;
+import io.tenure.core.work.Permit;
 import io.tenure.protocol.Ids;
 import io.tenure.sim.world.SimNetwork;
 import java.util.List;
@@ -93,11 +97,38 @@ record Forgetting(Stage stage) {
     stage.abandon(heir, cluster);
   }
 
+  /** What `status` at that cluster says of it. */
+  List<String> notesOn(String name) {
+    return stage.await(stage.group.node(name).group().operator().status()).clusters().stream()
+        .filter(cluster -> cluster.name().equals(name))
+        .flatMap(cluster -> cluster.notes().stream())
+        .toList();
+  }
+
+  /** The bodies that the cluster has set aside in a table's first shard, as its seats' holder. */
+  List<String> statesAside(String cluster, int table) {
+    PrimaryHandle primary = primary(cluster, new ShardId(table, 0));
+    return primary.scan().next(1_000).stream()
+        .filter(key -> Key.parse(key).kind() == Key.Kind.HOME)
+        .filter(key -> headIn(primary.head(key)).hasSetAside())
+        .map(key -> primary.body(key, Permit.WITHIN_STEP).toStringUtf8())
+        .distinct()
+        .toList();
+  }
+
   PrimaryHandle primary(String cluster, ShardId shard) {
     return stage.group.hosts(cluster).stream()
         .flatMap(host -> Stream.ofNullable(host.get().loop().shards().primary(shard)))
         .findAny()
         .orElseThrow();
+  }
+
+  private static Head headIn(ByteString stored) {
+    try {
+      return Head.parseFrom(stored);
+    } catch (InvalidProtocolBufferException unreadable) {
+      throw new AssertionError(unreadable);
+    }
   }
 
   static int shardOf(String key) {

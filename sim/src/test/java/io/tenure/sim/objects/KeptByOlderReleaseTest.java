@@ -11,6 +11,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.client.Holding;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Epochs;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
@@ -25,19 +26,20 @@ import io.tenure.core.wire.ShardsDrained;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A protected object moves from a to b, and d inherits it from b. No standby gets either record,
  * and both go dark. Then a is rebuilt from a host that missed the move, and keeps the object.
- * Release 0.4.1 left that record a generation below d's, as these stories do.
+ * Release 0.4.1 left that record a generation below d's, as these stories do. Nothing then tells
+ * which of the two has the acknowledged change.
  */
 class KeptByOlderReleaseTest {
   private static final int SEAT_OF_A = 1;
@@ -51,13 +53,19 @@ class KeptByOlderReleaseTest {
     DELETION
   }
 
-  private final Stage stage = Stage.of("a", "b", "c", "d", "e");
-  private final Forgetting forgetting = new Forgetting(stage);
+  private Stage stage;
+  private Forgetting forgetting;
   private final String id = Forgetting.idIn(Forgetting.ESCROW, SHARD, "p");
   private int gainOfKept = 1;
 
-  @BeforeEach
-  void nameStandbys() {
+  private void begin(Release release) {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(release)),
+            List.of("a", "b", "c", "d", "e"));
+    forgetting = new Forgetting(stage);
     var both = List.of("c", "e");
     var standbys = Map.of("a", both, "b", both, "d", both);
     var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
@@ -66,8 +74,23 @@ class KeptByOlderReleaseTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void aChangeThatLostItsStandbyTooOutlivesTheArrival(Use use) throws Exception {
+  @EnumSource(names = {"UPDATE", "LETTER"})
+  void aChangeThatLostItsStandbyTooIsNotUndoneWithoutTheWord(Use use) throws Exception {
+    returnOnceTheChangeHasLostItsStandby(use);
+
+    assertHeldBackAndThenSetAside();
+  }
+
+  /** The claim that deletes it moves it, and so raises it to the arrival's generation. */
+  @Test
+  void aDeletionThatLostItsStandbyTooOutlivesTheArrival() throws Exception {
+    returnOnceTheChangeHasLostItsStandby(Use.DELETION);
+    stage.awaitHandover("c");
+
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("NOT_FOUND");
+  }
+
+  private void returnOnceTheChangeHasLostItsStandby(Use use) throws InvalidProtocolBufferException {
     SimNetwork.Fault dark = keepAtTheSender("a");
     make(use);
     stage.killClient("a");
@@ -87,13 +110,10 @@ class KeptByOlderReleaseTest {
     var _ = stage.group.node("c").objects().inspector().show("escrow", id, false, false);
     stage.run(10);
     uncopied.heal();
-    stage.awaitHandover("c");
-
-    assertKept(use);
   }
 
   @Test
-  void soDoesOneWhoseClusterIsRebuiltAgain() throws Exception {
+  void aChangeWhoseClusterIsRebuiltAgainIsNotUndoneWithoutTheWord() throws Exception {
     SimNetwork.Fault dark = keepAtTheSender("a");
     make(Use.UPDATE);
     SimNetwork.Fault unheard = stage.drop(PEEK, (_, _) -> true);
@@ -102,28 +122,32 @@ class KeptByOlderReleaseTest {
     dark.heal();
     stage.run(30);
     unheard.heal();
-    stage.awaitHandover("c");
 
-    assertKept(Use.UPDATE);
+    assertHeldBackAndThenSetAside();
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void evenInMidMove(boolean rebuiltAgain, boolean twoHeirs) throws Exception {
+  @CsvSource({"a, false", "a, true", "a e, false"})
+  void aChangeInMidMoveWhoseEndsAreRebuiltIsNotUndoneWithoutTheWord(
+      String rebuilt, boolean twoHeirs) throws Exception {
     // A second heir would put the arrival one more generation ahead.
     gainOfKept = twoHeirs ? 0 : 1;
-    assertKeptInMidMove(rebuiltAgain ? List.of("a") : List.of());
+    returnInMidMove(List.of(rebuilt.split(" ")));
+
+    assertHeldBackAndThenSetAside();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "kept-by-0.4.1: a rebuilt receiver cannot vouch that it never had the carried state",
-      withExceptions = AssertionError.class)
-  void orIfBothEndsOfThatMoveAreRebuilt() throws Exception {
-    assertKeptInMidMove(List.of("a", "e"));
+  void aChangeInMidMoveBetweenSoundClustersNeedsNoWord() throws Exception {
+    gainOfKept = 0;
+    returnInMidMove(List.of());
+    stage.awaitHandover("c");
+
+    assertThat(Stage.text(stage.hold("e", "escrow", id))).isEqualTo("shield");
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("OWNED");
   }
 
-  private void assertKeptInMidMove(List<String> rebuilt) throws InvalidProtocolBufferException {
+  private void returnInMidMove(List<String> rebuilt) throws InvalidProtocolBufferException {
     SimNetwork.Fault dark = keepAtTheSender("a");
     make(Use.UPDATE);
     SimNetwork.Fault undelivered =
@@ -147,11 +171,6 @@ class KeptByOlderReleaseTest {
     unheard.heal();
     stage.run(30);
     undelivered.heal();
-    stage.awaitHandover("c");
-
-    Holding held = stage.hold("e", "escrow", id);
-    assertThat(Stage.text(held)).isEqualTo("shield");
-    assertThat(stage.shown("c", "escrow", id)).isEqualTo("OWNED");
   }
 
   /** The object's first home is rebuilt while the arrival shows, and has yet to be judged. */
@@ -170,12 +189,13 @@ class KeptByOlderReleaseTest {
     stage.rebuild("a");
     stage.awaitHandover("c");
 
-    assertKept(Use.UPDATE);
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("shield");
   }
 
   /** Here the receiver's record is the object, though its holder too was retired first. */
   @Test
   void butASenderThatForgotTheMoveStillGivesWay() {
+    begin(Release.CURRENT);
     stage.put("a", "escrow", id, "sword");
     stage.run(5);
     stage.group.host("a/h3").powerOff();
@@ -189,6 +209,7 @@ class KeptByOlderReleaseTest {
    */
   @Test
   void andSoDoesAStateThatIsStillCarriedForOneThatForgotItsArrivalToo() {
+    begin(Release.CURRENT);
     stage.put("d", "escrow", id, "sword");
     stage.run(5);
     stage.drop(RECEIVED, (_, to) -> to.equals("d"));
@@ -227,11 +248,12 @@ class KeptByOlderReleaseTest {
     unheard.heal();
     stage.awaitHandover("c");
 
-    assertKept(Use.UPDATE);
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("shield");
   }
 
   /** Gives what keeps b and d dark. Their standby c has lost its copies by then. */
   private SimNetwork.Fault keepAtTheSender(String firstHome) throws InvalidProtocolBufferException {
+    begin(Release.V0_5);
     stage.put(firstHome, "escrow", id, "sword");
     Holding held = stage.hold("a", "escrow", id);
     stage.await(stage.client("a").release(held));
@@ -316,14 +338,24 @@ class KeptByOlderReleaseTest {
     stage.await(call);
   }
 
-  private void assertKept(Use use) {
-    switch (use) {
-      case UPDATE -> assertThat(stage.shown("c", "escrow", id)).isEqualTo("shield");
-      case DELETION -> assertThat(stage.shown("c", "escrow", id)).isEqualTo("NOT_FOUND");
-      case LETTER -> {
-        Holding held = stage.hold("c", "escrow", id);
-        assertThat(stage.await(stage.client("c").inbox(held)).getLettersList()).hasSize(1);
-      }
-    }
+  private void assertHeldBackAndThenSetAside() {
+    stage.run(30);
+    assertThat(List.of("c", "e"))
+        .map(each -> stage.shown(each, "escrow", id))
+        .isSubsetOf("UNAVAILABLE", "UNKNOWN");
+    assertThat(forgetting.notesOn("c"))
+        .anyMatch(note -> note.endsWith("--keep-older` at a host of c"));
+
+    PuttingBack.keepOlder(stage, "c");
+    stage.awaitHandover("c");
+
+    assertThat(stage.shown("c", "escrow", id)).isEqualTo("sword");
+    assertThat(stage.shown("e", "escrow", id)).isEqualTo("OWNED");
+    assertThat(
+            Stream.of("a", "c")
+                .flatMap(each -> forgetting.statesAside(each, Forgetting.ESCROW).stream()))
+        .singleElement()
+        .asString()
+        .contains("shield");
   }
 }

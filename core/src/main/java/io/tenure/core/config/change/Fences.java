@@ -42,22 +42,22 @@ public final class Fences {
    * Heirs before 0.5.1 took no notice of a silent seat that had ended before a rebuild, or joined
    * after it, whoever kept its records.
    */
-  public static boolean mayHaveBeenIgnored(
+  private static boolean mayHaveBeenIgnored(
       ConfigurationOrBuilder configuration, ListChain chain, KeeperList list) {
     Seat seat = Seats.byId(configuration, chain.getSubject());
     long supersededIn = Seats.byId(configuration, list.getMembers(0)).getRemovedVersion();
     return supersededIn != 0
         && configuration.getRebuildsList().stream()
-            .filter(Fences::hadOlderHeirs)
-            .filter(each -> each.getFencedFrom() == 0 || supersededIn < each.getFencedFrom())
+            .filter(each -> olderHeirsMayHaveRead(each, supersededIn))
             .anyMatch(
                 each ->
                     seat.getRemovedVersion() < each.getVersion()
                         || seat.getJoinedVersion() >= each.getVersion());
   }
 
-  /** Whether an heir of a release before 0.5.1 may have judged its records. */
-  public static boolean hadOlderHeirs(Rebuild rebuild) {
-    return rebuild.getFencedFrom() != rebuild.getVersion();
+  /** Whether an heir before 0.5.1 may have judged its records, beside a list superseded then. */
+  static boolean olderHeirsMayHaveRead(Rebuild rebuild, long supersededIn) {
+    long fencedFrom = rebuild.getFencedFrom();
+    return fencedFrom == 0 || (fencedFrom > rebuild.getVersion() && supersededIn < fencedFrom);
   }
 }

@@ -8,6 +8,7 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.ObjectClass;
 import io.tenure.core.wire.Rebuild;
+import io.tenure.core.wire.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,8 +96,12 @@ final class Rebuilding {
       Configuration.Builder next, ConfigChange.KeepOlder change, Surroundings world) {
     List<Rebuild.Builder> rebuilds = rebuildsOf(next, change.clusterId());
     List<Rebuild.Builder> inherited = inheritedBy(next, change.clusterId());
-    if (rebuilds.isEmpty() && inherited.isEmpty()) {
+    if (rebuilds.isEmpty() && inherited.isEmpty() && !awaitsWord(next, change.clusterId(), world)) {
       throw invalid("no rebuild of %s is on record, so it has no older copies", change.cluster());
+    }
+    Seat joined = Seats.of(next, change.clusterId());
+    if (joined != null) {
+      next.getSeatsBuilder(joined.getId() - 1).setKeepsOlderIn(next.getVersion());
     }
     Stream.concat(inherited.stream(), rebuilds.stream())
         .forEach(rebuild -> rebuild.setTrustedIn(next.getVersion()));
@@ -127,6 +132,13 @@ final class Rebuilding {
         : "%s, not of %s; repeat this once %s runs %s"
             .formatted(
                 summary, String.join(", ", left), String.join(", ", notUpgraded), Release.V0_5);
+  }
+
+  private static boolean awaitsWord(Configuration.Builder next, long cluster, Surroundings world) {
+    Configuration sofar = next.build();
+    return HeldBack.in(sofar, new Handovers(sofar, world)).stream()
+        .filter(each -> each.cause() == HeldBack.Cause.LOST_STANDBY)
+        .anyMatch(each -> each.holder().getClusterId() == cluster);
   }
 
   /** False if the table must stay closed. Once all of it was handed over, nothing is kept. */

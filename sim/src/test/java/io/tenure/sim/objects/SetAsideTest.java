@@ -1,0 +1,158 @@
+package io.tenure.sim.objects;
+
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Hold;
+import static io.tenure.sim.objects.Forgetting.ESCROW;
+import static io.tenure.sim.objects.Forgetting.INVENTORY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.core.config.change.ClassSpec;
+import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.config.change.Seats;
+import io.tenure.core.port.Release;
+import io.tenure.core.record.Key;
+import io.tenure.core.shard.Change;
+import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.Head;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimNetwork;
+import io.tenure.sim.world.World;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Cluster a wrongly keeps an old copy while the object is stranded in d. That takes an older
+ * release or a bug, so these stories plant it. Then d returns.
+ */
+class SetAsideTest {
+  private static final String ID = Forgetting.idIn(INVENTORY, 0, "p");
+
+  private Stage stage = Stage.of("a", "b", "c", "d");
+
+  /** Each creation raises the stranded record, so that many make it outrank the kept one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void theStrandedRecordGivesWayAndItsStateIsKept(int creations) {
+    giveWay(creations);
+
+    assertOneObject("inventory", ID);
+    assertThat(stage.world.probe("rebuild_record_gave_way")).isPositive();
+    assertThat(stage.world.probe("rebuild_record_set_aside")).isPositive();
+    assertThat(statesAside("b", INVENTORY)).containsExactly("new");
+  }
+
+  @Test
+  void aStateThatWasSetAsideOutlastsARebuildAndARetirement() {
+    giveWay(0);
+
+    stage.get("c", "inventory", ID);
+    stage.rebuild("b");
+    stage.awaitHandover("c");
+    stage.retire("c", "b", "c");
+    stage.awaitHandover("c");
+
+    assertThat(statesAside("c", INVENTORY)).containsExactly("new");
+  }
+
+  @Test
+  void aStateThatWasSetAsideGoesOnceItsObjectIsErased() {
+    giveWay(0);
+    stage.run(150);
+    assertThat(statesAside("b", INVENTORY)).containsExactly("new");
+
+    Hold hold = stage.holdPastTheLibrary("a", "inventory", ID);
+    var erasure = Request.newBuilder().setDelete(hold.toBuilder().setErase(true));
+    assertThat(stage.raw("a", erasure).hasFailure()).isFalse();
+    stage.run(70);
+
+    assertThat(statesAside("b", INVENTORY)).isEmpty();
+  }
+
+  @Test
+  void aProtectedRecordThatAnOlderHeirIgnoredGivesWayAfterTheUpgrade() {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_5)),
+            List.of("a", "b", "c", "d", "e"));
+    var standbys =
+        Map.of("a", List.of("b", "c"), "b", List.of("a", "c"), "c", List.of("a", "b"), "d", List.of("e", "c"), "e", List.of("b", "c"));
+    var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
+    stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
+    stage.awaitHandover("a");
+    String id = Forgetting.idIn(ESCROW, 0, "p");
+    stage.put("d", "escrow", id, "new");
+    stage.run(3);
+    SimNetwork.Fault dark = stage.darken("d", "e");
+    stage.group.change("b", new ConfigChange.Retire(List.of("d", "e"), true, "b"));
+    stage.run(30);
+    stage.rebuild("a");
+    keepAsAnOlderHeirDid(id);
+    upgrade("a", "b", "c");
+
+    dark.heal();
+    stage.awaitHandover("b");
+
+    assertThat(statesAside("b", ESCROW)).containsExactly("new");
+    assertOneObject("escrow", id);
+  }
+
+  private void giveWay(int creations) {
+    stage.put("a", "inventory", ID, "old");
+    Runnable forget = new Rewinding(stage, "a", INVENTORY).toNowButForMarks();
+    for (int each = 0; each < creations; each++) {
+      stage.await(stage.client("d").delete(stage.hold("d", "inventory", ID)));
+    }
+    stage.put("d", "inventory", ID, "new");
+    SimNetwork.Fault dark = stage.darken("d");
+    stage.retire("b", "d", "b");
+    stage.run(30);
+    forget.run();
+    stage.rebuild("a");
+    assertThat(stage.get("a", "inventory", ID)).isEqualTo("old");
+
+    dark.heal();
+    stage.awaitHandover("b");
+  }
+
+  private void keepAsAnOlderHeirDid(String id) {
+    long cluster = stage.group.node("a").controller().clusterId();
+    int seat = Seats.of(stage.group.configurations().latest(), cluster).getId();
+    Head kept = Head.newBuilder().setKind(Head.Kind.HELD).setGeneration(9).setVersion(1).build();
+    var record =
+        new Change.Save(
+            new Key(Key.Kind.HOME, seat, 0, id).bytes(),
+            kept.toByteString(),
+            ByteString.copyFromUtf8("old"));
+    stage.await(new Forgetting(stage).primary("a", new ShardId(ESCROW, 0)).commit(record));
+  }
+
+  private void upgrade(String... clusters) {
+    for (String cluster : clusters) {
+      for (var host : stage.group.hosts(cluster)) {
+        host.kill();
+        host.install(Release.CURRENT);
+        host.start();
+        stage.run(5);
+      }
+    }
+    stage.run(20);
+  }
+
+  private void assertOneObject(String className, String id) {
+    var held = stage.hold("a", className, id);
+    assertThat(Stage.text(held)).isEqualTo("old");
+    assertThat(List.of("b", "c")).map(each -> stage.shown(each, className, id)).containsOnly("OWNED");
+    stage.await(stage.client("a").release(held));
+    assertThat(stage.get("b", className, id)).isEqualTo("old");
+  }
+
+  private List<String> statesAside(String cluster, int table) {
+    return new Forgetting(stage).statesAside(cluster, table);
+  }
+}
