@@ -33,6 +33,7 @@ public final class Arrivals {
   private final ClusterRpc rpc;
   private final SeatRecords records;
   private final Hints hints;
+  private final Salvage salvage;
   private final Map<Name, Calls> expected = new HashMap<>();
 
   private record Name(int table, String id) {}
@@ -45,12 +46,18 @@ public final class Arrivals {
   }
 
   public Arrivals(
-      Probe probe, ConfigView configView, ClusterRpc rpc, SeatRecords records, Hints hints) {
+      Probe probe,
+      ConfigView configView,
+      ClusterRpc rpc,
+      SeatRecords records,
+      Hints hints,
+      Salvage salvage) {
     this.probe = probe;
     this.configView = configView;
     this.rpc = rpc;
     this.records = records;
     this.hints = hints;
+    this.salvage = salvage;
     rpc.serve(
         ClusterRequest.KindCase.COLLECT_FROM,
         (served, request) ->
@@ -98,13 +105,22 @@ public final class Arrivals {
                       Transfer transfer = Transfer.in(answer, carrier, seat);
                       return transfer == null
                           ? Async.DONE
-                          : records.enter(
-                              served,
-                              seat,
-                              id,
-                              Access.CURRENT,
-                              record -> installLate(record, transfer, fence));
+                          : collected(served, seat, id, transfer, fence);
                     }));
+  }
+
+  /** Where older copies were kept, only {@link Salvage} can tell that it has not gone on. */
+  private Async<Done> collected(
+      ServedShard served, int seat, String id, Transfer transfer, EraFence fence) {
+    Supplier<Async<Done>> install =
+        () ->
+            records.enter(
+                served, seat, id, Access.CURRENT, record -> installLate(record, transfer, fence));
+    ClusterRequest about = fence.request(served.table(), seat, id).build();
+    if (!salvage.mayKeep(served, about)) {
+      return install.get();
+    }
+    return install.get().recover(_ -> salvage.locate(served, about).then(_ -> install.get()));
   }
 
   /** Whether this cluster is the seat's present holder. */

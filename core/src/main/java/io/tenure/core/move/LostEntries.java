@@ -4,9 +4,12 @@ import io.tenure.core.directory.Directory;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Refusals;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds an object whose directory entry may have been lost. Were the name taken for a new one, the
@@ -24,20 +27,38 @@ public final class LostEntries implements Directory.Finder {
 
   @Override
   public Async<Integer> find(int table, String id, long lostInVersion) {
+    // An ended seat's names can be entered again, but not those that it has lost.
+    Set<Integer> needed =
+        configView.chains(table).stream()
+            .filter(chain -> wasThereBefore(chain.getSubject(), lostInVersion))
+            .filter(
+                chain ->
+                    !configView.losses().isInDirectory(chain, lostInVersion)
+                        || configView.losses().mayHaveTaken(table, chain.getSubject(), id))
+            .map(ListChain::getSubject)
+            .collect(Collectors.toSet());
+    if (needed.isEmpty()) {
+      return Async.of(0);
+    }
     return survey
-        .ask(table, id, Peek.getDefaultInstance())
+        .ask(table, id, Peek.getDefaultInstance(), seat -> wasThereBefore(seat, lostInVersion))
         .map(
-            sightings -> {
-              List<Survey.Sighting> earlier =
-                  sightings.all().stream()
-                      .filter(
-                          each -> configView.seat(each.seat()).getJoinedVersion() < lostInVersion)
-                      .toList();
-              return new Survey.Sightings(earlier)
-                  .latest()
-                  .map(Survey.Sighting::seat)
-                  .orElseGet(() -> whereItMayHaveBeen(table, id, earlier));
-            });
+            earlier ->
+                earlier
+                    .latest()
+                    .map(Survey.Sighting::seat)
+                    .orElseGet(
+                        () ->
+                            whereItMayHaveBeen(
+                                table,
+                                id,
+                                earlier.all().stream()
+                                    .filter(each -> needed.contains(each.seat()))
+                                    .toList())));
+  }
+
+  private boolean wasThereBefore(int seat, long version) {
+    return configView.seat(seat).getJoinedVersion() < version;
   }
 
   /** If a seat's record may have gone too, nothing can tell a new name from a lost one. */

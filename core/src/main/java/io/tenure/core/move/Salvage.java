@@ -63,6 +63,11 @@ public final class Salvage {
     return loss(served, request) != Loss.NOTHING;
   }
 
+  /** Whether a state that a sender still carries for the seat may stand for the object. */
+  boolean mayKeep(ServedShard served, ClusterRequest request) {
+    return loss(served, request) == Loss.LATEST_CHANGES;
+  }
+
   /** A pointer to follow, or no head once this seat has the object, or has marked it as lost. */
   Async<ClusterAnswer> locate(ServedShard served, ClusterRequest request) {
     long version = configView.version();

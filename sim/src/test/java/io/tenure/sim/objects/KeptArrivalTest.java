@@ -1,5 +1,7 @@
 package io.tenure.sim.objects;
 
+import io.tenure.client.Holding;
+import com.google.protobuf.ByteString;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +28,23 @@ class KeptArrivalTest {
     rebuildWhileTheyTravel();
 
     assertThat(ids).map(id -> stage.shown("b", "inventory", id)).doesNotContain("LOST");
+  }
+
+  @Test
+  void aCarriedStateTakesAPostWithNoClaim() {
+    rebuildWhileTheyTravel();
+    stage.run(Forgetting.OWNERS_STOP_SECONDS);
+
+    for (String id : ids) {
+      ByteString gift = ByteString.copyFromUtf8("gift");
+      stage.await(stage.client("c").post("inventory", id, "key", stage.world.wallMillis(), gift));
+    }
+
+    for (String id : ids) {
+      Holding held = stage.hold("c", "inventory", id);
+      assertThat(Stage.text(held)).isEqualTo("sword");
+      assertThat(stage.await(stage.client("c").inbox(held)).getLettersList()).hasSize(1);
+    }
   }
 
   @Test
