@@ -11,6 +11,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Messenger.Scope;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.DiskEvidence;
 import io.tenure.core.wire.HostQuery;
 import io.tenure.core.wire.HostReport;
 import io.tenure.protocol.wire.ErrorCode;
@@ -64,6 +65,9 @@ final class Census {
   private Supplier<Async<List<Integer>>> unsureTables = () -> Async.of(List.of());
   private String founder = "";
   private long pledgedNanos;
+
+  /** The era into which this host was fenced while it awaited an operator's word on its disk. */
+  private long awaitedWordUntilEra;
 
   Census(
       Ports ports,
@@ -136,6 +140,9 @@ final class Census {
       consensus.resumeWithout(query.getResumeWithoutList());
     }
     if (ours && query.getClusterId() == identity.clusterId() && query.getFence() > identity.era()) {
+      if (identity.evidence().compareTo(DiskEvidence.SAME_PLACE) < 0) {
+        awaitedWordUntilEra = query.getFence();
+      }
       return fence(query.getFence())
           .then(
               done -> {
@@ -214,6 +221,7 @@ final class Census {
     HostReport.Builder report =
         describe().addAllUnsureTables(unsure).addAllAwaitedVoters(consensus.awaitedVoters());
     report.setForgotBefore(identity.forgotBefore()).setCopied(identity.isCopy());
+    report.setAwaitedWord(awaitedWordUntilEra != 0 && awaitedWordUntilEra == identity.era());
     contacts.all().forEach(address -> report.addContacts(address.text()));
     return report.build();
   }

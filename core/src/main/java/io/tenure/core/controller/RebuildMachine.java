@@ -46,6 +46,7 @@ public final class RebuildMachine
             .setUnchanged(words.getUnchanged() || lost.isEmpty())
             .setSwitchedOff(words.getSwitchedOff() || lost.isEmpty())
             .addAllUnsureTables(unsure)
+            .setUnserved(survivors.stream().allMatch(HostReport::getAwaitedWord))
             .setKeepsVote(keepsVote));
   }
 

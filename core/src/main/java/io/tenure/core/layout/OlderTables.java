@@ -60,7 +60,8 @@ final class OlderTables {
             .sorted()
             .toList();
     Rebuild.Builder record = Rebuild.newBuilder().addAllOlderTables(doubted);
-    if (rebuild.getUnnoticed()) {
+    // Only disks that were served can have made up for another cluster's loss.
+    if (rebuild.getUnnoticed() && !rebuild.getUnserved()) {
       record.addAllSpreadTables(doubted);
     }
     if (lost.isEmpty()) {

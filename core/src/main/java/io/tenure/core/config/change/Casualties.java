@@ -5,6 +5,7 @@ import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.LostShards;
+import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
 import io.tenure.core.wire.ShardLoss;
 import io.tenure.core.wire.WriteOff;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** What a configuration's own change has lost for good, in words for the operator who makes it. */
 public final class Casualties {
@@ -31,6 +33,7 @@ public final class Casualties {
     next.getWriteOffsList().stream()
         .filter(writeOff -> writeOff.getVersion() == next.getVersion())
         .forEach(casualties::addWrittenOff);
+    next.getRebuildsList().forEach(casualties::addSpread);
     Gone feared = Gone.in(Rebuilds.withClosedShardsKept(next));
     new ChainIndex(next)
         .all().stream()
@@ -93,6 +96,18 @@ public final class Casualties {
           ("%s's older copies of the %s objects, which `tenure cluster recover --keep-older` serves"
                   + " should a standby lack them")
               .formatted(holder.getCluster(), Classes.name(next, table)));
+    }
+  }
+
+  /** Told with the word for the older copies, which is when claims begin to meet it. */
+  private void addSpread(Rebuild rebuild) {
+    if (rebuild.getSpreadTablesCount() > 0 && rebuild.getTrustedIn() == next.getVersion()) {
+      lost.add(
+          "every unused name of %s, in any cluster: the disks were served before `--put-back`, and may have passed for another's lost directory"
+              .formatted(
+                  rebuild.getSpreadTablesList().stream()
+                      .map(table -> Classes.name(next, table))
+                      .collect(Collectors.joining(", "))));
     }
   }
 
