@@ -101,7 +101,11 @@ final class VersionAcceptor {
   }
 
   Async<VoteAnswer> commit(VoteCommand.Builder command) {
-    return commit.apply(command.build());
+    boolean inDoubt =
+        command.hasLearn()
+            && !parts.controller().hasConfirmedDisk()
+            && parts.controller().clusterRuns(Release.V0_5_1);
+    return commit.apply(command.setInDoubt(inDoubt).build());
   }
 
   /**
@@ -143,7 +147,7 @@ final class VersionAcceptor {
         .admits(command.hasPrepare() ? command.getPrepare().getBase() : command.getLearn())) {
       throw new Refusal(ErrorCode.CONFLICT, "its configuration has another history");
     }
-    return configuration().getVersion() == 0 ? answerFounder(command) : commit.apply(command);
+    return configuration().getVersion() == 0 ? answerFounder(command) : commit(command.toBuilder());
   }
 
   /**

@@ -58,6 +58,7 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
           case ROLLED_BACK -> noteRolledBack();
           case STEP_NOT_SET -> Outcome.ABSTAINS;
         };
+    noteSureVersion(before, command);
     if (!state.equals(before)) {
       onChange.run();
     }
@@ -68,6 +69,16 @@ final class VoteMachine implements StateMachine<VoteCommand, VoteAnswer, VoteSta
             .setPromised(state.getPromised());
     return (command.hasPrepare() && state.hasVote() ? answer.setVote(state.getVote()) : answer)
         .build();
+  }
+
+  /** Disks that were put back go on learning, which says nothing of how old their records are. */
+  private void noteSureVersion(VoteState before, VoteCommand command) {
+    long had = before.getConfiguration().getVersion();
+    if (version() > had && !command.getInDoubt()) {
+      state = state.toBuilder().clearSureVersion().build();
+    } else if (version() > had && !state.hasSureVersion()) {
+      state = state.toBuilder().setSureVersion(had).build();
+    }
   }
 
   @Override

@@ -232,6 +232,11 @@ public abstract sealed class Controller implements VoterContacts permits Cluster
     return identity.declaredCurrentAfter();
   }
 
+  /** Whether this host's disk has been known to be its latest since its machine booted. */
+  public boolean hasConfirmedDisk() {
+    return identity.evidence().compareTo(DiskEvidence.SAME_BOOT) >= 0;
+  }
+
   /** The cluster's disks are the latest, and so is this host's once its log has caught up. */
   public void confirmOwnDisk() {
     confirmationDue = identity.evidence() != DiskEvidence.RAN_ON || identity.wasPutBack();

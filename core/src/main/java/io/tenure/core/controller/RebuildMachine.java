@@ -118,7 +118,7 @@ public final class RebuildMachine
     } else {
       state =
           command.toBuilder()
-              .setKnownVersion(voted.get().getConfiguration().getVersion())
+              .setKnownVersion(sureVersion(voted.get()))
               .addAllKnownClasses(voted.get().getConfiguration().getClassesList())
               .build();
     }
@@ -126,6 +126,10 @@ public final class RebuildMachine
       state = state.toBuilder().setRolledBack(true).build();
     }
     return NONE;
+  }
+
+  private static long sureVersion(VoteState vote) {
+    return vote.hasSureVersion() ? vote.getSureVersion() : vote.getConfiguration().getVersion();
   }
 
   @Override
