@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a sweep does with each record that it meets. */
 public final class Chores {
@@ -79,7 +80,7 @@ public final class Chores {
 
       @Override
       public boolean concerns(Scanned record) {
-        return Cohort.covering(cohorts, record.key()) != null;
+        return dutyFor(record.key()) != null;
       }
 
       @Override
@@ -89,7 +90,7 @@ public final class Chores {
 
       @Override
       public Async<Set<String>> runAll(List<Scanned> lot) {
-        Duty duty = Cohort.covering(cohorts, lot.getFirst().key());
+        Duty duty = dutyFor(lot.getFirst().key());
         if (duty == null) {
           return Pass.Chore.super.runAll(lot);
         }
@@ -103,7 +104,7 @@ public final class Chores {
 
       @Override
       public Async<Done> run(Key key, int bytes) {
-        Duty duty = Cohort.covering(cohorts, key);
+        Duty duty = dutyFor(key);
         if (duty == null) {
           return Async.DONE; // Others have finished the list meanwhile.
         }
@@ -113,6 +114,10 @@ public final class Chores {
               isWrittenOff(key, duty) ? Async.DONE : bequests.invite(served, key, duty, bytes);
           case SHIP, CARRY -> shipper.ship(served, key, duty.index());
         };
+      }
+
+      private @Nullable Duty dutyFor(Key key) {
+        return Cohort.covering(cohorts, Leftovers.countedAs(configView, served, key));
       }
     };
   }
@@ -181,7 +186,9 @@ public final class Chores {
       case MARK ->
           !key.id().isEmpty()
               && configView.view().sessions().live(Long.parseLong(key.id())) == null;
-      case HOME -> isPassedOn(served, key, KeeperList::getHolderSince);
+      case HOME ->
+          isPassedOn(
+              served, Leftovers.countedAs(configView, served, key), KeeperList::getHolderSince);
       case COPY -> isPassedOn(served, key, KeeperList::getIndex);
       case BEFORE_IMAGE -> !served.isNeededByBackup(key);
       case KEPT -> !served.isNeededByFeed(key);
