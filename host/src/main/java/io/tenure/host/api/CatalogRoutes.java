@@ -136,6 +136,17 @@ public final class CatalogRoutes implements RouteSet {
                     ? node.objects().pages().sourcesOfErasures(call.path("class"))
                     : node.objects().pages().sources(call.path("class"))));
     router.get(
+        "/v1/catalog/{class}/rivals/{id}",
+        Role.READER,
+        call ->
+            inTurn(
+                node,
+                call.flag("state"),
+                () ->
+                    node.objects()
+                        .rivals()
+                        .of(call.path("class"), call.path("id"), call.flag("state"))));
+    router.get(
         "/v1/catalog/{class}/page",
         Role.READER,
         call -> inTurn(node, call.flag("states"), () -> page(node, call)));

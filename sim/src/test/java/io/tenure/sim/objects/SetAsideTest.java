@@ -1,25 +1,32 @@
 package io.tenure.sim.objects;
 
-import io.tenure.protocol.wire.Request;
-import io.tenure.protocol.wire.Hold;
 import static io.tenure.sim.objects.Forgetting.ESCROW;
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
 import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
+import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SetAsideTest {
   private static final String ID = Forgetting.idIn(INVENTORY, 0, "p");
+  private static final String PROTECTED = Forgetting.idIn(ESCROW, 0, "p");
 
   private Stage stage = Stage.of("a", "b", "c", "d");
 
@@ -42,7 +50,57 @@ class SetAsideTest {
     assertOneObject("inventory", ID);
     assertThat(stage.world.probe("rebuild_record_gave_way")).isPositive();
     assertThat(stage.world.probe("rebuild_record_set_aside")).isPositive();
-    assertThat(statesAside("b", INVENTORY)).containsExactly("new");
+    assertThat(rivals("inventory", ID)).containsExactlyInAnyOrder("old", "new, set aside");
+  }
+
+  @Test
+  void anObjectThatMovesBetweenTwoAnswersOfTheSurveyIsNotOverlooked() {
+    stage.put("a", "inventory", ID, "old");
+    Runnable returns = keepWrongly(ID, 20);
+    var moving = new AtomicReference<Async<?>>();
+    stage
+        .world
+        .network()
+        .drop(
+            flight -> {
+              if (!(flight.body() instanceof ClusterRequest request)
+                  || !request.getPeek().getCandidates()
+                  || !flight.to().cluster().equals("a")) {
+                return false;
+              }
+              if (moving.get() == null) {
+                moving.set(moveToCAfterItHasAnswered());
+              }
+              return !moving.get().isDone();
+            });
+
+    returns.run();
+
+    assertThat(moving.get().succeeded()).isTrue();
+    assertThat(rivals("inventory", ID)).containsExactlyInAnyOrder("old", "new, set aside");
+  }
+
+  private Async<?> moveToCAfterItHasAnswered() {
+    var done = new Async<Object>();
+    Runnable move =
+        () ->
+            stage
+                .client("c")
+                .activate("inventory", ID, Claim.FAIL)
+                .then(stage.client("c")::release)
+                .always(() -> stage.world.after(Stage.ROUND_TRIP, () -> done.complete(ID)));
+    stage.world.after(Stage.ROUND_TRIP, move);
+    return done;
+  }
+
+  @Test
+  void anOperatorIsShownBothObjectsOfAnIdThatIsHeldTwice() {
+    stage.put("d", "escrow", PROTECTED, "new");
+    assertThat(rivals("escrow", PROTECTED)).isEmpty();
+
+    keepAsAnOlderHeirDid(PROTECTED);
+
+    assertThat(rivals("escrow", PROTECTED)).containsExactlyInAnyOrder("old", "new");
   }
 
   @Test
@@ -73,6 +131,22 @@ class SetAsideTest {
   }
 
   @Test
+  void aMintedIdThatGaveWayStaysDeletedAndKeepsItsStateAside() {
+    String id = mintInTheFirstShard();
+    Runnable returns = keepWrongly(id, 0);
+    stage.await(stage.client("a").delete(stage.hold("a", "inventory", id)));
+
+    returns.run();
+    stage.run(120);
+
+    assertThat(stage.shown("b", "inventory", id)).isEqualTo("NOT_FOUND");
+    var inspector = stage.group.node("c").objects().inspector();
+    assertThat(stage.refusal(inspector.show("inventory", id, false, false)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(statesAside("b", INVENTORY)).containsExactly("new");
+  }
+
+  @Test
   void aProtectedRecordThatAnOlderHeirIgnoredGivesWayAfterTheUpgrade() {
     stage =
         new Stage(
@@ -81,43 +155,68 @@ class SetAsideTest {
             group -> group.hosts().forEach(host -> host.install(Release.V0_5)),
             List.of("a", "b", "c", "d", "e"));
     var standbys =
-        Map.of("a", List.of("b", "c"), "b", List.of("a", "c"), "c", List.of("a", "b"), "d", List.of("e", "c"), "e", List.of("b", "c"));
+        Map.of(
+            "a",
+            List.of("b", "c"),
+            "b",
+            List.of("a", "c"),
+            "c",
+            List.of("a", "b"),
+            "d",
+            List.of("e", "c"),
+            "e",
+            List.of("b", "c"));
     var escrow = new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false);
     stage.group.change("a", new ConfigChange.ApplyClasses(List.of(escrow)));
     stage.awaitHandover("a");
-    String id = Forgetting.idIn(ESCROW, 0, "p");
-    stage.put("d", "escrow", id, "new");
+    stage.put("d", "escrow", PROTECTED, "new");
     stage.run(3);
     SimNetwork.Fault dark = stage.darken("d", "e");
     stage.group.change("b", new ConfigChange.Retire(List.of("d", "e"), true, "b"));
     stage.run(30);
     stage.rebuild("a");
-    keepAsAnOlderHeirDid(id);
+    keepAsAnOlderHeirDid(PROTECTED);
     upgrade("a", "b", "c");
 
     dark.heal();
     stage.awaitHandover("b");
 
     assertThat(statesAside("b", ESCROW)).containsExactly("new");
-    assertOneObject("escrow", id);
+    assertOneObject("escrow", PROTECTED);
   }
 
   private void giveWay(int creations) {
     stage.put("a", "inventory", ID, "old");
+    keepWrongly(ID, creations).run();
+  }
+
+  /** Gives what lets d return. */
+  private Runnable keepWrongly(String id, int creations) {
     Runnable forget = new Rewinding(stage, "a", INVENTORY).toNowButForMarks();
     for (int each = 0; each < creations; each++) {
-      stage.await(stage.client("d").delete(stage.hold("d", "inventory", ID)));
+      stage.await(stage.client("d").delete(stage.hold("d", "inventory", id)));
     }
-    stage.put("d", "inventory", ID, "new");
+    stage.put("d", "inventory", id, "new");
     SimNetwork.Fault dark = stage.darken("d");
     stage.retire("b", "d", "b");
     stage.run(30);
     forget.run();
     stage.rebuild("a");
-    assertThat(stage.get("a", "inventory", ID)).isEqualTo("old");
+    assertThat(stage.get("a", "inventory", id)).isEqualTo("old");
+    return () -> {
+      dark.heal();
+      stage.awaitHandover("b");
+    };
+  }
 
-    dark.heal();
-    stage.awaitHandover("b");
+  private String mintInTheFirstShard() {
+    while (true) {
+      var minted = stage.await(stage.client("a").mint("inventory", ByteString.copyFromUtf8("old")));
+      stage.await(stage.client("a").release(minted));
+      if (Forgetting.shardOf(minted.id()) == 0) {
+        return minted.id();
+      }
+    }
   }
 
   private void keepAsAnOlderHeirDid(String id) {
@@ -147,9 +246,23 @@ class SetAsideTest {
   private void assertOneObject(String className, String id) {
     var held = stage.hold("a", className, id);
     assertThat(Stage.text(held)).isEqualTo("old");
-    assertThat(List.of("b", "c")).map(each -> stage.shown(each, className, id)).containsOnly("OWNED");
+    assertThat(List.of("b", "c"))
+        .map(each -> stage.shown(each, className, id))
+        .containsOnly("OWNED");
     stage.await(stage.client("a").release(held));
     assertThat(stage.get("b", className, id)).isEqualTo("old");
+  }
+
+  private List<String> rivals(String className, String id) {
+    return stage
+        .await(stage.group.node("c").objects().rivals().of(className, id, true))
+        .rivals()
+        .stream()
+        .map(
+            rival ->
+                new String(Base64.getDecoder().decode(rival.object().state()), UTF_8)
+                    + (rival.setAside() ? ", set aside" : ""))
+        .toList();
   }
 
   private List<String> statesAside(String cluster, int table) {
