@@ -21,6 +21,8 @@
 
 ## An inherited arrival is ahead of what 0.4.1 kept
 
+The rules of this part were [replaced by a refusal](unconfirmed-is-let-in.md) in 0.5.1.
+
 This was the known issue `kept-by-0.4.1`. An heir had taken the arrival, and gone dark before a standby had its copy. That record is a generation above the kept one, so the tie's rule never applied.
 `KeptByOlderReleaseTest` lowers the kept record and its copies to the generation that 0.4.1 gave them. It showed four ways to the loss, of which only the first was listed:
 

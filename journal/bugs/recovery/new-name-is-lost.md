@@ -8,3 +8,5 @@
 left is the same. Calling it new would hand that player an empty inventory with no word. A third record of names would only move the case to the loss of all three.
 
 **Test.** `OpenLossesTest.aNewNameNeedsAcceptLoss…`. The other run is `GoneKeepersTest.aNameWhoseEntryAndHomeAreBothGoneIsLostAndNotNew`.
+
+**Ways to narrow it,** looked at for 0.5.1. A backup or the archive lists only the names of its own day, so a name that is in neither may still have been made afterwards. Neither turns `LOST` into new. A needless write-off can be avoided, as [after a put-back](put-back-loses-new-names.md).

@@ -56,7 +56,7 @@ The second needs no rebuild, and was found by asking who else acts on a seat's s
 - The first fix forgot that a rival can vanish. A tester, a model, deleted the kept minted objects on real hosts; 30 s later their tombstones were forgotten, and 7 of 13 came back with the receiver. So after a loss no minted id is forgotten while an earlier holder of its class has standbys and an unfinished list. Tombstones pile up for that long.
 - A verdict now lapses with its era. Otherwise one that was heard before the standby went could be committed after the record had been let in.
 
-**What is left**, from reading: if the seat that kept the object then loses it too, nothing shows that the record was passed over, and it is served where `LOST` would be right. That takes a rebuild, a dark receiver, and three more clusters' losses in between.
+**What is left**, from reading: if the seat that kept the object then loses it too, nothing shows that the record was passed over, and it is served where `LOST` would be right. That takes a rebuild, a dark receiver, and three more clusters' losses in between. Since 0.5.1 such a record [waits for the word](unconfirmed-is-let-in.md).
 
 **Cost.** Nothing on the request path, and nothing in a group that has lost nothing since the seat joined. Otherwise an unconfirmed record is handed over alone, with one more trip. It may wait for its holder's standing, or for a dark standby. An heir of 0.4.1 keeps the bugs.
 
